@@ -1,0 +1,38 @@
+//! The one encoding of messages and metadata records: postcard, whose format is specified and
+//! stable. Variants and fields are identified by position, so add new ones only at the end.
+
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not an encoding of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("malformed encoding: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("{0} bytes follow the end of the encoding")]
+    TrailingBytes(usize),
+}
+
+/// Encodes `value` into a new buffer.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    encode_into(value, &mut buffer);
+    buffer
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("every type we encode has a known length");
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(Malformed::TrailingBytes(rest.len())),
+    }
+}
+
+/// Decodes a value from the start of `bytes`, and returns what follows it.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    Ok(postcard::take_from_bytes(bytes)?)
+}
