@@ -1,0 +1,52 @@
+//! Mistakes that a test build can be told to make, to prove that the tests would notice them.
+
+macro_rules! bugs {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        /// A deliberate mistake. See [`crate::Runtime::planted`].
+        ///
+        /// The simulator plants bugs by call. A real process built with the `planted-bugs` feature
+        /// reads their names, separated by commas, from the variable [`Bug::VARIABLE`].
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Bug {
+            $($(#[$attribute])* $name,)*
+        }
+
+        impl Bug {
+            /// Every bug that can be planted.
+            pub const ALL: &[Bug] = &[$(Bug::$name,)*];
+        }
+    };
+}
+
+bugs! {
+    // Disks and membership.
+    /// A disk server accepts writes from a member that it has fenced.
+    SkipFence,
+    /// Heartbeats queue behind data instead of using their own lane.
+    NoHeartbeatLane,
+
+    // Storage.
+
+    // Redo.
+    /// A log position is reported durable before its write has finished.
+    AcknowledgeBeforeDurable,
+
+    // Pages.
+
+    // Trees.
+
+    // Transactions.
+}
+
+impl Bug {
+    /// Whether this build has the `planted-bugs` feature.
+    pub const CAN_BE_PLANTED: bool = cfg!(feature = "planted-bugs");
+
+    /// The environment variable that names a real process's planted bugs.
+    pub const VARIABLE: &str = "CONCLAVE_PLANTED_BUGS";
+
+    /// The bug whose variant is called `name`.
+    pub fn named(name: &str) -> Option<Bug> {
+        Bug::ALL.iter().copied().find(|bug| format!("{bug:?}") == name)
+    }
+}

@@ -1,0 +1,55 @@
+//! Block devices.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// An open file or block device.
+pub type Device = Arc<dyn BlockDevice>;
+
+/// The outcome of a device operation, which runs whether or not this is polled.
+pub type DeviceFuture<T> = BoxFuture<'static, io::Result<T>>;
+
+/// When a write counts as done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// Once reads see it. A power cut before the next flush may lose any of its blocks.
+    Volatile,
+    /// Once it would survive a power cut.
+    Durable,
+}
+
+/// Storage addressed in bytes. Offsets and lengths are multiples of [`conclave_types::BLOCK_SIZE`]
+/// and lie within the device; others fail with [`io::ErrorKind::InvalidInput`].
+///
+/// Operations in flight together take effect in any order. Each block of a write lands whole or not
+/// at all, but a write that fails or is interrupted may land any subset of its blocks.
+pub trait BlockDevice: Send + Sync {
+    /// The device's size in bytes.
+    fn size(&self) -> u64;
+
+    fn read(&self, offset: u64, length: usize) -> DeviceFuture<Bytes>;
+
+    fn write(&self, offset: u64, data: Bytes, durability: Durability) -> DeviceFuture<()>;
+
+    /// Makes a range read as zeros, durably.
+    fn zero(&self, offset: u64, length: u64) -> DeviceFuture<()>;
+
+    /// Makes durable every write that had finished before this call.
+    fn flush(&self) -> DeviceFuture<()>;
+
+    /// Checks that a range is aligned and lies within the device.
+    fn check_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        let block = conclave_types::BLOCK_SIZE as u64;
+        let aligned = offset.is_multiple_of(block) && length.is_multiple_of(block);
+        if aligned && offset.checked_add(length).is_some_and(|end| end <= self.size()) {
+            return Ok(());
+        }
+        let size = self.size();
+        let message =
+            format!("{length} bytes at {offset} are not whole blocks of a {size}-byte device");
+        Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+    }
+}

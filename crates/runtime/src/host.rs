@@ -1,0 +1,50 @@
+//! What the real machine and the simulator each provide. Other crates use [`crate::Runtime`].
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+
+use crate::{Bug, Device, Instant, Listener, Sleep, Stream};
+
+/// One process's world. Each method is described on [`crate::Runtime`].
+pub trait Host: Send + Sync {
+    fn now(&self) -> Instant;
+    fn wall_clock(&self) -> SystemTime;
+    fn sleep_until(&self, deadline: Instant) -> Sleep;
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn dedicated(self: Arc<Self>, name: &str) -> Arc<dyn Host>;
+    fn parallelism(&self) -> usize;
+    fn random(&self) -> u64;
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+    fn listen(&self, address: &str) -> io::Result<Listener>;
+    fn adopt(&self, stream: Stream) -> io::Result<Stream>;
+    fn open_device<'a>(
+        &'a self,
+        path: &'a Path,
+        create_size: Option<u64>,
+    ) -> BoxFuture<'a, io::Result<Device>>;
+    fn planted(&self, bug: Bug) -> bool;
+
+    fn probe(&self, _name: &'static str) {}
+
+    fn buggify(&self, _name: &'static str) -> bool {
+        false
+    }
+
+    fn is_observed(&self) -> bool {
+        false
+    }
+
+    fn observe(&self, _event: &dyn Any) {}
+}
+
+/// The source of a [`Listener`]'s connections.
+pub trait Acceptor: Send + Sync {
+    /// The next connection and its peer's address.
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Stream, String)>>;
+}

@@ -1,0 +1,200 @@
+//! Clocks, tasks, sockets, devices and randomness behind one handle, [`Runtime`]. In production
+//! the handle leads to the operating system; in tests it may lead to the simulator instead.
+//!
+//! # Invariants
+//!
+//! 1. Code that reaches the outside world only through a [`Runtime`] behaves the same way each time
+//!    the simulator runs it with the same seed. The handle is passed explicitly, never found in a
+//!    global, so one process can hold a whole cluster.
+//! 2. Once a [`Scope`] is dropped, none of its tasks begins another poll, and each is dropped soon
+//!    after. A poll under way on another thread runs to its next `await`.
+//! 3. A panic in any task ends the process: a broken invariant is never survived.
+//! 4. A device operation starts when it is called and runs to its end even if its future is
+//!    dropped. Whoever must know that a write can no longer land has to await it.
+
+mod bug;
+mod device;
+pub mod host;
+mod network;
+mod real;
+mod scope;
+mod time;
+mod watched;
+
+use std::any::Any;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+pub use bug::Bug;
+pub use device::{BlockDevice, Device, DeviceFuture, Durability};
+use host::Host;
+pub use network::{Listener, ReadHalf, Stream, WriteHalf};
+use scope::TaskSet;
+pub use scope::{Cancelled, Scope, Task};
+pub use time::{Elapsed, Instant, Sleep};
+pub use watched::Watched;
+
+/// A cheap handle to one process's view of the world.
+#[derive(Clone)]
+pub struct Runtime {
+    host: Arc<dyn Host>,
+    tasks: Arc<TaskSet>,
+}
+
+impl Runtime {
+    /// Runs `main` on the real machine, with `threads` threads for the tasks that it spawns. They
+    /// are all dropped when it returns. With one thread, everything runs on the caller's.
+    pub fn run<F: Future>(
+        threads: usize,
+        main: impl FnOnce(Runtime) -> F,
+    ) -> io::Result<F::Output> {
+        real::run(threads, main)
+    }
+
+    /// A handle over `host`. Only the simulator needs this.
+    pub fn over(host: Arc<dyn Host>) -> Self {
+        Self { host, tasks: Arc::default() }
+    }
+
+    /// The time on this process's monotonic clock. It keeps running while the process is paused.
+    pub fn now(&self) -> Instant {
+        self.host.now()
+    }
+
+    /// The time of day. It may jump either way, so nothing but display may depend on it.
+    pub fn wall_clock(&self) -> SystemTime {
+        self.host.wall_clock()
+    }
+
+    /// Waits for at least `duration`. Real timers round up to a whole millisecond.
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        self.sleep_until(self.now() + duration)
+    }
+
+    /// Waits until [`Runtime::now`] has reached `deadline`.
+    pub fn sleep_until(&self, deadline: Instant) -> Sleep {
+        self.host.sleep_until(deadline)
+    }
+
+    /// Runs `future` for at most `limit`. A future that is ready at once costs no timer.
+    pub async fn timeout<F: Future>(
+        &self,
+        limit: Duration,
+        future: F,
+    ) -> Result<F::Output, Elapsed> {
+        time::race(future, || self.sleep(limit)).await
+    }
+
+    /// Runs `future` until `deadline` at the latest.
+    pub async fn timeout_at<F: Future>(
+        &self,
+        deadline: Instant,
+        future: F,
+    ) -> Result<F::Output, Elapsed> {
+        time::race(future, || self.sleep_until(deadline)).await
+    }
+
+    /// Lets other tasks that are ready run first.
+    pub async fn yield_now(&self) {
+        // Outside its own executor, tokio's yield wakes the task and returns `Pending` once.
+        tokio::task::yield_now().await;
+    }
+
+    /// Starts a task that runs until it ends or this handle's scope is dropped.
+    pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.host.spawn(Box::pin(self.tasks.adopt(Box::pin(future))));
+    }
+
+    /// Starts a task whose result can be awaited, and which is cancelled if the [`Task`] is dropped.
+    pub fn spawn_owned<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, future) = Task::new(future);
+        self.spawn(future);
+        task
+    }
+
+    /// Opens a scope inside this handle's own.
+    pub fn scope(&self) -> Scope {
+        Scope::new(Self { host: self.host.clone(), tasks: self.tasks.child() })
+    }
+
+    /// A handle in the same scope whose tasks, timers and sockets have a thread to themselves, so
+    /// that no other work can delay them. The thread ends when nothing uses it any more.
+    #[must_use]
+    pub fn dedicated(&self, name: &str) -> Self {
+        Self { host: self.host.clone().dedicated(name), tasks: self.tasks.clone() }
+    }
+
+    /// How many of this handle's tasks can run at the same time.
+    pub fn parallelism(&self) -> usize {
+        self.host.parallelism()
+    }
+
+    /// A random number. On the real machine it is fit for secrets.
+    pub fn random(&self) -> u64 {
+        self.host.random()
+    }
+
+    /// A random number from `range`, which must not be empty.
+    pub fn random_in(&self, range: Range<u64>) -> u64 {
+        assert!(!range.is_empty(), "cannot draw from the empty range {range:?}");
+        let scaled = u128::from(self.random()) * u128::from(range.end - range.start);
+        range.start + (scaled >> u64::BITS) as u64
+    }
+
+    /// Connects to `host:port`. This can take for ever when packets are lost: put a timeout on it.
+    pub async fn connect(&self, address: &str) -> io::Result<Stream> {
+        self.host.connect(address).await
+    }
+
+    /// Listens on `host:port`. Port 0 picks a free one.
+    pub fn listen(&self, address: &str) -> io::Result<Listener> {
+        self.host.listen(address)
+    }
+
+    /// Moves a stream made through another handle of this process onto this handle's threads.
+    pub fn adopt(&self, stream: Stream) -> io::Result<Stream> {
+        self.host.adopt(stream)
+    }
+
+    /// Opens the file or block device at `path`, which no other process may have open. A missing
+    /// file is created with `create_size` bytes if that is given, and is an error if not.
+    pub async fn open_device(&self, path: &Path, create_size: Option<u64>) -> io::Result<Device> {
+        self.host.open_device(path, create_size).await
+    }
+
+    /// Notes that a rare path ran, so that the simulator can prove that its tests reach it.
+    pub fn probe(&self, name: &'static str) {
+        self.host.probe(name);
+    }
+
+    /// Whether to do something legal but unusual here. Always false on the real machine.
+    pub fn buggify(&self, name: &'static str) -> bool {
+        self.host.buggify(name)
+    }
+
+    /// Whether a test has asked for `bug`. Constantly false without the `planted-bugs` feature.
+    #[inline]
+    pub fn planted(&self, bug: Bug) -> bool {
+        Bug::CAN_BE_PLANTED && self.host.planted(bug)
+    }
+
+    /// Shows an event to the simulator's checkers for its type. On the real machine `event` is
+    /// never called.
+    pub fn observe<E: Any>(&self, event: impl FnOnce() -> E) {
+        if self.host.is_observed() {
+            self.host.observe(&event());
+        }
+    }
+}
+
+impl std::fmt::Debug for Runtime {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Runtime").finish_non_exhaustive()
+    }
+}

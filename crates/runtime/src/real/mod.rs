@@ -1,0 +1,208 @@
+//! The real machine, through tokio.
+
+#![expect(clippy::disallowed_methods, reason = "this is where real clocks and threads come from")]
+
+mod device;
+
+use std::future::poll_fn;
+use std::io;
+use std::net::ToSocketAddrs;
+use std::panic::AssertUnwindSafe;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::host::{Acceptor, Host};
+use crate::network::Socket;
+use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream};
+
+/// Room for thousands of clients that reconnect at once. The kernel may lower it.
+const LISTEN_BACKLOG: u32 = 8192;
+
+/// Parsing and planning recurse, so tasks get the stack of an ordinary main thread.
+const STACK_BYTES: usize = 8 << 20;
+
+pub(crate) fn run<F: Future>(
+    threads: usize,
+    main: impl FnOnce(Runtime) -> F,
+) -> io::Result<F::Output> {
+    let threads = threads.max(1);
+    let mut builder =
+        if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(threads).thread_name("worker").thread_stack_size(STACK_BYTES);
+    let executor = builder.enable_all().build()?;
+    let host = RealHost {
+        handle: executor.handle().clone(),
+        origin: std::time::Instant::now(),
+        threads,
+        bugs: bugs_from_environment()?,
+        thread_lease: None,
+    };
+    let scope = Runtime::over(Arc::new(host)).scope();
+    let output = executor.block_on(async { main(scope.runtime()).await });
+    drop(scope);
+    // A name lookup that hangs must not keep the process alive.
+    executor.shutdown_timeout(Duration::from_secs(1));
+    Ok(output)
+}
+
+fn bugs_from_environment() -> io::Result<Vec<Bug>> {
+    if !Bug::CAN_BE_PLANTED {
+        return Ok(Vec::new());
+    }
+    let names = std::env::var(Bug::VARIABLE).unwrap_or_default();
+    let find =
+        |name| Bug::named(name).ok_or_else(|| io::Error::other(format!("no bug is called {name}")));
+    names.split(',').filter(|name| !name.is_empty()).map(find).collect()
+}
+
+/// A dedicated thread runs until the last clone of its lease is dropped.
+type ThreadLease = Option<Arc<oneshot::Sender<()>>>;
+
+struct RealHost {
+    handle: Handle,
+    origin: std::time::Instant,
+    threads: usize,
+    bugs: Vec<Bug>,
+    thread_lease: ThreadLease,
+}
+
+impl RealHost {
+    /// Runs `future` so that the sockets it makes belong to this host's threads, whoever polls it.
+    async fn entered<F: Future>(&self, future: F) -> F::Output {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            let _entered = self.handle.enter();
+            future.as_mut().poll(context)
+        })
+        .await
+    }
+}
+
+impl Host for RealHost {
+    fn now(&self) -> Instant {
+        Instant::default() + self.origin.elapsed()
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Sleep {
+        let _entered = self.handle.enter();
+        let deadline = self.origin + Duration::from_nanos(deadline.as_nanos());
+        let sleep = tokio::time::sleep_until(deadline.into());
+        let lease = self.thread_lease.clone();
+        Box::pin(async move {
+            sleep.await;
+            drop(lease);
+        })
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        let lease = self.thread_lease.clone();
+        self.handle.spawn(async move {
+            // Release builds abort on any panic. This makes the other builds agree.
+            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+                std::process::abort();
+            }
+            drop(lease);
+        });
+    }
+
+    fn dedicated(self: Arc<Self>, name: &str) -> Arc<dyn Host> {
+        let executor =
+            Builder::new_current_thread().enable_all().build().expect("cannot make an event loop");
+        let handle = executor.handle().clone();
+        let (lease, released) = oneshot::channel();
+        std::thread::Builder::new()
+            .name(name.to_owned())
+            .stack_size(STACK_BYTES)
+            .spawn(move || executor.block_on(released))
+            .expect("cannot start a thread");
+        let thread_lease = Some(Arc::new(lease));
+        Arc::new(Self {
+            handle,
+            origin: self.origin,
+            threads: 1,
+            bugs: self.bugs.clone(),
+            thread_lease,
+        })
+    }
+
+    fn parallelism(&self) -> usize {
+        self.threads
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(self.entered(async move { without_delay(TcpStream::connect(address).await?) }))
+    }
+
+    fn listen(&self, address: &str) -> io::Result<Listener> {
+        let _entered = self.handle.enter();
+        let unknown =
+            || io::Error::new(io::ErrorKind::NotFound, format!("{address} has no address"));
+        let address = address.to_socket_addrs()?.next().ok_or_else(unknown)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let listener = socket.listen(LISTEN_BACKLOG)?;
+        let address = listener.local_addr()?.to_string();
+        let acceptor = TcpAcceptor {
+            listener,
+            handle: self.handle.clone(),
+            _lease: self.thread_lease.clone(),
+        };
+        Ok(Listener::new(address, Box::new(acceptor)))
+    }
+
+    fn adopt(&self, stream: Stream) -> io::Result<Stream> {
+        let Socket::Tcp(socket) = stream.0 else { return Ok(stream) };
+        let socket = socket.into_std()?;
+        let _entered = self.handle.enter();
+        Ok(Stream(Socket::Tcp(TcpStream::from_std(socket)?)))
+    }
+
+    fn open_device<'a>(
+        &'a self,
+        path: &'a Path,
+        create_size: Option<u64>,
+    ) -> BoxFuture<'a, io::Result<Device>> {
+        Box::pin(async move { device::open(self.handle.clone(), path, create_size) })
+    }
+
+    fn planted(&self, bug: Bug) -> bool {
+        self.bugs.contains(&bug)
+    }
+}
+
+fn without_delay(socket: TcpStream) -> io::Result<Stream> {
+    socket.set_nodelay(true)?;
+    Ok(Stream(Socket::Tcp(socket)))
+}
+
+struct TcpAcceptor {
+    listener: TcpListener,
+    handle: Handle,
+    _lease: ThreadLease,
+}
+
+impl Acceptor for TcpAcceptor {
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Stream, String)>> {
+        let _entered = self.handle.enter();
+        let (socket, peer) = ready!(self.listener.poll_accept(context))?;
+        Poll::Ready(Ok((without_delay(socket)?, peer.to_string())))
+    }
+}
