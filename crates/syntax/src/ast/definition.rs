@@ -1,0 +1,212 @@
+//! Statements that change the schema or the roles.
+
+use conclave_value::{DeclaredType, Type};
+
+use super::{Expr, Sourced};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTable {
+    pub name: String,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// Those written on a column too, in the order written.
+    pub constraints: Vec<Constraint>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ColumnDefinition {
+    pub name: String,
+    pub declared: DeclaredType,
+    /// Also set for serial and identity columns, but not for those of the primary key.
+    pub not_null: bool,
+    pub default: Option<ColumnDefault>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ColumnDefault {
+    Expr(Sourced<Expr>),
+    Serial,
+    Identity { always: bool, options: SequenceOptions },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Constraint {
+    pub name: Option<String>,
+    pub kind: ConstraintKind,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ConstraintKind {
+    PrimaryKey(Vec<String>),
+    Unique(Vec<String>),
+    Check(Sourced<Expr>),
+    ForeignKey(ForeignKey),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ForeignKey {
+    pub columns: Vec<String>,
+    pub parent: String,
+    /// Empty for the parent's primary key.
+    pub parent_columns: Vec<String>,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReferentialAction {
+    #[default]
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct AlterTable {
+    pub name: String,
+    pub if_exists: bool,
+    pub actions: Vec<AlterAction>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum AlterAction {
+    AddColumn { column: ColumnDefinition, constraints: Vec<Constraint>, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    AddConstraint(Constraint),
+    DropConstraint { name: String, if_exists: bool, cascade: bool },
+    SetDefault { column: String, default: Option<Sourced<Expr>> },
+    SetNotNull { column: String, not_null: bool },
+    RenameColumn { from: String, to: String },
+    Rename(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateIndex {
+    pub name: Option<String>,
+    pub if_not_exists: bool,
+    pub unique: bool,
+    pub table: String,
+    pub columns: Vec<IndexColumn>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct IndexColumn {
+    pub name: String,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SequenceOptions {
+    pub base: Option<Type>,
+    pub increment: Option<i64>,
+    pub minimum: Option<i64>,
+    pub maximum: Option<i64>,
+    pub start: Option<i64>,
+    pub cache: Option<i64>,
+    pub cycle: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateRoutine {
+    pub name: String,
+    pub or_replace: bool,
+    pub is_procedure: bool,
+    /// The columns of `RETURNS TABLE` follow the others, as `Out` parameters.
+    pub parameters: Vec<RoutineParameter>,
+    /// Absent for a procedure, and for a function whose `Out` parameters say what it returns.
+    pub returns: Option<DeclaredType>,
+    /// `RETURNS SETOF` or `RETURNS TABLE`.
+    pub returns_set: bool,
+    pub language: Language,
+    /// For `parse_block` or `parse`, according to the language. It has not been parsed yet.
+    pub body: String,
+    pub strict: bool,
+    /// False if declared `STABLE` or `IMMUTABLE`.
+    pub volatile: bool,
+    pub security_definer: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Language {
+    PlPgSql,
+    Sql,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct RoutineParameter {
+    pub name: Option<String>,
+    pub mode: ParameterMode,
+    /// Without a modifier, which PostgreSQL discards here.
+    pub base: Type,
+    pub default: Option<Sourced<Expr>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParameterMode {
+    In,
+    Out,
+    InOut,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct DropStatement {
+    pub kind: ObjectKind,
+    pub objects: Vec<ObjectName>,
+    pub if_exists: bool,
+    pub cascade: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    Table,
+    Index,
+    Sequence,
+    View,
+    Function,
+    Procedure,
+    /// A function or a procedure.
+    Routine,
+    Role,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ObjectName {
+    pub name: String,
+    /// A routine's input types, if they were given.
+    pub arguments: Option<Vec<Type>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RoleOptions {
+    pub login: Option<bool>,
+    pub superuser: Option<bool>,
+    /// `Some(None)` for `PASSWORD NULL`.
+    pub password: Option<Option<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Grant {
+    /// Absent for `ALL PRIVILEGES`.
+    pub privileges: Option<Vec<Privilege>>,
+    /// `Table` stands for views too.
+    pub kind: ObjectKind,
+    /// Absent for `ALL TABLES IN SCHEMA public` and the like.
+    pub objects: Option<Vec<ObjectName>>,
+    /// "public" stands for everyone.
+    pub roles: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Privilege {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    Truncate,
+    References,
+    Usage,
+    Execute,
+}

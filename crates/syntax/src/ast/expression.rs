@@ -1,0 +1,158 @@
+//! Scalar expressions.
+
+use conclave_value::{DeclaredType, Type, Value};
+
+use super::{OrderItem, Query};
+
+#[derive(Clone, Debug)]
+pub struct Expr {
+    pub kind: ExprKind,
+    /// Where an error in this expression should point, in characters, counted from 1.
+    pub position: u32,
+}
+
+/// Two expressions are equal if they say the same, wherever they stand.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        self.kind == other.kind
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ExprKind {
+    /// A string is a [`Value::Text`] of [`Type::Unknown`]; `NULL` is of that type too. A number has
+    /// the narrowest of `Int4`, `Int8` and `Numeric` that holds it, with a minus sign folded in.
+    Literal(Value, Type),
+    /// `$1` is `Parameter(0)`.
+    Parameter(usize),
+    /// A column, or a variable of a routine.
+    Column {
+        table: Option<String>,
+        name: String,
+    },
+    /// The word `DEFAULT`, which is legal only as a whole item of `INSERT … VALUES` or `SET`.
+    Default,
+    /// Any operator that `resolve_operator` knows; `left` is absent for a prefix operator. `!=` is
+    /// given as `<>`, and `[NOT] [I]LIKE` as `~~`, `!~~`, `~~*` and `!~~*`. `BETWEEN` is expanded.
+    Operator {
+        symbol: String,
+        left: Option<Box<Expr>>,
+        right: Box<Expr>,
+    },
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    /// Also stands for the `NOT` of `IS NOT …`, `NOT IN` and `NOT BETWEEN`.
+    Not(Box<Expr>),
+    IsNull(Box<Expr>),
+    /// `IS TRUE`, `IS FALSE`, or for `None`, `IS UNKNOWN`.
+    IsTruth(Box<Expr>, Option<bool>),
+    IsDistinctFrom(Box<Expr>, Box<Expr>),
+    /// `x IN (a, b)`, and `x = ANY (ARRAY[a, b])`.
+    InList(Box<Expr>, Vec<Expr>),
+    /// `left symbol ANY (query)` or `ALL (query)`. `x IN (query)` is given as `x = ANY (query)`.
+    Quantified {
+        left: Box<Expr>,
+        symbol: String,
+        all: bool,
+        query: Box<Query>,
+    },
+    Exists(Box<Query>),
+    Subquery(Box<Query>),
+    /// `(a, b)` or `ROW(a, b)`. The parser expands comparisons and `IN` lists of such rows, so one
+    /// remains only as the left side of [`ExprKind::Quantified`], or where it is not supported.
+    Row(Vec<Expr>),
+    Case {
+        operand: Option<Box<Expr>>,
+        branches: Vec<(Expr, Expr)>,
+        otherwise: Option<Box<Expr>>,
+    },
+    /// `CAST(x AS t)`, `x::t` and `t 'literal'`.
+    Cast(Box<Expr>, DeclaredType),
+    Coalesce(Vec<Expr>),
+    NullIf(Box<Expr>, Box<Expr>),
+    Greatest(Vec<Expr>),
+    Least(Vec<Expr>),
+    /// Special forms become the calls that they are in PostgreSQL: `extract('year', x)`,
+    /// `substring`, `position`, `overlay`, `btrim`, `timezone`; and `current_timestamp`,
+    /// `current_date`, `localtimestamp`, `current_user` and the like, without arguments.
+    Function(Box<FunctionCall>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FunctionCall {
+    pub name: String,
+    pub arguments: Vec<Expr>,
+    /// `name => value` arguments, which follow the others.
+    pub named_arguments: Vec<(String, Expr)>,
+    /// `count(*)`.
+    pub star: bool,
+    pub distinct: bool,
+    pub order_by: Vec<OrderItem>,
+    pub filter: Option<Expr>,
+    pub over: Option<Window>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Window {
+    /// The entry of the `WINDOW` clause that this one refers to or extends.
+    pub base: Option<String>,
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<OrderItem>,
+    pub frame: Option<Frame>,
+}
+
+/// The parser has checked that the bounds are in a legal order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: FrameBound,
+    pub end: FrameBound,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FrameBound {
+    UnboundedPreceding,
+    Preceding(Box<Expr>),
+    CurrentRow,
+    Following(Box<Expr>),
+    UnboundedFollowing,
+}
+
+impl Expr {
+    /// The name that PostgreSQL gives to a result column made of this expression.
+    pub fn column_name(&self) -> &str {
+        self.own_name().or_else(|| self.fallback_name()).unwrap_or("?column?")
+    }
+
+    /// A name that survives a cast or a `CASE` around the expression.
+    fn own_name(&self) -> Option<&str> {
+        match &self.kind {
+            ExprKind::Column { name, .. } => Some(name),
+            ExprKind::Function(call) => Some(&call.name),
+            ExprKind::Cast(inner, _) => inner.own_name(),
+            ExprKind::Case { otherwise, .. } => otherwise.as_ref()?.own_name(),
+            ExprKind::Coalesce(_) => Some("coalesce"),
+            ExprKind::NullIf(..) => Some("nullif"),
+            ExprKind::Greatest(_) => Some("greatest"),
+            ExprKind::Least(_) => Some("least"),
+            ExprKind::Exists(_) => Some("exists"),
+            ExprKind::Row(_) => Some("row"),
+            ExprKind::Subquery(query) => query.first_column_name(),
+            _ => None,
+        }
+    }
+
+    fn fallback_name(&self) -> Option<&str> {
+        match &self.kind {
+            ExprKind::Cast(_, target) => Some(target.base.internal_name()),
+            ExprKind::Case { .. } => Some("case"),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Statements, and the details of those that neither query nor define.
+
+use conclave_value::DeclaredType;
+use conclave_value::copy::CopyOptions;
+
+use super::*;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Statement {
+    Query(Box<Query>),
+    Insert(Box<Insert>),
+    Update(Box<Update>),
+    Delete(Box<Delete>),
+    Call(Box<FunctionCall>),
+    Do(Box<Block>),
+    Copy(Box<CopyStatement>),
+    Explain {
+        analyze: bool,
+        statement: Box<Statement>,
+    },
+    Transaction(TransactionControl),
+
+    /// The name is in lower case; `SET TIME ZONE` sets `timezone`, and `SET ROLE` sets `role`. The
+    /// value is absent for `DEFAULT`, and a list is joined with ", ".
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    /// `RESET name`, which differs from `SET name TO DEFAULT` in its tag. Absent for `RESET ALL`.
+    Reset(Option<String>),
+    /// Absent for `SHOW ALL`. `SHOW TRANSACTION ISOLATION LEVEL` shows `transaction_isolation`.
+    Show(Option<String>),
+    DiscardAll,
+    Prepare {
+        name: String,
+        parameters: Vec<DeclaredType>,
+        statement: Box<Sourced<Statement>>,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<Expr>,
+    },
+    /// Absent for `DEALLOCATE ALL`.
+    Deallocate(Option<String>),
+    Vacuum(Vec<String>),
+    Analyze(Vec<String>),
+
+    CreateTable(Box<CreateTable>),
+    CreateTableAs {
+        name: String,
+        if_not_exists: bool,
+        columns: Vec<String>,
+        query: Box<Query>,
+    },
+    AlterTable(Box<AlterTable>),
+    CreateIndex(Box<CreateIndex>),
+    CreateSequence {
+        name: String,
+        if_not_exists: bool,
+        options: SequenceOptions,
+    },
+    CreateView {
+        name: String,
+        or_replace: bool,
+        columns: Vec<String>,
+        query: Box<Sourced<Query>>,
+    },
+    CreateRoutine(Box<CreateRoutine>),
+    Drop(DropStatement),
+    Truncate {
+        tables: Vec<String>,
+        restart_identity: bool,
+        cascade: bool,
+    },
+    /// Also `CREATE USER`, for which `login` defaults to true.
+    CreateRole {
+        name: String,
+        options: RoleOptions,
+    },
+    AlterRole {
+        name: String,
+        options: RoleOptions,
+    },
+    Grant(Box<Grant>),
+    Revoke(Box<Grant>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TransactionControl {
+    Begin(TransactionModes),
+    /// The same as `BEGIN`, but for its tag.
+    Start(TransactionModes),
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    /// `SET TRANSACTION …`.
+    SetModes(TransactionModes),
+    /// `SET SESSION CHARACTERISTICS AS TRANSACTION …`.
+    SetDefaultModes(TransactionModes),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionModes {
+    /// As `SHOW` spells it: "read committed", "serializable", …
+    pub isolation: Option<&'static str>,
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyStatement {
+    pub direction: CopyDirection,
+    pub options: CopyOptions,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CopyDirection {
+    /// `COPY table FROM STDIN`.
+    In { table: String, columns: Vec<String> },
+    /// `COPY (query) TO STDOUT`. `COPY table TO STDOUT` is given as a query of that table.
+    Out(Box<Query>),
+}

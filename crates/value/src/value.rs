@@ -1,0 +1,185 @@
+//! A value, and how values compare.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+
+use ecow::{EcoString, EcoVec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Interval, Numeric};
+
+/// A string that is stored inline if short, and shared if not.
+pub type Text = EcoString;
+pub type Blob = EcoVec<u8>;
+
+/// Equality, order and hash are those of `GROUP BY` and `ORDER BY`: `1.0` equals `1.00`, NaN equals
+/// itself and follows all numbers, and null equals itself and follows everything. Text is ordered
+/// by its bytes, as in the "C" collation.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Value {
+    Bool(bool),
+    /// Of any width: the type is known when a statement is bound, and its operators check the range.
+    Int(i64),
+    Numeric(Numeric),
+    Float(f64),
+    /// `text`, `varchar`, and literals of a type yet unknown.
+    Text(Text),
+    Char(Text),
+    Bytes(Blob),
+    Uuid([u8; 16]),
+    /// Days since 2000-01-01. The least and the greatest value stand for the infinities.
+    Date(i32),
+    /// Microseconds since 2000-01-01 00:00. Infinities as for a date.
+    Timestamp(i64),
+    /// The same, in UTC.
+    TimestampTz(i64),
+    Interval(Interval),
+    #[default]
+    Null,
+}
+
+const _: () = assert!(size_of::<crate::Result<Value>>() <= 24);
+
+impl Value {
+    pub fn text(text: impl Into<Text>) -> Self {
+        Self::Text(text.into())
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+
+    /// Whether `WHERE` keeps the row: neither false nor null does.
+    #[inline]
+    pub fn is_true(&self) -> bool {
+        matches!(self, Self::Bool(true))
+    }
+
+    #[inline]
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Self::Bool(truth) = self { Some(*truth) } else { None }
+    }
+
+    #[inline]
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(integer) = self { Some(*integer) } else { None }
+    }
+
+    #[inline]
+    pub fn as_str(&self) -> Option<&str> {
+        if let Self::Text(text) | Self::Char(text) = self { Some(text) } else { None }
+    }
+
+    /// Whether the two would look the same to a client, which equal values need not.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Numeric(a), Self::Numeric(b)) => a == b && a.scale() == b.scale(),
+            (Self::Float(a), Self::Float(b)) => a.to_bits() == b.to_bits(),
+            (Self::Char(a), Self::Char(b)) => a == b,
+            (Self::Interval(a), Self::Interval(b)) => {
+                (a.months, a.days, a.microseconds) == (b.months, b.days, b.microseconds)
+            }
+            _ => self == other,
+        }
+    }
+
+    /// Roughly how many bytes this takes, for a query's memory limit.
+    pub fn memory_size(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => {
+                    text.len()
+                }
+                Self::Bytes(bytes) => bytes.len(),
+                Self::Numeric(number) => number.heap_size(),
+                _ => 0,
+            }
+    }
+
+    /// Orders values of different kinds, which only nulls are in a well-typed statement.
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Bool(_) => 0,
+            Self::Int(_) => 1,
+            Self::Numeric(_) => 2,
+            Self::Float(_) => 3,
+            Self::Text(_) => 4,
+            Self::Char(_) => 5,
+            Self::Bytes(_) => 6,
+            Self::Uuid(_) => 7,
+            Self::Date(_) => 8,
+            Self::Timestamp(_) => 9,
+            Self::TimestampTz(_) => 10,
+            Self::Interval(_) => 11,
+            Self::Null => 12,
+        }
+    }
+}
+
+pub(crate) fn unpadded(text: &str) -> &str {
+    text.trim_end_matches(' ')
+}
+
+/// Maps floats to integers in SQL's order, with one zero and one NaN.
+pub(crate) fn float_order(float: f64) -> u64 {
+    let bits = if float.is_nan() { f64::NAN.abs() } else { float + 0.0 }.to_bits();
+    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b))
+            | (Self::Timestamp(a), Self::Timestamp(b))
+            | (Self::TimestampTz(a), Self::TimestampTz(b)) => a.cmp(b),
+            (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
+            (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
+            (Self::Float(a), Self::Float(b)) => float_order(*a).cmp(&float_order(*b)),
+            (Self::Text(a), Self::Text(b)) => a.cmp(b),
+            (Self::Char(a), Self::Char(b)) => unpadded(a).cmp(unpadded(b)),
+            (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
+            (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
+            (Self::Date(a), Self::Date(b)) => a.cmp(b),
+            (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        match self {
+            Self::Int(integer) | Self::Timestamp(integer) | Self::TimestampTz(integer) => {
+                integer.hash(hasher)
+            }
+            Self::Bool(truth) => truth.hash(hasher),
+            Self::Numeric(number) => number.hash(hasher),
+            Self::Float(float) => float_order(*float).hash(hasher),
+            Self::Text(text) => text.hash(hasher),
+            Self::Char(text) => unpadded(text).hash(hasher),
+            Self::Bytes(bytes) => bytes.hash(hasher),
+            Self::Uuid(bytes) => bytes.hash(hasher),
+            Self::Date(days) => days.hash(hasher),
+            Self::Interval(interval) => interval.span().hash(hasher),
+            Self::Null => self.rank().hash(hasher),
+        }
+    }
+}
