@@ -1,0 +1,156 @@
+//! What a session and the connection that carries it say to each other. These mirror the messages
+//! of PostgreSQL's protocol, without their framing.
+
+use bytes::Bytes;
+use conclave_value::{DeclaredType, SqlError, Type};
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// One message from a client. Names and texts exclude their terminating zero, and need not have
+/// been checked to be UTF-8.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Any number of statements in one text.
+    Query(Bytes),
+    /// Prepares a statement. A parameter type is an oid, or zero to have it inferred.
+    Parse {
+        name: Bytes,
+        text: Bytes,
+        parameter_types: Vec<u32>,
+    },
+    Bind(Bind),
+    Describe(Target),
+    /// Runs a portal. A `row_limit` of zero means all rows.
+    Execute {
+        portal: Bytes,
+        row_limit: u32,
+    },
+    Close(Target),
+    Sync,
+    /// A message that could not be decoded. It fails the transaction, as any error does.
+    Invalid(SqlError),
+}
+
+/// Makes a portal from a prepared statement and values for its parameters.
+#[derive(Clone, Debug)]
+pub struct Bind {
+    pub portal: Bytes,
+    pub statement: Bytes,
+    pub parameter_formats: Formats,
+    pub parameters: Vec<Option<Bytes>>,
+    pub result_formats: Formats,
+}
+
+#[derive(Clone, Debug)]
+pub enum Target {
+    Statement(Bytes),
+    Portal(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    Text,
+    Binary,
+}
+
+/// The formats of a list of values: none means all text, and one applies to all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formats(pub SmallVec<[Format; 16]>);
+
+impl Formats {
+    pub fn of(&self, index: usize) -> Format {
+        self.0.get(index).or(self.0.first()).copied().unwrap_or(Format::Text)
+    }
+
+    /// Whether this can describe `count` values.
+    pub(crate) fn fits(&self, count: usize) -> bool {
+        self.0.len() <= 1 || self.0.len() == count
+    }
+}
+
+/// A column of a result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    pub declared: DeclaredType,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    Open,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Severity {
+    Info,
+    Notice,
+    Warning,
+}
+
+/// One message to a client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response<'a> {
+    ParseComplete,
+    BindComplete,
+    CloseComplete,
+    ParameterDescription(Vec<Type>),
+    RowDescription(Vec<Field>, Formats),
+    NoData,
+    /// The body of a `DataRow`: a 16-bit count, then each value after its 32-bit length.
+    Row(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    PortalSuspended,
+    /// A command tag, such as `INSERT 0 1`.
+    Complete(&'a str),
+    EmptyQuery,
+    CopyIn {
+        format: Format,
+        columns: u16,
+    },
+    CopyOut {
+        format: Format,
+        columns: u16,
+    },
+    CopyData(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    CopyDone,
+    Notice(Severity, SqlError),
+    Error(SqlError),
+    ParameterStatus {
+        name: &'a str,
+        value: &'a str,
+    },
+}
+
+fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// What a client sends during `COPY FROM STDIN`.
+#[derive(Clone, Debug)]
+pub enum CopyInput {
+    Data(Bytes),
+    Done,
+    /// The client gave up, or sent a message that does not belong in a copy.
+    Failed(SqlError),
+}
+
+/// The connection is gone, and the session must be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Disconnected;
+
+/// The other end of a session.
+pub trait Client: Send {
+    /// Queues a message. The session calls [`Client::flush`] before it has queued much.
+    fn send(&mut self, response: Response<'_>);
+
+    /// Queues `ReadyForQuery`.
+    fn ready(&mut self, status: TransactionStatus);
+
+    /// Writes out what is queued, waiting for as long as the client is slow to read.
+    fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>>;
+
+    /// Waits for the next message of a copy, passing over `Flush` and `Sync`.
+    fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>>;
+}
