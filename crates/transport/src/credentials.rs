@@ -1,0 +1,100 @@
+//! What a process shows to prove that it belongs to the cluster.
+
+use std::fmt;
+use std::sync::Arc;
+
+use conclave_types::ClusterId;
+use ring::hmac;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The random bytes that every process of a cluster holds.
+pub type Secret = [u8; 32];
+
+/// A cluster's identity and secrets. Cheap to clone.
+#[derive(Clone)]
+pub struct Credentials {
+    cluster: ClusterId,
+    pub(crate) key: Arc<hmac::Key>,
+    pub(crate) tls: Option<Tls>,
+}
+
+impl Credentials {
+    pub fn new(cluster: ClusterId, secret: Secret) -> Self {
+        Self { cluster, key: Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret)), tls: None }
+    }
+
+    /// Requires mutual TLS on every connection, made or accepted.
+    #[must_use]
+    pub fn with_tls(self, tls: Tls) -> Self {
+        Self { tls: Some(tls), ..self }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Credentials")
+            .field("cluster", &self.cluster)
+            .finish_non_exhaustive()
+    }
+}
+
+/// A certificate that both ends of a connection show, and the authority that both trust.
+#[derive(Clone)]
+pub struct Tls {
+    pub(crate) connector: TlsConnector,
+    pub(crate) acceptor: TlsAcceptor,
+}
+
+/// Certificates or a key that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("not valid PEM: {0}")]
+    Pem(#[from] pem::Error),
+    #[error("unusable certificate authority: {0}")]
+    Authority(#[from] VerifierBuilderError),
+    #[error("unusable certificate or key: {0}")]
+    Identity(#[from] rustls::Error),
+}
+
+impl Tls {
+    /// The name that the certificate must carry. Every host holds the same certificate, so it
+    /// vouches for membership of the cluster rather than for an address.
+    pub const PEER_NAME: &str = "peer.conclave.internal";
+
+    pub fn from_pem(authority: &[u8], certificate: &[u8], key: &[u8]) -> Result<Self, TlsError> {
+        let mut roots = RootCertStore::empty();
+        for root in CertificateDer::pem_slice_iter(authority) {
+            roots.add(root?)?;
+        }
+        let roots = Arc::new(roots);
+        let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<Vec<_>, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(key)?;
+        #[allow(deprecated, reason = "it lacks post-quantum key exchange, but builds anywhere")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, key)?;
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub(crate) fn peer_name() -> ServerName<'static> {
+        ServerName::try_from(Self::PEER_NAME).expect("the peer name is a valid DNS name")
+    }
+}

@@ -1,0 +1,270 @@
+//! How a connection starts.
+//!
+//! ```text
+//! caller: "CONCLAVE" version:u16 purpose:u8 tls:u8 cluster:u64 nonce:16    (the greeting)
+//! callee: "CONCLAVE" version:u16 verdict:u8 nonce:16                       (the challenge)
+//!         -- the TLS handshake, if both want it --
+//! caller: HMAC(secret, "caller" greeting challenge)
+//! callee: verdict:u8 HMAC(secret, "callee" greeting challenge)
+//! ```
+//!
+//! The first two messages are in the clear and keep their shape in every version, so that any
+//! mismatch gets a clear error rather than a failure to decrypt or decode.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use conclave_runtime::{Runtime, Stream};
+use conclave_types::ClusterId;
+use ring::hmac;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{Connection, Credentials, Error, Tls};
+
+/// Raised whenever any message between cluster processes changes incompatibly.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+const MAGIC: &[u8; 8] = b"CONCLAVE";
+const GREETING_BYTES: usize = 36;
+const CHALLENGE_BYTES: usize = 27;
+const PROOF_BYTES: usize = 32;
+const WELCOME: u8 = 0;
+
+/// For each stage of a handshake. Callers that must act sooner add a timeout of their own.
+const DEADLINE: Duration = Duration::from_secs(10);
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Purpose {
+    DiskControl = 1,
+    DiskData = 2,
+    Mesh = 3,
+    Admin = 4,
+    Heartbeat = 5,
+}
+
+/// Why two processes will not talk to each other. Both ends get the same reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[repr(u8)]
+pub enum Refusal {
+    #[error("the peer is not a Conclave process")]
+    NotConclave = 1,
+    #[error("the peer speaks another version of the cluster protocol")]
+    OtherVersion = 2,
+    #[error("the peer belongs to another cluster")]
+    OtherCluster = 3,
+    #[error("that address serves something else")]
+    OtherPurpose = 4,
+    #[error("one end requires TLS and the other does not")]
+    TlsMismatch = 5,
+    #[error("the two ends do not hold the same cluster secret")]
+    WrongSecret = 6,
+}
+
+impl Refusal {
+    fn check(verdict: u8) -> Result<(), Self> {
+        if verdict == WELCOME {
+            return Ok(());
+        }
+        let known = [
+            Self::NotConclave,
+            Self::OtherCluster,
+            Self::OtherPurpose,
+            Self::TlsMismatch,
+            Self::WrongSecret,
+        ];
+        Err(known.into_iter().find(|&it| it as u8 == verdict).unwrap_or(Self::OtherVersion))
+    }
+}
+
+/// Connects to `address` ("host:port") and authenticates both ends.
+pub async fn connect(
+    runtime: &Runtime,
+    credentials: &Credentials,
+    address: &str,
+    purpose: Purpose,
+) -> Result<Connection, Error> {
+    within_deadline(runtime, async {
+        let mut stream = runtime.connect(address).await?;
+        let greeting = greeting(runtime, credentials, purpose);
+        stream.write_all(&greeting).await?;
+        let mut challenge = [0; CHALLENGE_BYTES];
+        stream.read_exact(&mut challenge).await?;
+        Refusal::check(after_version(&challenge)?.get_u8())?;
+
+        let transcript = [&greeting[..], &challenge].concat();
+        match &credentials.tls {
+            None => prove_as_caller(stream, credentials, &transcript).await.map(Connection::plain),
+            Some(tls) => {
+                let stream = tls.connector.connect(Tls::peer_name(), stream).await?;
+                prove_as_caller(stream.into(), credentials, &transcript)
+                    .await
+                    .map(Connection::encrypted)
+            }
+        }
+    })
+    .await
+}
+
+/// Authenticates both ends of a stream that a listener accepted.
+pub async fn accept(
+    runtime: &Runtime,
+    credentials: &Credentials,
+    stream: Stream,
+    purpose: Purpose,
+) -> Result<Connection, Error> {
+    let incoming = Incoming::greet(runtime, credentials, stream, &[purpose]).await?;
+    incoming.authenticate(runtime, credentials).await
+}
+
+/// A caller that has said what it wants, and has proved nothing yet. For a listener that serves
+/// several purposes on different threads.
+pub struct Incoming {
+    stream: Stream,
+    greeting: [u8; GREETING_BYTES],
+    purpose: Purpose,
+}
+
+impl Incoming {
+    /// Reads the caller's greeting, and turns it away unless it wants one of `served`.
+    pub async fn greet(
+        runtime: &Runtime,
+        credentials: &Credentials,
+        mut stream: Stream,
+        served: &[Purpose],
+    ) -> Result<Self, Error> {
+        within_deadline(runtime, async {
+            let mut greeting = [0; GREETING_BYTES];
+            stream.read_exact(&mut greeting).await?;
+            match judge(&greeting, credentials, served) {
+                Ok(purpose) => Ok(Self { stream, greeting, purpose }),
+                Err(refusal) => {
+                    stream.write_all(&challenge(runtime, refusal as u8)).await?;
+                    Err(refusal.into())
+                }
+            }
+        })
+        .await
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    /// Hands the socket to the thread behind `runtime`.
+    pub fn move_to(self, runtime: &Runtime) -> Result<Self, Error> {
+        Ok(Self { stream: runtime.adopt(self.stream)?, ..self })
+    }
+
+    /// Finishes the handshake.
+    pub async fn authenticate(
+        self,
+        runtime: &Runtime,
+        credentials: &Credentials,
+    ) -> Result<Connection, Error> {
+        let Self { mut stream, greeting, .. } = self;
+        within_deadline(runtime, async {
+            let challenge = challenge(runtime, WELCOME);
+            stream.write_all(&challenge).await?;
+            let transcript = [&greeting[..], &challenge].concat();
+            match &credentials.tls {
+                None => {
+                    prove_as_callee(stream, credentials, &transcript).await.map(Connection::plain)
+                }
+                Some(tls) => {
+                    let stream = tls.acceptor.accept(stream).await?;
+                    prove_as_callee(stream.into(), credentials, &transcript)
+                        .await
+                        .map(Connection::encrypted)
+                }
+            }
+        })
+        .await
+    }
+}
+
+async fn within_deadline<T>(
+    runtime: &Runtime,
+    stage: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    runtime.timeout(DEADLINE, stage).await.unwrap_or(Err(Error::TimedOut))
+}
+
+fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> Vec<u8> {
+    let mut fields = vec![purpose as u8, u8::from(credentials.tls.is_some())];
+    fields.put_u64_le(credentials.cluster().0);
+    opening(runtime, &fields)
+}
+
+fn challenge(runtime: &Runtime, verdict: u8) -> Vec<u8> {
+    opening(runtime, &[verdict])
+}
+
+fn opening(runtime: &Runtime, fields: &[u8]) -> Vec<u8> {
+    let mut message = MAGIC.to_vec();
+    message.put_u16_le(PROTOCOL_VERSION);
+    message.put_slice(fields);
+    message.put_u64_le(runtime.random());
+    message.put_u64_le(runtime.random());
+    message
+}
+
+fn after_version(opening: &[u8]) -> Result<&[u8], Refusal> {
+    let mut rest = opening.strip_prefix(MAGIC).ok_or(Refusal::NotConclave)?;
+    if rest.get_u16_le() == PROTOCOL_VERSION { Ok(rest) } else { Err(Refusal::OtherVersion) }
+}
+
+fn judge(
+    greeting: &[u8; GREETING_BYTES],
+    credentials: &Credentials,
+    served: &[Purpose],
+) -> Result<Purpose, Refusal> {
+    let mut fields = after_version(greeting)?;
+    let (purpose, tls) = (fields.get_u8(), fields.get_u8());
+    if ClusterId(fields.get_u64_le()) != credentials.cluster() {
+        return Err(Refusal::OtherCluster);
+    }
+    if tls != u8::from(credentials.tls.is_some()) {
+        return Err(Refusal::TlsMismatch);
+    }
+    served.iter().copied().find(|&it| it as u8 == purpose).ok_or(Refusal::OtherPurpose)
+}
+
+async fn prove_as_caller<S: AsyncRead + AsyncWrite + Unpin>(
+    mut stream: S,
+    credentials: &Credentials,
+    transcript: &[u8],
+) -> Result<S, Error> {
+    let proof = hmac::sign(&credentials.key, &[b"caller", transcript].concat());
+    stream.write_all(proof.as_ref()).await?;
+    stream.flush().await?;
+
+    let mut answer = [0; 1 + PROOF_BYTES];
+    stream.read_exact(&mut answer).await?;
+    Refusal::check(answer[0])?;
+    hmac::verify(&credentials.key, &[b"callee", transcript].concat(), &answer[1..])
+        .map_err(|_| Refusal::WrongSecret)?;
+    Ok(stream)
+}
+
+async fn prove_as_callee<S: AsyncRead + AsyncWrite + Unpin>(
+    mut stream: S,
+    credentials: &Credentials,
+    transcript: &[u8],
+) -> Result<S, Error> {
+    let mut proof = [0; PROOF_BYTES];
+    stream.read_exact(&mut proof).await?;
+    let proved = hmac::verify(&credentials.key, &[b"caller", transcript].concat(), &proof).is_ok();
+
+    let mut answer = [0; 1 + PROOF_BYTES];
+    if proved {
+        let proof = hmac::sign(&credentials.key, &[b"callee", transcript].concat());
+        answer[1..].copy_from_slice(proof.as_ref());
+    } else {
+        answer[0] = Refusal::WrongSecret as u8;
+    }
+    stream.write_all(&answer).await?;
+    stream.flush().await?;
+    if proved { Ok(stream) } else { Err(Refusal::WrongSecret.into()) }
+}

@@ -1,0 +1,55 @@
+//! Authenticated, framed connections between the processes of a cluster.
+//!
+//! # Invariants
+//!
+//! 1. A [`Connection`] exists only once each end has proved that it holds the cluster's secret.
+//!    Each proof covers a fresh number from both ends and names who gives it, so it can be neither
+//!    replayed nor reflected.
+//! 2. Both ends speak the same protocol version, and agree on what the connection is for.
+//! 3. A stranger costs a fixed few bytes and a bounded time: the handshake has no length fields,
+//!    and has a deadline.
+//! 4. A frame arrives whole and in order, or the connection fails. Its length is checked against
+//!    the reader's limit before any memory is set aside for it.
+//!
+//! Without TLS, only the start of a connection is authenticated, and nothing is hidden. That suits
+//! loopback; on a network, give the [`Credentials`] a [`Tls`] identity.
+
+mod credentials;
+mod frame;
+mod handshake;
+mod outbox;
+
+use std::io;
+
+use conclave_types::codec::Malformed;
+
+pub use credentials::{Credentials, Secret, Tls, TlsError};
+pub use frame::{Connection, DEFAULT_FRAME_LIMIT, FrameReader, FrameWriter, append_frame};
+pub use handshake::{Incoming, PROTOCOL_VERSION, Purpose, Refusal, accept, connect};
+pub use outbox::Outbox;
+
+/// Why a connection could not be made, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error(transparent)]
+    Io(io::Error),
+    #[error("the peer did not finish the handshake in time")]
+    TimedOut,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("a message of {length} bytes exceeds the limit of {limit}")]
+    TooLarge { length: usize, limit: usize },
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
