@@ -24,6 +24,8 @@ bugs! {
     SkipFence,
     /// Heartbeats queue behind data instead of using their own lane.
     NoHeartbeatLane,
+    /// A disk takes five seconds over each heartbeat. The cluster must tolerate this one.
+    LateHeartbeats,
 
     // Storage.
 

@@ -40,6 +40,17 @@ pub trait BlockDevice: Send + Sync {
     /// Makes durable every write that had finished before this call.
     fn flush(&self) -> DeviceFuture<()>;
 
+    /// False only if the whole range surely reads as zeros.
+    fn holds_data(&self, _offset: u64, _length: u64) -> DeviceFuture<bool> {
+        Box::pin(async { Ok(true) })
+    }
+
+    /// A handle to the same storage whose operations never queue behind this handle's, if the
+    /// device can offer one.
+    fn separate_queue(&self) -> Option<Device> {
+        None
+    }
+
     /// Checks that a range is aligned and lies within the device.
     fn check_range(&self, offset: u64, length: u64) -> io::Result<()> {
         let block = conclave_types::BLOCK_SIZE as u64;

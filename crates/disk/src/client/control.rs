@@ -1,0 +1,132 @@
+//! The client for heartbeats, ballots and fences.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_runtime::{Runtime, Task};
+use conclave_transport::{Connection, Credentials, Purpose};
+use conclave_types::{DiskId, Member, codec};
+use serde::de::DeserializeOwned;
+
+use super::pipeline::{EndOnDrop, Pipeline};
+use super::{Dialer, Endpoint, Pending};
+use crate::protocol::{ControlRequest, DurableRequest, MemoryRequest};
+use crate::{
+    Ballot, BootId, Confirmation, Error, FenceRecord, Header, Settings, Slots, Stamp, Survey, Vote,
+};
+
+/// A connection to one disk's control lane, made when it is first needed and remade after a
+/// failure. Cheap to clone. It works while the disk is closed, and for a node that is no member.
+///
+/// Each method sends its request at once and never sends it again: when the connection fails, the
+/// requests on it fail with [`Error::Unreachable`] or [`Error::Silent`]. All are safe to repeat.
+/// Those answered from the disk's memory never wait behind durable ones.
+///
+/// A durable request names a boot of the disk. On any other it fails with [`Error::Rebooted`] and
+/// has no effect, so a disk that comes back keeps the evidence of how old it is.
+#[derive(Clone)]
+pub struct ControlClient(Arc<Inner>);
+
+struct Inner {
+    disk: DiskId,
+    pipeline: Pipeline<ControlRequest>,
+    _task: Task<()>,
+}
+
+impl ControlClient {
+    pub fn new(
+        runtime: &Runtime,
+        credentials: &Credentials,
+        endpoint: Endpoint,
+        settings: &Settings,
+    ) -> Self {
+        let disk = endpoint.disk;
+        let pipeline = Pipeline::new(runtime, settings);
+        let dialer = Dialer {
+            runtime: runtime.clone(),
+            credentials: credentials.clone(),
+            endpoint,
+            settings: settings.clone(),
+        };
+        let task = runtime.spawn_owned(serve(dialer, EndOnDrop(pipeline.clone())));
+        Self(Arc::new(Inner { disk, pipeline, _task: task }))
+    }
+
+    pub fn disk(&self) -> DiskId {
+        self.0.disk
+    }
+
+    pub fn header(&self) -> Pending<Header> {
+        self.ask_memory(MemoryRequest::Header)
+    }
+
+    pub fn survey(&self) -> Pending<Survey> {
+        self.ask_memory(MemoryRequest::Survey)
+    }
+
+    /// Puts `payload` in the slot of `member`'s node, and reads every slot. The slot is left alone
+    /// if the member has been fenced, or a higher incarnation has written to it.
+    pub fn beat(&self, member: Member, payload: Bytes) -> Pending<Slots> {
+        self.ask_memory(MemoryRequest::Beat { member, payload })
+    }
+
+    pub fn confirm(&self, member: Member) -> Pending<Confirmation> {
+        self.ask_memory(MemoryRequest::Confirm { member })
+    }
+
+    /// Installs `record`, then opens the disk for data if `open`. On success the record is durable,
+    /// and no write of any other member will land. [`Error::Superseded`] promises as much of a
+    /// newer record, and opens nothing.
+    pub fn fence(&self, boot: BootId, record: FenceRecord, open: bool) -> Pending<Header> {
+        self.ask_durably(boot, DurableRequest::Fence { record, open })
+    }
+
+    /// See [`Register::prepare`](crate::Register::prepare).
+    pub fn prepare(&self, boot: BootId, ballot: Ballot, base: Bytes) -> Pending<Vote> {
+        self.ask_durably(boot, DurableRequest::Prepare { ballot, base })
+    }
+
+    /// See [`Register::accept`](crate::Register::accept).
+    pub fn accept(&self, boot: BootId, ballot: Ballot, value: Bytes) -> Pending<Vote> {
+        self.ask_durably(boot, DurableRequest::Accept { ballot, value })
+    }
+
+    /// Raises each of the header's two stamps to at least the one given.
+    pub fn raise_stamps(&self, boot: BootId, stamp: Stamp, recorded: Stamp) -> Pending<Header> {
+        self.ask_durably(boot, DurableRequest::RaiseStamps { stamp, recorded })
+    }
+
+    fn ask_memory<T: DeserializeOwned>(&self, request: MemoryRequest) -> Pending<T> {
+        self.0.pipeline.submit(ControlRequest::Memory(request), Bytes::new(), decode)
+    }
+
+    fn ask_durably<T: DeserializeOwned>(
+        &self,
+        boot: BootId,
+        request: DurableRequest,
+    ) -> Pending<T> {
+        self.0.pipeline.submit(ControlRequest::Durable(boot, request), Bytes::new(), decode)
+    }
+}
+
+fn decode<T: DeserializeOwned>(payload: Bytes) -> Result<T, Error> {
+    Ok(codec::decode(&payload).map_err(conclave_transport::Error::from)?)
+}
+
+async fn serve(dialer: Dialer, pipeline: EndOnDrop<ControlRequest>) {
+    let pipeline = &pipeline.0;
+    loop {
+        pipeline.wanted().await;
+        let error = match connect(&dialer).await {
+            Ok(connection) => pipeline.run(connection, dialer.settings.control_silence).await,
+            Err(error) => error,
+        };
+        pipeline.fail_waiting(&error);
+    }
+}
+
+async fn connect(dialer: &Dialer) -> Result<Connection, Error> {
+    let mut connection = dialer.dial(Purpose::DiskControl).await?;
+    dialer.in_time(connection.writer.send(&dialer.endpoint.disk)).await??;
+    Ok(connection)
+}

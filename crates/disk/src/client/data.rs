@@ -1,0 +1,186 @@
+//! The client for blocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::{Durability, Runtime, Task};
+use conclave_transport::{Connection, Credentials, Purpose};
+use conclave_types::{DiskId, Member};
+use parking_lot::Mutex;
+
+use super::pipeline::{EndOnDrop, Pipeline};
+use super::{Dialer, Endpoint, Pending};
+use crate::protocol::{ClientId, DataRequest, Hello};
+use crate::{BootId, Error, MAX_TRANSFER, Priority, Settings};
+
+const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
+
+/// One member's access to the blocks of one boot of one disk. Cheap to clone.
+///
+/// Each method sends its request at once. Offsets and lengths are whole blocks. Requests that are
+/// outstanding together take effect in any order.
+///
+/// The client reconnects and sends again by itself, and waits while the disk is unreachable, closed
+/// or has not heard of the member yet. So a request ends only with the disk's answer, with
+/// [`Error::Overloaded`], or when the client ends: by [`DataClient::close`], or because the disk
+/// has [rebooted](Error::Rebooted) or [fenced](Error::Revoked) the member. Whoever cannot wait for
+/// ever watches [`DataClient::silent_for`].
+///
+/// A member has one live client for a disk at a time: a new one displaces the one before.
+#[derive(Clone)]
+pub struct DataClient(Arc<Inner>);
+
+struct Inner {
+    disk: DiskId,
+    boot: BootId,
+    lanes: [Pipeline<DataRequest>; 3],
+    tasks: Mutex<Vec<Task<()>>>,
+}
+
+impl DataClient {
+    pub fn new(
+        runtime: &Runtime,
+        credentials: &Credentials,
+        endpoint: Endpoint,
+        member: Member,
+        boot: BootId,
+        settings: &Settings,
+    ) -> Self {
+        let (disk, client) = (endpoint.disk, ClientId(runtime.random()));
+        let lanes = Priority::ALL.map(|_| Pipeline::new(runtime, settings));
+        let dialer = Dialer {
+            runtime: runtime.clone(),
+            credentials: credentials.clone(),
+            endpoint,
+            settings: settings.clone(),
+        };
+        let tasks = Priority::ALL.map(|priority| {
+            let hello = Hello { disk, boot, member, client, priority };
+            let lane = EndOnDrop(lanes[priority as usize].clone());
+            runtime.spawn_owned(serve(dialer.clone(), hello, lane))
+        });
+        Self(Arc::new(Inner { disk, boot, lanes, tasks: Mutex::new(tasks.into()) }))
+    }
+
+    pub fn disk(&self) -> DiskId {
+        self.0.disk
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.0.boot
+    }
+
+    /// Reads at most [`MAX_TRANSFER`] bytes. They share their memory with other answers, so copy
+    /// what is kept for long.
+    pub fn read(&self, offset: u64, length: usize, priority: Priority) -> Pending<Bytes> {
+        let request = DataRequest::Read { offset, length: length as u64 };
+        self.lane(priority).submit(request, Bytes::new(), Ok)
+    }
+
+    /// Writes at most [`MAX_TRANSFER`] bytes. Each block lands whole or not at all.
+    pub fn write(
+        &self,
+        offset: u64,
+        data: Bytes,
+        durability: Durability,
+        priority: Priority,
+    ) -> Pending<()> {
+        if data.len() > MAX_TRANSFER {
+            return Pending::failed(Error::too_large("a write", data.len() as u64, MAX_TRANSFER));
+        }
+        let request = DataRequest::Write { offset, durable: durability == Durability::Durable };
+        self.lane(priority).submit(request, data, |_| Ok(()))
+    }
+
+    /// Durably makes a range of any length read as zeros.
+    pub fn zero(&self, offset: u64, length: u64, priority: Priority) -> Pending<()> {
+        self.lane(priority).submit(DataRequest::Zero { offset, length }, Bytes::new(), |_| Ok(()))
+    }
+
+    /// Makes durable every write, by any member, that this boot of the disk answered before now.
+    pub fn flush(&self, priority: Priority) -> Pending<()> {
+        self.lane(priority).submit(DataRequest::Flush, Bytes::new(), |_| Ok(()))
+    }
+
+    /// False only if the whole range, of any length, surely reads as zeros.
+    pub fn holds_data(&self, offset: u64, length: u64, priority: Priority) -> Pending<bool> {
+        let request = DataRequest::HoldsData { offset, length };
+        self.lane(priority).submit(request, Bytes::new(), |answer| Ok(answer[..] != [0]))
+    }
+
+    /// Waits until every request made before this call has ended, even those whose futures were
+    /// dropped. Writes that ended because the client was closed may yet land.
+    pub fn drain(&self) -> impl Future<Output = ()> + Send + use<> {
+        let marks = self.0.lanes.clone().map(|lane| (lane.next_id(), lane));
+        async move {
+            for (mark, lane) in marks {
+                lane.passed(mark).await;
+            }
+        }
+    }
+
+    /// Waits until the disk has accepted this client. From then on, no write of the member's
+    /// earlier, closed clients can land.
+    pub async fn ready(&self) -> Result<(), Error> {
+        for lane in &self.0.lanes {
+            lane.connected().await?;
+        }
+        Ok(())
+    }
+
+    /// For how long requests have been waiting with no sign of life. It stays below about twice
+    /// [`Settings::keepalive`] however deep the queue, as long as the device gets work done.
+    pub fn silent_for(&self) -> Duration {
+        self.0.lanes.iter().map(Pipeline::silent_for).max().unwrap_or_default()
+    }
+
+    /// Fails every outstanding and later request with [`Error::ClientClosed`].
+    pub fn close(&self) {
+        for lane in &self.0.lanes {
+            lane.end(Error::ClientClosed);
+        }
+        self.0.tasks.lock().clear();
+    }
+
+    /// Why this client has ended, if it has noticed that it has.
+    pub fn ended(&self) -> Option<Error> {
+        self.0.lanes.iter().find_map(Pipeline::ended)
+    }
+
+    fn lane(&self, priority: Priority) -> &Pipeline<DataRequest> {
+        &self.0.lanes[priority as usize]
+    }
+}
+
+async fn serve(dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
+    let (lane, settings) = (&lane.0, &dialer.settings);
+    let mut pause = FIRST_RECONNECT_PAUSE;
+    loop {
+        let error = match connect(&dialer, &hello).await {
+            Ok(connection) => {
+                pause = FIRST_RECONNECT_PAUSE;
+                let error = lane.run(connection, settings.data_silence).await;
+                dialer.runtime.probe("disk: a data session was lost");
+                error
+            }
+            Err(error) => error,
+        };
+        if matches!(error, Error::Rebooted | Error::Revoked(_) | Error::WrongDisk { .. }) {
+            return lane.end(error);
+        }
+        tracing::debug!(disk = %hello.disk, ?hello.priority, %error, "reconnecting");
+        dialer.runtime.sleep(pause).await;
+        pause = (pause * 2).min(settings.reconnect_pause);
+    }
+}
+
+async fn connect(dialer: &Dialer, hello: &Hello) -> Result<Connection, Error> {
+    let mut connection = dialer.dial(Purpose::DiskData).await?;
+    let greeting = async {
+        connection.writer.send(hello).await?;
+        connection.reader.receive::<Result<(), Error>>().await
+    };
+    dialer.in_time(greeting).await???;
+    Ok(connection)
+}

@@ -1,0 +1,45 @@
+//! The disk server and its clients.
+//!
+//! A disk server is as dumb as a disk in a storage network: it reads, writes and zeroes blocks for
+//! the members that its fence record admits, and keeps a small vote area. It knows nothing of files
+//! or pages, and never talks to another disk. A [`DataClient`] moves blocks; a [`ControlClient`]
+//! does everything else.
+//!
+//! # Invariants
+//!
+//! 1. The disk durably holds the newest [`FenceRecord`] that it has acknowledged. It refuses an
+//!    older one, a different one with the same epoch, and one that would readmit a member that an
+//!    earlier record dropped.
+//! 2. Once a fence is acknowledged, no write of a member outside it lands. A request's member is
+//!    checked, and the request counted as in flight, under one lock as it goes to the device. A
+//!    fence takes that lock to revoke, then waits for the count to reach zero.
+//! 3. Once a member's new session is open, no write of the sessions that it replaces lands. So a
+//!    request that is sent again cannot be overtaken by its own earlier copy.
+//! 4. Within one [`BootId`], reads see every finished write. The disk draws a new boot id whenever
+//!    it may have lost one: at each start, and after the device fails a write or a flush. It is
+//!    then closed to data until someone who has seen that boot id opens it.
+//! 5. Control requests never wait behind data. They have their own connections, thread and device
+//!    queue, and the data that a fence must wait for is bounded by the [`Settings`]' queue depths.
+//! 6. Whatever the control lane has acknowledged as durable is in two checksummed copies, written
+//!    one after the other, so neither a torn write nor one damaged copy can take back a fence or a
+//!    promise.
+//!
+//! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
+//! use after a restart, and no safety argument rests on one.
+
+mod client;
+mod error;
+mod protocol;
+mod server;
+mod settings;
+mod vocabulary;
+
+pub use client::{ControlClient, DataClient, Endpoint, Pending};
+pub use conclave_runtime::Durability;
+pub use error::{Error, StartError};
+pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
+pub use settings::Settings;
+pub use vocabulary::{
+    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, MAX_NODES, MAX_RECORD_BYTES,
+    MAX_SLOT_BYTES, MAX_TRANSFER, Priority, Register, Slot, Slots, Stamp, Survey, VolumeId, Vote,
+};

@@ -1,0 +1,101 @@
+//! The messages between a disk and its clients.
+//!
+//! A control connection starts with the [`DiskId`] that the client expects. A data connection
+//! starts with a [`Hello`], answered by a `Result<(), Error>`. After that each request is a frame
+//! of a [`RequestId`], the request and any payload; each answer is a frame of a [`Reply`] and any
+//! payload. Answers come in any order.
+
+use bytes::Bytes;
+use conclave_transport::Outbox;
+use conclave_types::codec::{self, Malformed};
+use conclave_types::{DiskId, Member, number_type};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, BootId, Error, FenceRecord, Priority, Stamp};
+
+number_type! {
+    /// Pairs an answer with its request.
+    RequestId(u64)
+}
+
+number_type! {
+    /// Drawn at random for each data client, so that a disk can tell it from its predecessors.
+    ClientId(u64)
+}
+
+/// Asks for a data session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub disk: DiskId,
+    pub boot: BootId,
+    pub member: Member,
+    pub client: ClientId,
+    pub priority: Priority,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum DataRequest {
+    Read { offset: u64, length: u64 },
+    Write { offset: u64, durable: bool },
+    Zero { offset: u64, length: u64 },
+    Flush,
+    HoldsData { offset: u64, length: u64 },
+}
+
+/// Each is described at its method of [`crate::ControlClient`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ControlRequest {
+    Memory(MemoryRequest),
+    /// Has no effect on any other boot of the disk.
+    Durable(BootId, DurableRequest),
+}
+
+/// Answered at once, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MemoryRequest {
+    Header,
+    Survey,
+    Beat { member: Member, payload: Bytes },
+    Confirm { member: Member },
+}
+
+/// Answered once its effect would survive a power cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum DurableRequest {
+    Fence { record: FenceRecord, open: bool },
+    Prepare { ballot: Ballot, base: Bytes },
+    Accept { ballot: Ballot, value: Bytes },
+    RaiseStamps { stamp: Stamp, recorded: Stamp },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done(RequestId),
+    Failed(RequestId, Error),
+    /// The device is getting work done, though none of this connection's has finished yet.
+    Working,
+}
+
+/// Queues a frame of `head` followed by `payload`.
+pub(crate) fn send(outbox: &Outbox, head: &impl Serialize, payload: &[u8]) {
+    outbox.push(|buffer| {
+        codec::encode_into(head, buffer);
+        buffer.extend_from_slice(payload);
+    });
+}
+
+/// Queues the answer to a request.
+pub(crate) fn answer(outbox: &Outbox, id: RequestId, outcome: Result<impl AsRef<[u8]>, Error>) {
+    match outcome {
+        Ok(payload) => send(outbox, &Reply::Done(id), payload.as_ref()),
+        Err(error) => send(outbox, &Reply::Failed(id, error), &[]),
+    }
+}
+
+/// Splits a frame into its head and its payload.
+pub(crate) fn split<T: DeserializeOwned>(mut frame: Bytes) -> Result<(T, Bytes), Malformed> {
+    let (head, rest) = codec::decode_prefix(&frame)?;
+    let head_length = frame.len() - rest.len();
+    Ok((head, frame.split_off(head_length)))
+}

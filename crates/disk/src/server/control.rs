@@ -1,0 +1,320 @@
+//! The control lane: the header, fences and the vote area.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::{Bug, Instant, Runtime};
+use conclave_transport::{Connection, FrameReader, Outbox};
+use conclave_types::codec::encode;
+use conclave_types::{DiskId, Epoch, Member, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::Event;
+use super::gate::Gate;
+use super::superblock::{State, Superblock, check_member, check_size};
+use crate::protocol::{self, ControlRequest, DurableRequest, MemoryRequest, Reply, RequestId};
+use crate::{
+    Ballot, BootId, Error, FenceRecord, Header, MAX_RECORD_BYTES, MAX_SLOT_BYTES, Register,
+    Settings, Slot, Slots, Survey, Vote,
+};
+
+/// Beyond this many unanswered durable requests, more are turned away.
+const MAX_SLOW_REQUESTS: usize = 1024;
+
+const PLANTED_BEAT_DELAY: Duration = Duration::from_secs(5);
+
+pub(super) struct ControlLane {
+    runtime: Runtime,
+    settings: Settings,
+    gate: Gate,
+    /// Held from reading the state until its successor is durable.
+    superblock: tokio::sync::Mutex<Superblock>,
+    memory: Mutex<Memory>,
+    slow_requests: Arc<Semaphore>,
+}
+
+struct Memory {
+    /// What is durable.
+    state: Arc<State>,
+    /// The newest record whose fence is complete. It lags `state` while writes drain.
+    fenced: Option<FenceRecord>,
+    beats: BTreeMap<NodeId, Beat>,
+    /// When the write of the superblock that is under way began.
+    storing_since: Option<Instant>,
+}
+
+struct Beat {
+    member: Member,
+    payload: Bytes,
+    arrived: Instant,
+    connected: Arc<AtomicBool>,
+}
+
+impl ControlLane {
+    pub fn new(
+        runtime: Runtime,
+        settings: Settings,
+        gate: Gate,
+        superblock: Superblock,
+        state: State,
+    ) -> Self {
+        let memory = Memory {
+            fenced: state.record.clone(),
+            state: Arc::new(state),
+            beats: BTreeMap::new(),
+            storing_since: None,
+        };
+        Self {
+            runtime,
+            settings,
+            gate,
+            superblock: tokio::sync::Mutex::new(superblock),
+            memory: Mutex::new(memory),
+            slow_requests: Arc::new(Semaphore::new(MAX_SLOW_REQUESTS)),
+        }
+    }
+
+    pub async fn serve(
+        self: Arc<Self>,
+        connection: Connection,
+    ) -> Result<(), conclave_transport::Error> {
+        let (outbox, connected) = (Outbox::default(), Arc::new(AtomicBool::new(true)));
+        let result = tokio::select! {
+            biased;
+            result = self.read_requests(connection.reader, &outbox, &connected) => result,
+            result = outbox.run(connection.writer) => result,
+        };
+        connected.store(false, Ordering::Relaxed);
+        outbox.close();
+        result
+    }
+
+    async fn read_requests(
+        self: &Arc<Self>,
+        mut reader: FrameReader,
+        outbox: &Outbox,
+        connected: &Arc<AtomicBool>,
+    ) -> Result<(), conclave_transport::Error> {
+        let expected = self.runtime.timeout(self.settings.connect_timeout, reader.receive()).await;
+        let expected: DiskId = expected.map_err(io::Error::from)??;
+        let found = self.header().disk;
+        loop {
+            outbox.room().await;
+            let (id, request) = reader.receive().await?;
+            while self.runtime.planted(Bug::NoHeartbeatLane) && self.header().counters.in_flight > 0
+            {
+                self.runtime.sleep(self.settings.keepalive).await;
+            }
+            match request {
+                _ if expected != found => {
+                    outbox.send(&Reply::Failed(id, Error::WrongDisk { expected, found }));
+                }
+                ControlRequest::Memory(request @ MemoryRequest::Beat { .. })
+                    if self.runtime.planted(Bug::LateHeartbeats) =>
+                {
+                    let (lane, connected) = (self.clone(), connected.clone());
+                    self.answer_later(outbox, id, async move {
+                        lane.runtime.sleep(PLANTED_BEAT_DELAY).await;
+                        lane.answer_from_memory(request, &connected)
+                    });
+                }
+                ControlRequest::Memory(request) => {
+                    protocol::answer(outbox, id, self.answer_from_memory(request, connected));
+                }
+                ControlRequest::Durable(boot, request) => {
+                    self.answer_later(outbox, id, self.clone().answer_durably(boot, request));
+                }
+            }
+        }
+    }
+
+    /// Runs `answer` as a task of its own: a change must be seen through if the connection goes.
+    fn answer_later(
+        &self,
+        outbox: &Outbox,
+        id: RequestId,
+        answer: impl Future<Output = Result<Vec<u8>, Error>> + Send + 'static,
+    ) {
+        let Ok(place) = self.slow_requests.clone().try_acquire_owned() else {
+            return outbox.send(&Reply::Failed(id, Error::Overloaded));
+        };
+        let outbox = outbox.clone();
+        self.runtime.spawn(async move {
+            protocol::answer(&outbox, id, answer.await);
+            drop(place);
+        });
+    }
+
+    fn answer_from_memory(
+        &self,
+        request: MemoryRequest,
+        connected: &Arc<AtomicBool>,
+    ) -> Result<Vec<u8>, Error> {
+        Ok(match request {
+            MemoryRequest::Header => encode(&self.header()),
+            MemoryRequest::Survey => encode(&self.survey()),
+            MemoryRequest::Beat { member, payload } => {
+                encode(&self.beat(member, payload, connected)?)
+            }
+            MemoryRequest::Confirm { member } => encode(&self.gate.confirm(member)),
+        })
+    }
+
+    async fn answer_durably(
+        self: Arc<Self>,
+        boot: BootId,
+        request: DurableRequest,
+    ) -> Result<Vec<u8>, Error> {
+        match request {
+            DurableRequest::Fence { record, open } => {
+                self.fence(boot, record).await?;
+                if open {
+                    self.gate.open(boot)?;
+                }
+                Ok(encode(&self.header()))
+            }
+            DurableRequest::Prepare { ballot, base } => {
+                self.vote(boot, Register::prepare, ballot, base).await.map(|vote| encode(&vote))
+            }
+            DurableRequest::Accept { ballot, value } => {
+                self.vote(boot, Register::accept, ballot, value).await.map(|vote| encode(&vote))
+            }
+            DurableRequest::RaiseStamps { stamp, recorded } => {
+                let raise = |state: &mut State| {
+                    state.stamp = stamp.max(state.stamp);
+                    state.recorded = recorded.max(state.recorded);
+                    Ok(())
+                };
+                self.change(boot, raise).await?;
+                Ok(encode(&self.header()))
+            }
+        }
+    }
+
+    pub fn header(&self) -> Header {
+        self.header_of(&self.memory.lock())
+    }
+
+    fn header_of(&self, memory: &Memory) -> Header {
+        let (label, status) = (memory.state.label, self.gate.status());
+        let storing_for = memory.storing_since.map(|since| self.runtime.now() - since);
+        Header {
+            disk: label.disk,
+            volume: label.volume,
+            boot: status.boot,
+            open: status.open,
+            capacity: label.capacity,
+            epoch: memory.fenced.as_ref().map(|record| record.epoch),
+            stamp: memory.state.stamp,
+            recorded: memory.state.recorded,
+            refused_writes: status.refused_writes,
+            stalled_for: self.gate.stalled_for().max(storing_for.unwrap_or_default()),
+            counters: status.counters,
+        }
+    }
+
+    fn slots_of(&self, memory: &Memory) -> Vec<Slot> {
+        let now = self.runtime.now();
+        let slot = |beat: &Beat| Slot {
+            member: beat.member,
+            payload: beat.payload.clone(),
+            age: now - beat.arrived,
+            connected: beat.connected.load(Ordering::Relaxed),
+        };
+        memory.beats.values().map(slot).collect()
+    }
+
+    fn survey(&self) -> Survey {
+        let memory = self.memory.lock();
+        Survey {
+            header: self.header_of(&memory),
+            record: memory.fenced.clone(),
+            register: memory.state.register.clone(),
+            slots: self.slots_of(&memory),
+        }
+    }
+
+    fn beat(
+        &self,
+        member: Member,
+        payload: Bytes,
+        connected: &Arc<AtomicBool>,
+    ) -> Result<Slots, Error> {
+        check_member(member)?;
+        check_size("a heartbeat", &payload, MAX_SLOT_BYTES)?;
+        let mut memory = self.memory.lock();
+        let replaced = memory.beats.get(&member.node).is_some_and(|beat| beat.member > member);
+        if !replaced && !self.gate.is_revoked(member) {
+            let (arrived, connected) = (self.runtime.now(), connected.clone());
+            memory.beats.insert(member.node, Beat { member, payload, arrived, connected });
+        }
+        Ok(Slots { header: self.header_of(&memory), slots: self.slots_of(&memory) })
+    }
+
+    async fn fence(&self, boot: BootId, record: FenceRecord) -> Result<(), Error> {
+        let installed = self.change(boot, |state| state.install(record)).await;
+        if !matches!(installed, Ok(()) | Err(Error::Superseded { .. })) {
+            return installed;
+        }
+        // Read before the drain: whoever this record drops has been shut out by now.
+        let held = self.memory.lock().state.record.clone().expect("a record was installed");
+        self.gate.drain_revoked().await;
+        let mut memory = self.memory.lock();
+        if memory.fenced.as_ref().is_none_or(|fenced| fenced.epoch < held.epoch) {
+            let disk = memory.state.label.disk;
+            tracing::info!(epoch = %held.epoch, members = held.members.len(), "fenced");
+            self.runtime.observe(|| Event::Fenced { disk, record: held.clone() });
+            memory.fenced = Some(held);
+        }
+        installed
+    }
+
+    async fn vote(
+        &self,
+        boot: BootId,
+        rule: fn(&mut Register, Option<Epoch>, Ballot, Bytes) -> bool,
+        ballot: Ballot,
+        bytes: Bytes,
+    ) -> Result<Vote, Error> {
+        check_size("a ballot", &bytes, MAX_RECORD_BYTES)?;
+        let cast = |state: &mut State| {
+            let fenced = state.epoch();
+            Ok((rule(&mut state.register, fenced, ballot, bytes), state.register.clone()))
+        };
+        let (granted, register) = self.change(boot, cast).await?;
+        Ok(Vote { header: self.header(), granted, register })
+    }
+
+    /// Applies `change` to the state, and returns once the result is durable.
+    async fn change<T>(
+        &self,
+        boot: BootId,
+        change: impl FnOnce(&mut State) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut superblock = self.superblock.lock().await;
+        if self.gate.status().boot != boot {
+            return Err(Error::Rebooted);
+        }
+        let before = self.memory.lock().state.clone();
+        let mut after = State::clone(&before);
+        let result = change(&mut after)?;
+        if after == *before {
+            return Ok(result);
+        }
+        // Revoking need not wait for the device, and starts the drain sooner. Admitting must wait.
+        self.gate.revoke(&after);
+        self.memory.lock().storing_since = Some(self.runtime.now());
+        let stored = superblock.store(&after).await;
+        let mut memory = self.memory.lock();
+        memory.storing_since = None;
+        stored.map_err(|error| self.gate.device_failed(&error, true))?;
+        self.gate.admit(&after);
+        memory.state = Arc::new(after);
+        Ok(result)
+    }
+}

@@ -1,0 +1,166 @@
+//! The disk server.
+
+mod control;
+mod data;
+mod gate;
+mod superblock;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::{Listener, Runtime, Scope, Stream};
+use conclave_transport::{Credentials, Incoming, Purpose};
+use conclave_types::{BLOCK_SIZE, DiskId, Member};
+use tokio::sync::Semaphore;
+
+use self::control::ControlLane;
+use self::data::DataLane;
+use self::gate::Gate;
+pub use self::superblock::RESERVED_BYTES;
+use self::superblock::{Label, Superblock};
+use crate::{FenceRecord, Header, Settings, StartError, VolumeId};
+
+/// Beyond this many unfinished handshakes, callers are hung up on.
+const MAX_HANDSHAKES: usize = 1024;
+
+/// How long to leave a listener alone after it fails, as it does when descriptors run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+
+/// Which disk to serve, and where.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub disk: DiskId,
+    /// As "host:port".
+    pub listen: String,
+    /// A block device or a file.
+    pub path: PathBuf,
+    /// A missing file is created sparse, with room for this many bytes of data.
+    pub capacity: u64,
+}
+
+/// What a disk server shows the simulator's checkers.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The device has finished with a write, or with zeroing if there is no `data`.
+    Written { disk: DiskId, member: Member, offset: u64, length: u64, data: Option<Bytes> },
+    /// A fence is complete.
+    Fenced { disk: DiskId, record: FenceRecord },
+}
+
+/// A running disk server. It stops when this is dropped.
+pub struct DiskServer {
+    address: String,
+    control: Arc<ControlLane>,
+    _scope: Scope,
+}
+
+impl DiskServer {
+    /// Serves data on `runtime`, and everything else on a thread of its own. A blank device is
+    /// labelled as this disk of this cluster.
+    pub async fn start(
+        runtime: &Runtime,
+        credentials: &Credentials,
+        config: Config,
+        settings: &Settings,
+    ) -> Result<Self, StartError> {
+        let scope = runtime.scope();
+        let runtime = scope.runtime();
+        let device =
+            runtime.open_device(&config.path, Some(RESERVED_BYTES + config.capacity)).await?;
+        let (size, needed) = (device.size(), RESERVED_BYTES + BLOCK_SIZE as u64);
+        if size < needed {
+            return Err(StartError::TooSmall { size, needed });
+        }
+        // What the last run left in the device's cache will be read, so it must not vanish later.
+        device.flush().await?;
+        let blank = Label {
+            cluster: credentials.cluster(),
+            disk: config.disk,
+            volume: VolumeId(runtime.random()),
+            capacity: size - size % BLOCK_SIZE as u64 - RESERVED_BYTES,
+        };
+        let control_queue = device.separate_queue().unwrap_or_else(|| device.clone());
+        let (superblock, state) = Superblock::open(control_queue, blank).await?;
+
+        let control_runtime = runtime.dedicated("control");
+        let listener = control_runtime
+            .listen(&config.listen)
+            .map_err(|source| StartError::Listen { address: config.listen, source })?;
+        let gate = Gate::new(&runtime, &state);
+        let data =
+            DataLane::new(runtime.clone(), settings.clone(), state.label, device, gate.clone());
+        let control =
+            ControlLane::new(control_runtime.clone(), settings.clone(), gate, superblock, state);
+        let door = Arc::new(Door {
+            credentials: credentials.clone(),
+            control_runtime: control_runtime.clone(),
+            data_runtime: runtime,
+            control: Arc::new(control),
+            data: Arc::new(data),
+            handshakes: Semaphore::new(MAX_HANDSHAKES),
+        });
+        let (address, control) = (listener.address().to_owned(), door.control.clone());
+        control_runtime.spawn(door.accept_all(listener));
+        Ok(Self { address, control, _scope: scope })
+    }
+
+    /// The "host:port" that the server listens on.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn header(&self) -> Header {
+        self.control.header()
+    }
+}
+
+/// Authenticates callers, and hands each to its lane's thread.
+struct Door {
+    credentials: Credentials,
+    control_runtime: Runtime,
+    data_runtime: Runtime,
+    control: Arc<ControlLane>,
+    data: Arc<DataLane>,
+    handshakes: Semaphore,
+}
+
+impl Door {
+    async fn accept_all(self: Arc<Self>, listener: Listener) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, peer)) => self.control_runtime.spawn(self.clone().serve(stream, peer)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.control_runtime.sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(self: Arc<Self>, stream: Stream, peer: String) {
+        use conclave_transport::Error::{Closed, Io};
+        match self.route(stream).await {
+            Ok(()) | Err(Closed) => {}
+            Err(Io(error)) => tracing::debug!(peer, %error, "a connection broke"),
+            Err(error) => tracing::warn!(peer, %error, "hung up on a caller"),
+        }
+    }
+
+    async fn route(&self, stream: Stream) -> Result<(), conclave_transport::Error> {
+        let Ok(handshake) = self.handshakes.try_acquire() else { return Ok(()) };
+        let (runtime, credentials) = (&self.control_runtime, &self.credentials);
+        let served = [Purpose::DiskControl, Purpose::DiskData];
+        let incoming = Incoming::greet(runtime, credentials, stream, &served).await?;
+        if incoming.purpose() == Purpose::DiskControl {
+            let connection = incoming.authenticate(runtime, credentials).await?;
+            drop(handshake);
+            return self.control.clone().serve(connection).await;
+        }
+        let connection =
+            incoming.move_to(&self.data_runtime)?.authenticate(runtime, credentials).await?;
+        drop(handshake);
+        self.data_runtime.spawn_owned(self.data.clone().serve(connection)).await.unwrap_or(Ok(()))
+    }
+}

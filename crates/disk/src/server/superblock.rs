@@ -1,0 +1,246 @@
+//! What a disk durably knows about itself, and how that is laid out.
+//!
+//! ```text
+//! 0        copy 0:  "CONCLDSK" checksum:u32 version:u32 sequence:u64 length:u32 State
+//! 256 KiB  copy 1:  the same
+//! 512 KiB  unused
+//! 1 MiB    the blocks that the data lane addresses
+//! ```
+//!
+//! Numbers are little-endian. The checksum is the CRC-32C of everything after it.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes};
+use conclave_runtime::{Device, Durability};
+use conclave_types::{BLOCK_SIZE, ClusterId, DiskId, Epoch, Incarnation, Member, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, FenceRecord, MAX_NODES, MAX_RECORD_BYTES, Register, Stamp, StartError, VolumeId,
+};
+
+/// How much of the start of its device a disk keeps for itself.
+pub const RESERVED_BYTES: u64 = 1 << 20;
+
+const MAGIC: &[u8; 8] = b"CONCLDSK";
+const FORMAT_VERSION: u32 = 1;
+const COPY_BYTES: usize = 256 << 10;
+const PREFIX_BYTES: usize = 28;
+const CHECKED_FROM: usize = 12;
+
+// A record, a base and a value, and under 64 bytes for each node in all the lists together.
+const _: () = assert!(3 * MAX_RECORD_BYTES + 64 * MAX_NODES as usize + BLOCK_SIZE <= COPY_BYTES);
+
+/// Fixed when a blank device is first used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Label {
+    pub cluster: ClusterId,
+    pub disk: DiskId,
+    pub volume: VolumeId,
+    pub capacity: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct State {
+    pub label: Label,
+    pub stamp: Stamp,
+    pub recorded: Stamp,
+    pub record: Option<FenceRecord>,
+    pub revoked: Revoked,
+    pub register: Register,
+}
+
+/// For each node, the lowest incarnation that has not been fenced.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Revoked(BTreeMap<NodeId, Incarnation>);
+
+impl Revoked {
+    pub fn contains(&self, member: Member) -> bool {
+        self.0.get(&member.node).is_some_and(|&lowest| member.incarnation < lowest)
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        for (&node, &lowest) in &other.0 {
+            self.revoke_below(node, lowest);
+        }
+    }
+
+    fn revoke_below(&mut self, node: NodeId, incarnation: Incarnation) {
+        let lowest = self.0.entry(node).or_default();
+        *lowest = incarnation.max(*lowest);
+    }
+}
+
+impl State {
+    pub fn blank(label: Label) -> Self {
+        Self {
+            label,
+            stamp: Stamp::default(),
+            recorded: Stamp::default(),
+            record: None,
+            revoked: Revoked::default(),
+            register: Register::default(),
+        }
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.record.as_ref().map(|record| record.epoch)
+    }
+
+    pub fn members(&self) -> &[Member] {
+        self.record.as_ref().map_or(&[], |record| &record.members)
+    }
+
+    pub fn install(&mut self, record: FenceRecord) -> Result<(), Error> {
+        check_record(&record)?;
+        match &self.record {
+            Some(held) if *held == record => return Ok(()),
+            Some(held) if held.epoch > record.epoch => {
+                return Err(Error::Superseded { epoch: held.epoch });
+            }
+            Some(held) if held.epoch == record.epoch => {
+                return Err(Error::Conflict { epoch: held.epoch });
+            }
+            _ => {}
+        }
+        if let Some(&member) = record.members.iter().find(|&&it| self.revoked.contains(it)) {
+            return Err(Error::Resurrection(member));
+        }
+        for dropped in self.record.iter().flat_map(|held| &held.members) {
+            if !record.members.contains(dropped) {
+                self.revoked.revoke_below(dropped.node, dropped.incarnation.next());
+            }
+        }
+        for &Member { node, incarnation } in &record.members {
+            self.revoked.revoke_below(node, incarnation);
+        }
+        self.stamp = self.stamp.max(Stamp { epoch: record.epoch, count: 0 });
+        self.record = Some(record);
+        Ok(())
+    }
+}
+
+pub(super) fn check_size(what: &str, bytes: &[u8], limit: usize) -> Result<(), Error> {
+    if bytes.len() > limit {
+        Err(Error::too_large(what, bytes.len() as u64, limit))
+    } else {
+        Ok(())
+    }
+}
+
+pub(super) fn check_member(member: Member) -> Result<(), Error> {
+    if member.node.0 > MAX_NODES || member.incarnation.0 == u64::MAX {
+        return Err(Error::Invalid(format!("member {member} is out of range")));
+    }
+    Ok(())
+}
+
+fn check_record(record: &FenceRecord) -> Result<(), Error> {
+    check_size("a record", &record.payload, MAX_RECORD_BYTES)?;
+    for (index, &member) in record.members.iter().enumerate() {
+        check_member(member)?;
+        if record.members[..index].iter().any(|earlier| earlier.node == member.node) {
+            return Err(Error::Invalid(format!("the record names node {} twice", member.node)));
+        }
+    }
+    Ok(())
+}
+
+/// The two copies of a [`State`] on a device.
+pub(super) struct Superblock {
+    device: Device,
+    sequence: u64,
+    /// The copy to overwrite first: the one that may be stale or torn, if either is.
+    weaker: usize,
+}
+
+impl Superblock {
+    /// Reads the newest sound copy and repairs the other, or writes `blank` to a blank device.
+    pub async fn open(device: Device, blank: Label) -> Result<(Self, State), StartError> {
+        let reserved = device.read(0, RESERVED_BYTES as usize).await?;
+        let mut superblock = Self { device, sequence: 0, weaker: 0 };
+        if reserved.iter().all(|&byte| byte == 0) {
+            // Claims the space now, so that a full file system cannot stop a fence later.
+            superblock
+                .device
+                .write(0, reserved.slice(..2 * COPY_BYTES), Durability::Durable)
+                .await?;
+            let state = State::blank(blank);
+            superblock.store(&state).await?;
+            return Ok((superblock, state));
+        }
+
+        let copies = [&reserved[..COPY_BYTES], &reserved[COPY_BYTES..2 * COPY_BYTES]];
+        let [first, second] = [decode(copies[0])?, decode(copies[1])?];
+        let sequences = [&first, &second].map(|copy| copy.as_ref().map(|(sequence, _)| *sequence));
+        superblock.weaker = usize::from(sequences[1] < sequences[0]);
+        let Some((sequence, state)) = (if superblock.weaker == 0 { second } else { first }) else {
+            let was_ours = copies.iter().any(|copy| copy.starts_with(MAGIC));
+            return Err(if was_ours { StartError::Damaged } else { StartError::NotBlank });
+        };
+        check_label(&state.label, &blank)?;
+        superblock.sequence = sequence;
+        if sequences[0] != sequences[1] {
+            superblock.store(&state).await?;
+        }
+        Ok((superblock, state))
+    }
+
+    /// Durably writes both copies. If this fails, the device holds `state` or the one before it.
+    pub async fn store(&mut self, state: &State) -> io::Result<()> {
+        self.sequence += 1;
+        let copy = encode(self.sequence, state);
+        for _ in 0..2 {
+            let offset = (self.weaker * COPY_BYTES) as u64;
+            self.device.write(offset, copy.clone(), Durability::Durable).await?;
+            self.weaker = 1 - self.weaker;
+        }
+        Ok(())
+    }
+}
+
+fn check_label(found: &Label, expected: &Label) -> Result<(), StartError> {
+    if found.cluster != expected.cluster {
+        return Err(StartError::OtherCluster);
+    }
+    if found.disk != expected.disk {
+        return Err(StartError::OtherDisk { expected: expected.disk, found: found.disk });
+    }
+    if found.capacity > expected.capacity {
+        let [size, needed] = [expected, found].map(|label| label.capacity + RESERVED_BYTES);
+        return Err(StartError::TooSmall { size, needed });
+    }
+    Ok(())
+}
+
+fn encode(sequence: u64, state: &State) -> Bytes {
+    let body = codec::encode(state);
+    let mut copy = MAGIC.to_vec();
+    copy.put_u32_le(0);
+    copy.put_u32_le(FORMAT_VERSION);
+    copy.put_u64_le(sequence);
+    copy.put_u32_le(body.len() as u32);
+    copy.put_slice(&body);
+    let checksum = crc32c::crc32c(&copy[CHECKED_FROM..]);
+    copy[MAGIC.len()..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
+    copy.resize(copy.len().next_multiple_of(BLOCK_SIZE), 0);
+    assert!(copy.len() <= COPY_BYTES, "the disk's state has outgrown its place");
+    copy.into()
+}
+
+/// The sequence number and state of a copy, or nothing if it is absent or damaged.
+fn decode(copy: &[u8]) -> Result<Option<(u64, State)>, StartError> {
+    let Some(mut rest) = copy.strip_prefix(MAGIC) else { return Ok(None) };
+    let (checksum, version) = (rest.get_u32_le(), rest.get_u32_le());
+    let (sequence, length) = (rest.get_u64_le(), rest.get_u32_le() as usize);
+    let checked = copy.get(CHECKED_FROM..PREFIX_BYTES + length);
+    if checked.map(crc32c::crc32c) != Some(checksum) {
+        return Ok(None);
+    }
+    if version != FORMAT_VERSION {
+        return Err(StartError::UnknownVersion(version));
+    }
+    Ok(codec::decode(&rest[..length]).ok().map(|state| (sequence, state)))
+}

@@ -1,0 +1,55 @@
+//! Timeouts and sizes.
+
+use std::time::Duration;
+
+use crate::Priority;
+
+/// The timeouts and sizes of disk servers and their clients. None of them affects safety.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many requests of each [`Priority`] the server lets go to the device at once. A large
+    /// request counts once for every 128 KiB. Their sum bounds what a fence has to wait for.
+    pub redo_depth: u32,
+    pub read_depth: u32,
+    pub background_depth: u32,
+    /// How often a busy server tells a waiting client that its device is still getting work done.
+    pub keepalive: Duration,
+    /// For making a connection, handshake included.
+    pub connect_timeout: Duration,
+    /// The longest pause between a data client's attempts to connect.
+    pub reconnect_pause: Duration,
+    /// A data connection is replaced when requests have waited this long with no sign of life.
+    pub data_silence: Duration,
+    /// Control requests fail when they have waited this long with no sign of life.
+    pub control_silence: Duration,
+    /// A client's limits on unanswered requests, for each connection.
+    pub backlog_requests: usize,
+    pub backlog_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            redo_depth: 32,
+            read_depth: 32,
+            background_depth: 8,
+            keepalive: Duration::from_millis(200),
+            connect_timeout: Duration::from_secs(3),
+            reconnect_pause: Duration::from_millis(100),
+            data_silence: Duration::from_secs(3),
+            control_silence: Duration::from_secs(10),
+            backlog_requests: 1 << 16,
+            backlog_bytes: 256 << 20,
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn depth(&self, priority: Priority) -> u32 {
+        match priority {
+            Priority::Redo => self.redo_depth,
+            Priority::Read => self.read_depth,
+            Priority::Background => self.background_depth,
+        }
+    }
+}
