@@ -1,0 +1,99 @@
+//! The contents of a simulated device: what is stored, and what is only cached.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use conclave_types::BLOCK_SIZE;
+use rand::Rng;
+
+static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+
+/// A copy of a device's contents, from [`crate::Drive::snapshot`].
+#[derive(Clone, Default)]
+pub struct Snapshot(pub(crate) BTreeMap<u64, Bytes>);
+
+/// Blocks by number. Those that are absent hold zeros.
+#[derive(Default)]
+pub(crate) struct Medium {
+    stored: BTreeMap<u64, Bytes>,
+    /// Each block's versions since it was last stored, oldest first, with their serial numbers.
+    cached: BTreeMap<u64, Vec<(u64, Bytes)>>,
+}
+
+pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u64> {
+    offset / BLOCK_SIZE as u64..(offset + length).div_ceil(BLOCK_SIZE as u64)
+}
+
+impl Medium {
+    pub(crate) fn from_snapshot(snapshot: Snapshot) -> Self {
+        Self { stored: snapshot.0, cached: BTreeMap::new() }
+    }
+
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        let mut blocks = self.stored.clone();
+        blocks.extend(self.cached.keys().map(|&number| (number, self.block(number))));
+        Snapshot(blocks)
+    }
+
+    fn block(&self, number: u64) -> Bytes {
+        let cached =
+            self.cached.get(&number).and_then(|versions| versions.last()).map(|(_, bytes)| bytes);
+        cached.or_else(|| self.stored.get(&number)).cloned().unwrap_or(Bytes::from_static(&ZEROS))
+    }
+
+    pub(crate) fn read(&self, blocks: Range<u64>) -> Bytes {
+        if blocks.end == blocks.start + 1 {
+            return self.block(blocks.start);
+        }
+        let mut bytes = Vec::with_capacity((blocks.end - blocks.start) as usize * BLOCK_SIZE);
+        blocks.for_each(|number| bytes.extend_from_slice(&self.block(number)));
+        bytes.into()
+    }
+
+    pub(crate) fn cache(&mut self, number: u64, serial: u64, block: &[u8]) {
+        self.cached.entry(number).or_default().push((serial, Bytes::copy_from_slice(block)));
+    }
+
+    pub(crate) fn store(&mut self, number: u64, block: &[u8]) {
+        self.cached.remove(&number);
+        if block == ZEROS {
+            self.stored.remove(&number);
+        } else {
+            self.stored.insert(number, Bytes::copy_from_slice(block));
+        }
+    }
+
+    /// The blocks of the range that may hold something. One may be named twice.
+    pub(crate) fn used(&self, blocks: Range<u64>) -> impl Iterator<Item = u64> {
+        let stored = self.stored.range(blocks.clone()).map(|(&number, _)| number);
+        stored.chain(self.cached.range(blocks).map(|(&number, _)| number))
+    }
+
+    /// Zeroes the blocks of the range for which `lands` is true.
+    pub(crate) fn zero(&mut self, blocks: Range<u64>, mut lands: impl FnMut() -> bool) {
+        let used: Vec<u64> = self.used(blocks).collect();
+        for number in used.into_iter().filter(|_| lands()) {
+            self.store(number, &ZEROS);
+        }
+    }
+
+    /// Stores the cached versions that are older than `serial`.
+    pub(crate) fn flush(&mut self, serial: u64) {
+        self.cached.retain(|&number, versions| {
+            let covered = versions.partition_point(|(written, _)| *written < serial);
+            if let Some((_, block)) = versions.drain(..covered).next_back() {
+                self.stored.insert(number, block);
+            }
+            !versions.is_empty()
+        });
+    }
+
+    /// Leaves each block at any one of the versions that it has had since it was last stored.
+    pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
+        for (number, mut versions) in std::mem::take(&mut self.cached) {
+            versions.truncate(random.random_range(0..=versions.len()));
+            self.stored.extend(versions.pop().map(|(_, block)| (number, block)));
+        }
+    }
+}

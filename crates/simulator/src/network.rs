@@ -1,0 +1,307 @@
+//! The network: connections as pairs of ordered pipes, over links that can be slowed or cut.
+//!
+//! As with TCP, a lost packet shows only as a delay, and what is sent over a cut link arrives after
+//! the repair unless the connection has been closed. A cut in one direction stops new connections
+//! both ways, but leaves the other direction of old ones working, which is the harder case.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::Instant;
+use conclave_types::{HashMap, HashSet};
+
+use crate::process::Status;
+use crate::state::{Event, State, wake};
+use crate::{Process, World};
+
+/// How long a sender may take to notice a lost packet and send it again.
+pub(crate) const RETRANSMISSION: Range<Duration> =
+    Duration::from_millis(1)..Duration::from_millis(200);
+
+/// How packets fare in one direction between two machines.
+#[derive(Clone, Debug)]
+pub struct LinkQuality {
+    pub delay: Range<Duration>,
+    /// The share of packets that are lost and sent again, holding up those behind them.
+    pub loss: f64,
+}
+
+impl Default for LinkQuality {
+    fn default() -> Self {
+        Self { delay: Duration::from_micros(20)..Duration::from_micros(300), loss: 0.0 }
+    }
+}
+
+/// One end of one connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct End {
+    pub(crate) connection: u64,
+    pub(crate) side: usize,
+}
+
+impl End {
+    pub(crate) fn peer(self) -> Self {
+        Self { side: 1 - self.side, ..self }
+    }
+}
+
+pub(crate) enum Segment {
+    Data(Bytes),
+    Finish,
+    Reset,
+}
+
+/// One end's socket, and what is on its way there.
+#[derive(Default)]
+pub(crate) struct Socket {
+    pub(crate) process: usize,
+    /// Oldest first. If it is not empty, either an arrival is scheduled or `stalled` is set.
+    approaching: VecDeque<(Instant, Segment)>,
+    stalled: bool,
+    pub(crate) received: VecDeque<Bytes>,
+    /// Bytes written to the peer that it has not yet read.
+    pub(crate) unread_by_peer: usize,
+    pub(crate) peer_finished: bool,
+    pub(crate) finished: bool,
+    pub(crate) reset: bool,
+    pub(crate) closed: bool,
+    pub(crate) halves_dropped: u8,
+    pub(crate) reader: Option<Waker>,
+    pub(crate) writer: Option<Waker>,
+}
+
+impl Socket {
+    fn wake_both(&mut self) {
+        wake(self.reader.take());
+        wake(self.writer.take());
+    }
+}
+
+pub(crate) struct Port {
+    pub(crate) process: usize,
+    /// The serial number of the listener, if there is one now.
+    pub(crate) listener: Option<u64>,
+    pub(crate) backlog: VecDeque<End>,
+    pub(crate) acceptor: Option<Waker>,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// A connection is forgotten once both ends have closed it.
+    connections: HashMap<u64, [Socket; 2]>,
+    pub(crate) ports: BTreeMap<String, Port>,
+    cuts: HashSet<(usize, usize)>,
+    qualities: HashMap<(usize, usize), LinkQuality>,
+}
+
+impl Network {
+    pub(crate) fn socket(&mut self, end: End) -> Option<&mut Socket> {
+        self.connections.get_mut(&end.connection).map(|sockets| &mut sockets[end.side])
+    }
+
+    /// The socket at `end`, if its owner may still use it.
+    pub(crate) fn usable(&mut self, end: End) -> io::Result<&mut Socket> {
+        let socket = self.socket(end).filter(|socket| !socket.closed && !socket.reset);
+        socket.ok_or(io::ErrorKind::ConnectionReset.into())
+    }
+
+    /// The ends for which `test(socket, peer)` holds.
+    fn ends_where(&self, test: impl Fn(&Socket, &Socket) -> bool) -> Vec<End> {
+        let ends = self.connections.iter().flat_map(|(&connection, sockets)| {
+            let sides = (0..2).filter(|&side| test(&sockets[side], &sockets[1 - side]));
+            sides.map(move |side| End { connection, side })
+        });
+        ends.collect()
+    }
+}
+
+impl State {
+    pub(crate) fn is_reachable(&self, from: usize, to: usize) -> bool {
+        !self.network.cuts.contains(&(from, to)) && self.processes[to].status != Status::PoweredOff
+    }
+
+    pub(crate) fn packet_delay(&mut self, from: usize, to: usize) -> Duration {
+        let quality =
+            self.network.qualities.get(&(from, to)).unwrap_or(&self.settings.link).clone();
+        let resend =
+            if self.chance(quality.loss) { self.draw(RETRANSMISSION) } else { Duration::ZERO };
+        self.draw(quality.delay) + resend
+    }
+
+    /// Makes a connection, and returns the client's end.
+    pub(crate) fn open_connection(&mut self, client: usize, server: usize) -> End {
+        let connection = self.serial();
+        let sockets = [client, server].map(|process| Socket { process, ..Socket::default() });
+        self.network.connections.insert(connection, sockets);
+        End { connection, side: 0 }
+    }
+
+    pub(crate) fn send(&mut self, from: End, segment: Segment) {
+        let Some(sockets) = self.network.connections.get(&from.connection) else { return };
+        let time = self.now
+            + self.packet_delay(sockets[from.side].process, sockets[from.peer().side].process);
+        let peer = self.network.socket(from.peer()).expect("the connection exists");
+        peer.approaching.push_back((time, segment));
+        if peer.approaching.len() == 1 {
+            self.schedule(time, Event::Arrival(from.peer()));
+        }
+    }
+
+    pub(crate) fn arrive(&mut self, end: End) {
+        let Some(sockets) = self.network.connections.get(&end.connection) else { return };
+        let reachable =
+            self.is_reachable(sockets[end.peer().side].process, sockets[end.side].process);
+        let now = self.now;
+        let socket = self.network.socket(end).expect("the connection exists");
+        socket.stalled = !reachable && !socket.approaching.is_empty();
+        if !reachable {
+            return;
+        }
+        let mut refused = false;
+        while let Some((_, segment)) = socket.approaching.pop_front_if(|(time, _)| *time <= now) {
+            match segment {
+                Segment::Data(_) if socket.closed || socket.reset => refused = true,
+                Segment::Data(bytes) => socket.received.push_back(bytes),
+                Segment::Finish => socket.peer_finished = true,
+                Segment::Reset => {
+                    socket.reset = true;
+                    socket.wake_both();
+                }
+            }
+        }
+        wake(socket.reader.take());
+        if let Some(&(time, _)) = socket.approaching.front() {
+            self.schedule(time, Event::Arrival(end));
+        }
+        if refused {
+            self.send(end, Segment::Reset);
+        }
+    }
+
+    /// Tries again whatever was held up by a cut link or a machine without power.
+    pub(crate) fn retransmit(&mut self) {
+        for end in self.network.ends_where(|socket, _| socket.stalled) {
+            self.network.socket(end).expect("it was just found").stalled = false;
+            let time = self.now + self.draw(RETRANSMISSION);
+            self.schedule(time, Event::Arrival(end));
+        }
+    }
+
+    pub(crate) fn close(&mut self, end: End) {
+        let Some(socket) = self.network.socket(end).filter(|socket| !socket.closed) else { return };
+        socket.closed = true;
+        socket.wake_both();
+        // As in TCP, closing with data unread resets the connection.
+        let farewell = if socket.received.is_empty() { Segment::Finish } else { Segment::Reset };
+        socket.received.clear();
+        if self.network.socket(end.peer()).is_some_and(|peer| peer.closed) {
+            self.network.connections.remove(&end.connection);
+        } else {
+            self.send(end, farewell);
+        }
+    }
+
+    pub(crate) fn close_port(&mut self, address: &str) {
+        let port = self.network.ports.get_mut(address).expect("ports are never forgotten");
+        port.listener = None;
+        wake(port.acceptor.take());
+        for end in std::mem::take(&mut port.backlog) {
+            self.close(end);
+        }
+    }
+
+    pub(crate) fn close_sockets_of(&mut self, process: usize) {
+        let ports = self.network.ports.iter().filter(|(_, port)| port.process == process);
+        for address in ports.map(|(address, _)| address.clone()).collect::<Vec<_>>() {
+            self.close_port(&address);
+        }
+        for end in self.network.ends_where(|socket, _| socket.process == process) {
+            self.close(end);
+        }
+    }
+
+    pub(crate) fn lose_packets_from(&mut self, process: usize) {
+        for end in self.network.ends_where(|_, peer| peer.process == process) {
+            let socket = self.network.socket(end).expect("it was just found");
+            socket.approaching.clear();
+            socket.stalled = false;
+            // A peer that is waiting for room would probe the window, and be reset after the reboot.
+            if socket.unread_by_peer > 0 {
+                self.send(end, Segment::Data(Bytes::new()));
+            }
+        }
+    }
+}
+
+impl World {
+    /// Stops all packets from `from` to `to`, but not the other way.
+    pub fn cut_one_way(&self, from: &Process, to: &Process) {
+        tracing::info!("the link from {from:?} to {to:?} is cut");
+        self.lock().network.cuts.insert((from.index, to.index));
+    }
+
+    /// Stops all packets between two processes.
+    pub fn cut(&self, one: &Process, other: &Process) {
+        self.cut_one_way(one, other);
+        self.cut_one_way(other, one);
+    }
+
+    /// Cuts every link between two groups.
+    pub fn partition(&self, one: &[Process], other: &[Process]) {
+        for (one, other) in one.iter().flat_map(|one| other.iter().map(move |other| (one, other))) {
+            self.cut(one, other);
+        }
+    }
+
+    /// Cuts a process off from every other that exists now.
+    pub fn isolate(&self, process: &Process) {
+        self.processes()
+            .iter()
+            .filter(|other| *other != process)
+            .for_each(|other| self.cut(process, other));
+    }
+
+    /// Changes the delay and loss of packets from `from` to `to`.
+    pub fn set_link_quality(&self, from: &Process, to: &Process, quality: LinkQuality) {
+        tracing::info!("the link from {from:?} to {to:?} now has {quality:?}");
+        self.lock().network.qualities.insert((from.index, to.index), quality);
+    }
+
+    /// Resets every connection between two processes, losing whatever was in flight or unread.
+    pub fn break_connections(&self, one: &Process, other: &Process) {
+        tracing::info!("the connections between {one:?} and {other:?} are reset");
+        let pairs = [(one.index, other.index), (other.index, one.index)];
+        let mut state = self.lock();
+        for end in
+            state.network.ends_where(|socket, peer| pairs.contains(&(socket.process, peer.process)))
+        {
+            let socket = state.network.socket(end).expect("it was just found");
+            socket.reset = true;
+            socket.wake_both();
+        }
+    }
+
+    /// Undoes cuts and changes of quality between two processes, both ways.
+    pub fn repair_link(&self, one: &Process, other: &Process) {
+        tracing::info!("the link between {one:?} and {other:?} is repaired");
+        let mut state = self.lock();
+        for pair in [(one.index, other.index), (other.index, one.index)] {
+            state.network.cuts.remove(&pair);
+            state.network.qualities.remove(&pair);
+        }
+        state.retransmit();
+    }
+
+    /// Repairs every link.
+    pub fn repair_network(&self) {
+        tracing::info!("the network is repaired");
+        let mut state = self.lock();
+        state.network.cuts.clear();
+        state.network.qualities.clear();
+        state.retransmit();
+    }
+}

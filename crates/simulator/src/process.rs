@@ -1,0 +1,253 @@
+//! Simulated processes. Each has a machine to itself, whose host name is the process's name.
+
+use std::fmt;
+use std::sync::Arc;
+use std::task::Wake;
+use std::time::Duration;
+
+use conclave_runtime::{Instant, Runtime};
+use futures::future::BoxFuture;
+use slab::Slab;
+
+use crate::World;
+use crate::executor::Task;
+use crate::host::SimulatedHost;
+use crate::state::{State, wake};
+
+/// One run of one process, from a start to a kill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Life {
+    pub(crate) process: usize,
+    pub(crate) number: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Status {
+    Running,
+    /// Only its dedicated threads run.
+    Hung,
+    Paused,
+    /// Its machine is up, and refuses connections.
+    Stopped,
+    /// Its machine is silent.
+    PoweredOff,
+}
+
+type Program = Arc<dyn Fn(Runtime) -> BoxFuture<'static, ()> + Send + Sync>;
+
+pub(crate) struct ProcessState {
+    pub(crate) name: Arc<str>,
+    pub(crate) status: Status,
+    /// The number of its present life or, if it has none, of its last.
+    pub(crate) lives: u32,
+    pub(crate) program: Option<Program>,
+    pub(crate) tasks: Slab<Arc<Task>>,
+    /// Tasks that became ready while it was paused or hung.
+    pub(crate) held_back: Vec<Arc<Task>>,
+    /// How far its monotonic clock is ahead of the world's.
+    pub(crate) clock_lead: Duration,
+    pub(crate) wall_clock_error_seconds: i64,
+}
+
+impl ProcessState {
+    pub(crate) fn new(name: &str, clock_lead: Duration) -> Self {
+        Self {
+            name: name.into(),
+            status: Status::Stopped,
+            lives: 0,
+            program: None,
+            tasks: Slab::new(),
+            held_back: Vec::new(),
+            clock_lead,
+            wall_clock_error_seconds: 0,
+        }
+    }
+
+    fn is_alive(&self) -> bool {
+        matches!(self.status, Status::Running | Status::Hung | Status::Paused)
+    }
+
+    pub(crate) fn holds_back(&self, task: &Task) -> bool {
+        self.status == Status::Paused || (self.status == Status::Hung && !task.dedicated)
+    }
+}
+
+impl State {
+    pub(crate) fn is_alive(&self, life: Life) -> bool {
+        let process = &self.processes[life.process];
+        process.is_alive() && process.lives == life.number
+    }
+
+    pub(crate) fn clock_of(&self, process: usize) -> Instant {
+        self.now + self.processes[process].clock_lead
+    }
+
+    pub(crate) fn kill(&mut self, index: usize) {
+        let process = &mut self.processes[index];
+        if !process.is_alive() {
+            return;
+        }
+        process.status = Status::Stopped;
+        process.held_back.clear();
+        self.dead_tasks.extend(process.tasks.drain());
+        self.close_sockets_of(index);
+        self.close_devices_of(index);
+    }
+}
+
+/// A handle to a named process, which may be started, stopped and started again.
+#[derive(Clone)]
+pub struct Process {
+    pub(crate) world: World,
+    pub(crate) index: usize,
+}
+
+impl Process {
+    pub fn name(&self) -> Arc<str> {
+        self.world.lock().processes[self.index].name.clone()
+    }
+
+    /// Starts the process with `program` as its first task, and remembers the program for
+    /// [`Process::restart`] and [`World::heal`]. It lives until it is killed, even if that task ends.
+    pub fn start<F>(&self, program: impl Fn(Runtime) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let program: Program = Arc::new(move |runtime| Box::pin(program(runtime)));
+        let old = self.world.lock().processes[self.index].program.replace(program);
+        drop(old);
+        self.boot();
+    }
+
+    /// Begins a new life, with the remembered program if there is one, and returns its runtime.
+    pub fn boot(&self) -> Runtime {
+        self.announce("starts");
+        let mut state = self.world.lock();
+        let process = &mut state.processes[self.index];
+        assert!(!process.is_alive(), "{} is already running", process.name);
+        process.status = Status::Running;
+        process.lives += 1;
+        let program = process.program.clone();
+        state.retransmit();
+        drop(state);
+        let runtime = self.runtime();
+        if let Some(program) = program {
+            let own = runtime.clone();
+            runtime.spawn(async move { program(own).await });
+        }
+        runtime
+    }
+
+    /// The runtime of the present life. Once that life is over, nothing spawned on it runs.
+    pub fn runtime(&self) -> Runtime {
+        let life =
+            Life { process: self.index, number: self.world.lock().processes[self.index].lives };
+        Runtime::over(Arc::new(SimulatedHost { world: self.world.clone(), life, dedicated: false }))
+    }
+
+    /// Whether it has been started and not since killed. It may be paused.
+    pub fn is_alive(&self) -> bool {
+        self.world.lock().processes[self.index].is_alive()
+    }
+
+    /// Whether it is alive, and neither paused nor hung.
+    pub fn is_running(&self) -> bool {
+        self.world.lock().processes[self.index].status == Status::Running
+    }
+
+    /// Like `kill -9`. Peers see its sockets close. Its writes in flight land in part; those that
+    /// had finished stay in the machine's cache.
+    pub fn kill(&self) {
+        self.announce("is killed");
+        self.world.lock().kill(self.index);
+    }
+
+    /// Cuts the machine's power. Peers hear nothing, and unflushed blocks are kept or lost at random.
+    pub fn cut_power(&self) {
+        self.announce("loses power");
+        let mut state = self.world.lock();
+        state.kill(self.index);
+        state.processes[self.index].status = Status::PoweredOff;
+        state.lose_packets_from(self.index);
+        state.lose_cached_writes_of(self.index);
+    }
+
+    /// Kills it if it is alive, and starts it again.
+    pub fn restart(&self) -> Runtime {
+        if self.is_alive() {
+            self.kill();
+        }
+        self.boot()
+    }
+
+    /// Like `kill -STOP`. Its machine still accepts connections, buffers data and finishes writes.
+    pub fn pause(&self) {
+        self.announce("is paused");
+        self.set_status(Status::Paused);
+    }
+
+    /// Stops every task except those on [dedicated](Runtime::dedicated) threads.
+    pub fn hang(&self) {
+        self.announce("hangs");
+        self.set_status(Status::Hung);
+    }
+
+    /// Ends a pause or a hang.
+    pub fn resume(&self) {
+        self.announce("resumes");
+        self.set_status(Status::Running);
+    }
+
+    /// Moves its time of day, either way.
+    pub fn jump_wall_clock(&self, seconds: i64) {
+        self.announce("has its time of day changed");
+        self.world.lock().processes[self.index].wall_clock_error_seconds += seconds;
+    }
+
+    /// Moves its monotonic clock forwards, so that its timers fire early by everyone else's clock.
+    pub fn jump_monotonic_clock(&self, forwards: Duration) {
+        self.announce("has its monotonic clock moved forwards");
+        let mut state = self.world.lock();
+        state.processes[self.index].clock_lead += forwards;
+        for (_, timer) in
+            state.timers.iter_mut().filter(|(_, timer)| timer.life.process == self.index)
+        {
+            wake(timer.waker.take());
+        }
+    }
+
+    /// Resumes it, or starts it again if it is dead and has a program.
+    pub(crate) fn revive(&self) {
+        let has_program = self.world.lock().processes[self.index].program.is_some();
+        if self.is_alive() {
+            self.set_status(Status::Running);
+        } else if has_program {
+            self.boot();
+        }
+    }
+
+    fn set_status(&self, status: Status) {
+        let mut state = self.world.lock();
+        let process = &mut state.processes[self.index];
+        if process.is_alive() {
+            process.status = status;
+            process.held_back.drain(..).for_each(Wake::wake);
+        }
+    }
+
+    fn announce(&self, what: &str) {
+        tracing::info!("{self:?} {what}");
+    }
+}
+
+impl PartialEq for Process {
+    fn eq(&self, other: &Self) -> bool {
+        self.index == other.index
+    }
+}
+
+impl fmt::Debug for Process {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name())
+    }
+}
