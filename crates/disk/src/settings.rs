@@ -45,6 +45,19 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// For one of `servers` that share a device. Together they must leave room in its queue: a
+    /// full one gives no more throughput, and makes log writes and fences wait behind everything.
+    pub fn sharing_a_device(servers: u32) -> Self {
+        let alone = Self::default();
+        let share = |depth: u32, least| (depth * 4 / servers.max(1)).clamp(least, depth);
+        Self {
+            redo_depth: share(alone.redo_depth, 8),
+            read_depth: share(alone.read_depth, 6),
+            background_depth: share(alone.background_depth, 2),
+            ..alone
+        }
+    }
+
     pub(crate) fn depth(&self, priority: Priority) -> u32 {
         match priority {
             Priority::Redo => self.redo_depth,

@@ -180,7 +180,9 @@ impl Host for RealHost {
         path: &'a Path,
         create_size: Option<u64>,
     ) -> BoxFuture<'a, io::Result<Device>> {
-        Box::pin(async move { device::open(self.handle.clone(), path, create_size) })
+        let (handle, path) = (self.handle.clone(), path.to_owned());
+        let opening = self.handle.spawn_blocking(move || device::open(handle, &path, create_size));
+        Box::pin(async move { opening.await? })
     }
 
     fn planted(&self, bug: Bug) -> bool {

@@ -1,0 +1,107 @@
+//! The blocking operations on a file or block device.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, IoSlice, Seek};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
+use rustix::io::{Errno, ReadWriteFlags};
+
+use super::{Aligned, Direction, Transfer};
+use crate::Durability;
+
+const ZEROING_BYTES: u64 = 1 << 20;
+const LOCK_ATTEMPTS: u32 = 300;
+const LOCK_PAUSE: Duration = Duration::from_millis(10);
+
+pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u64)> {
+    let directory = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    if create_size.is_some() {
+        fs::create_dir_all(directory)?;
+    }
+    let mut options = OpenOptions::new();
+    let mut file =
+        options.read(true).write(true).create(create_size.is_some()).mode(0o600).open(path)?;
+    lock(&file)?;
+    // A file system without direct I/O is slower, and no less safe.
+    let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
+    let mut size = file.seek(io::SeekFrom::End(0))?;
+    if let (0, Some(create_size)) = (size, create_size) {
+        file.set_len(create_size)?;
+        file.sync_all()?;
+        File::open(directory)?.sync_all()?;
+        size = create_size;
+    }
+    Ok((file, size))
+}
+
+/// The writes of a killed process can outlive it in the kernel. They keep its open file alive, and
+/// with it this lock, so whoever gets the lock knows that they have all finished.
+fn lock(file: &File) -> io::Result<()> {
+    for _ in 0..LOCK_ATTEMPTS {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+            outcome => return Ok(outcome?),
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"))
+}
+
+pub(super) fn transfer(file: &File, transfer: Transfer) -> io::Result<Bytes> {
+    let Transfer { direction, offset, mut buffer } = transfer;
+    match direction {
+        Direction::Read => file.read_exact_at(buffer.bytes(), offset)?,
+        Direction::Write(Durability::Volatile) => file.write_all_at(buffer.bytes(), offset)?,
+        Direction::Write(Durability::Durable) => write_durably(file, buffer.bytes(), offset)?,
+    }
+    Ok(buffer.freeze())
+}
+
+fn write_durably(file: &File, mut data: &[u8], mut offset: u64) -> io::Result<()> {
+    while !data.is_empty() {
+        match rustix::io::pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(written) => (data, offset) = (&data[written..], offset + written as u64),
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn zero(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    // Making a hole stops all other I/O to the file, so it is worth looking first.
+    if holds_data(file, offset, length) {
+        let try_to =
+            |how| rustix::fs::fallocate(file, how | FallocateFlags::KEEP_SIZE, offset, length);
+        match try_to(FallocateFlags::PUNCH_HOLE).or_else(|error| match error {
+            Errno::OPNOTSUPP => try_to(FallocateFlags::ZERO_RANGE),
+            other => Err(other),
+        }) {
+            // A full file system may be unable to split an extent, and yet able to overwrite it.
+            Err(Errno::OPNOTSUPP | Errno::NOSPC) => write_zeros(file, offset, length)?,
+            outcome => outcome?,
+        }
+    }
+    file.sync_data()
+}
+
+fn write_zeros(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    let mut zeros = Aligned::zeroed(ZEROING_BYTES as usize);
+    for done in (0..length).step_by(ZEROING_BYTES as usize) {
+        let piece = ZEROING_BYTES.min(length - done) as usize;
+        file.write_all_at(&zeros.bytes()[..piece], offset + done)?;
+    }
+    Ok(())
+}
+
+pub(super) fn holds_data(file: &File, offset: u64, length: u64) -> bool {
+    match rustix::fs::seek(file, SeekFrom::Data(offset)) {
+        Ok(first_data) => first_data < offset + length,
+        // Anything but "only a hole from here on" means that the device cannot tell.
+        Err(error) => error != Errno::NXIO && length > 0,
+    }
+}
