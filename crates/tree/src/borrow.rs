@@ -1,0 +1,137 @@
+//! Reading runs of nodes without taking their locks.
+
+use conclave_pages::{Mode, PageCopy, PageId};
+use futures::future::try_join_all;
+
+use crate::announce::Boundary;
+use crate::find::{Descent, Search};
+use crate::key::Place;
+use crate::node::{Bearing, Node};
+use crate::{Forest, LeafCopy, Result, Side, TreeId, Want};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+/// A range of keys on one level of a tree, and the end to start from.
+#[derive(Clone, Copy)]
+pub(crate) struct Stretch<'a> {
+    pub tree: TreeId,
+    pub level: u8,
+    pub low: &'a [u8],
+    pub high: Option<&'a [u8]>,
+    pub direction: Direction,
+}
+
+impl<'a> Stretch<'a> {
+    fn first(&self) -> Want<'a> {
+        let (key, side) = match (self.direction, self.high) {
+            (Direction::Forward, _) => (self.low, Side::At),
+            (Direction::Backward, Some(high)) => (high, Side::Below),
+            (Direction::Backward, None) => (self.low, Side::Last),
+        };
+        Want::new(self.tree, key, side, Mode::Shared).on_level(self.level)
+    }
+
+    /// What is left after `node`, which covers the start.
+    fn after(self, node: Node<'a>) -> Option<Self> {
+        let rest = match self.direction {
+            Direction::Forward => Self { low: node.high()?, ..self },
+            Direction::Backward => Self { high: Some(node.low()), ..self },
+        };
+        rest.high.is_none_or(|high| rest.low < high).then_some(rest)
+    }
+
+    /// The children of `parent` that the stretch reaches, in its direction.
+    fn children(&self, parent: Node, count: usize) -> Vec<PageId> {
+        let index_of = |place: Place| match parent.covers(place) {
+            true => parent.child_index(place),
+            false if place.reaches(parent.low()) => parent.count() - 1,
+            false => 0,
+        };
+        let end =
+            self.high.map_or(Place::new(&[], Side::Last), |high| Place::new(high, Side::Below));
+        let children = (index_of(Place::at(self.low))..=index_of(end)).map(|at| parent.child(at));
+        match self.direction {
+            Direction::Forward => children.take(count).collect(),
+            Direction::Backward => children.rev().take(count).collect(),
+        }
+    }
+}
+
+impl Forest {
+    /// Copies of the leaves for the keys from `low` up to but not including `high`, beginning at the
+    /// end that `direction` starts from: at least one and at most `count`, fetched in parallel.
+    ///
+    /// Each was current at some instant during the call, and covers the place where the one before
+    /// it ends. After a merge it also covers keys before that place, which the caller must skip.
+    pub async fn borrow_leaves(
+        &self,
+        tree: TreeId,
+        low: &[u8],
+        high: Option<&[u8]>,
+        direction: Direction,
+        count: usize,
+    ) -> Result<Vec<LeafCopy>> {
+        let copies = self.borrow_nodes(Stretch { tree, level: 0, low, high, direction }, count);
+        Ok(copies.await?.into_iter().map(LeafCopy).collect())
+    }
+
+    pub(crate) async fn borrow_nodes(
+        &self,
+        stretch: Stretch<'_>,
+        count: usize,
+    ) -> Result<Vec<PageCopy>> {
+        let mut likely = self.likely_pages(stretch, count);
+        if likely.is_none() {
+            self.descend(stretch.first(), Descent::Hinted).await?;
+            likely = self.likely_pages(stretch, count);
+        }
+        let borrows = likely.into_iter().flatten().map(|page| self.pages().borrow(page));
+        let mut fetched = try_join_all(borrows.collect::<Vec<_>>()).await?;
+        fetched.reverse();
+
+        let mut copies: Vec<PageCopy> = Vec::with_capacity(fetched.len());
+        while copies.is_empty() || (!fetched.is_empty() && copies.len() < count) {
+            let last = copies.last().map(|copy| Node::new(copy.body()));
+            let Some(rest) = last.map_or(Some(stretch), |last| stretch.after(last)) else { break };
+            let want = rest.first();
+            let copy = match fetched.iter().rposition(|copy| want.found_in(copy.body()).is_some()) {
+                Some(index) => fetched.drain(index..).next().expect("the copy was just seen"),
+                None => self.borrow_node(want).await?,
+            };
+            copies.push(copy);
+        }
+        Ok(copies)
+    }
+
+    fn likely_pages(&self, stretch: Stretch, count: usize) -> Option<Vec<PageId>> {
+        let Stretch { tree, level, .. } = stretch;
+        self.0.hints.with_parent(tree, level, stretch.first().place(), |_, parent| {
+            let is_root = parent.node().level() <= level;
+            if is_root { vec![tree.root] } else { stretch.children(parent.node(), count) }
+        })
+    }
+
+    pub(crate) async fn borrow_node(&self, want: Want<'_>) -> Result<PageCopy> {
+        let mut search = Search::default();
+        let mut page = self.descend(want, Descent::Hinted).await?;
+        loop {
+            let copy = self.pages().borrow(page).await?;
+            page = match want.bearing(copy.body()) {
+                Bearing::Here(_) => return Ok(copy),
+                Bearing::Right(fence, right) if search.should_follow_link() => {
+                    let (tree, level, fence) = (want.tree, want.level(), fence.to_vec());
+                    self.crossed(Boundary { tree, level, fence }, page, right);
+                    right
+                }
+                Bearing::Right(..) | Bearing::Stray => {
+                    search.went_astray(want.tree)?;
+                    self.descend(want, Descent::Fresh).await?
+                }
+            };
+        }
+    }
+}

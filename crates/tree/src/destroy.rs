@@ -1,0 +1,141 @@
+//! Freeing all pages of a tree, in steps that anyone can resume.
+//!
+//! First the root is replaced with a list of the first node of each level. From then on a descent
+//! finds the tree destroyed. Then each level is freed from the left along its links, leaves first,
+//! and each record moves that level's start past what it frees. Someone with old hints may still
+//! split or merge nodes further right, but those stay linked, and are reached in their turn.
+
+use conclave_pages::{Body, PageId};
+use serde::{Deserialize, Serialize};
+
+use crate::key::Place;
+use crate::latches::{Changes, Latches};
+use crate::node::{Kind, Node};
+use crate::space::{SPACE_PAGE, Space, Stored};
+use crate::{Forest, Result, TreeId};
+
+/// What the root page holds while its tree is being freed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Condemned {
+    tree: TreeId,
+    /// For each level below the root, the first node that is left.
+    starts: Vec<Option<PageId>>,
+}
+
+impl Stored for Condemned {
+    const KIND: Kind = Kind::Condemned;
+}
+
+impl Condemned {
+    pub fn tree(&self) -> TreeId {
+        self.tree
+    }
+
+    fn of(body: &Body, tree: TreeId) -> Option<Self> {
+        Self::read(body).filter(|condemned| condemned.tree == tree)
+    }
+
+    /// The lowest level that is left, and its first node.
+    fn next(&self) -> Option<(usize, PageId)> {
+        self.starts.iter().enumerate().find_map(|(level, start)| Some((level, (*start)?)))
+    }
+}
+
+impl Forest {
+    /// Frees every page of `tree`, and then takes it off [`Forest::trees`]. It may be called again
+    /// after a failure, and by several instances at once. Whoever still uses the tree sees its last
+    /// contents, or gets [`Error::Destroyed`](crate::Error::Destroyed).
+    pub async fn destroy(&self, tree: TreeId) -> Result<()> {
+        assert!(tree != TreeId::ROOT, "the root tree is never destroyed");
+        // The level that is being freed, and a node above it whose children come next.
+        let mut guide = (usize::MAX, None);
+        loop {
+            let root = self.pages().borrow(tree.root).await?;
+            if let Some(root) = Node::of(root.body(), tree) {
+                self.condemn(root).await?;
+                continue;
+            }
+            let Some(condemned) = Condemned::of(root.body(), tree) else { break };
+            let mut pages = vec![SPACE_PAGE, tree.root];
+            if let Some((level, start)) = condemned.next() {
+                if guide.0 != level {
+                    guide = (level, condemned.starts.get(level + 1).copied().flatten());
+                }
+                pages.push(start);
+                pages.extend(self.nodes_after(tree, start, &mut guide.1).await?);
+            }
+            let free = |latches: &Latches, changes: &mut Changes| self.free(tree, latches, changes);
+            self.rewrite(&mut self.claim(), &pages, free).await?;
+        }
+        self.0.hints.forget(tree.root);
+        self.unregister(tree).await
+    }
+
+    /// Condemns the tree, unless it has changed in height since `root` was copied.
+    async fn condemn(&self, root: Node<'_>) -> Result<()> {
+        let (tree, height) = (root.tree(), root.level());
+        let mut starts = vec![None; height.into()];
+        let mut start = (height > 0).then(|| root.child(0));
+        for level in (0..starts.len()).rev() {
+            let Some(page) = start else { return Ok(()) };
+            starts[level] = Some(page);
+            if level > 0 {
+                let copy = self.pages().borrow(page).await?;
+                start = Node::of(copy.body(), tree).map(|node| node.child(0));
+            }
+        }
+        let condemned = Condemned { tree, starts };
+        self.rewrite(&mut self.claim(), &[tree.root], |latches, changes| {
+            if Node::of(latches.body(tree.root), tree).is_some_and(|root| root.level() == height) {
+                condemned.write(tree.root, changes);
+            }
+        })
+        .await
+    }
+
+    /// The pages that probably follow `start`, so that they can be fetched together. `guide` moves
+    /// along the level above.
+    async fn nodes_after(
+        &self,
+        tree: TreeId,
+        start: PageId,
+        guide: &mut Option<PageId>,
+    ) -> Result<Vec<PageId>> {
+        let start = self.pages().borrow(start).await?;
+        let Some(high) = Node::of(start.body(), tree).and_then(Node::high) else {
+            return Ok(Vec::new());
+        };
+        while let Some(page) = *guide {
+            let copy = self.pages().borrow(page).await?;
+            let parent = Node::of(copy.body(), tree).filter(|parent| parent.level() > 0);
+            match parent {
+                Some(parent) if parent.covers(Place::at(high)) => {
+                    let indexes = parent.child_index(Place::at(high))..parent.count();
+                    let indexes = indexes.take(self.0.settings.batch_pages);
+                    return Ok(indexes.map(|index| parent.child(index)).collect());
+                }
+                Some(parent) if parent.low() > high => break,
+                _ => *guide = parent.and_then(Node::next).map(|(_, right)| right),
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Frees nodes from the start of the lowest level for as long as they are latched, or the root
+    /// if no node is left.
+    fn free(&self, tree: TreeId, latches: &Latches, changes: &mut Changes) {
+        let Some(mut condemned) = Condemned::of(latches.body(tree.root), tree) else { return };
+        let (mut space, batch) = (Space::of(latches.body(SPACE_PAGE)), self.0.settings.batch_pages);
+        if let Some((level, _)) = condemned.next() {
+            while let Some(page) = condemned.starts[level].filter(|&page| latches.holds(page)) {
+                let node = Node::of(latches.body(page), tree).expect("links lead to live nodes");
+                condemned.starts[level] = node.next().map(|(_, right)| right);
+                space.free(page, batch, changes);
+            }
+            condemned.write(tree.root, changes);
+        } else {
+            space.free(tree.root, batch, changes);
+        }
+        space.write(SPACE_PAGE, changes);
+    }
+}

@@ -1,0 +1,267 @@
+//! From a key to the node that covers it.
+
+use std::sync::Arc;
+
+use conclave_pages::{Claim, Mode, PageId, ReadLatch};
+use futures::future::try_join_all;
+use smallvec::SmallVec;
+
+use crate::announce::{Boundary, News};
+use crate::hints::Hint;
+use crate::key::{Place, Side};
+use crate::node::{Bearing, Node};
+use crate::{Error, Forest, Leaf, Result, TreeId};
+
+/// Links followed without waiting, before a lookup counts as a miss.
+const MAX_CACHED_LINKS: usize = 16;
+
+/// A descent over fresh copies goes astray only if a merge overtakes it. If that happens so many
+/// times in a row, the tree is damaged.
+const MAX_STRAYS: u32 = 100;
+
+/// Asks for one leaf.
+#[derive(Clone, Copy, Debug)]
+pub struct Want<'a> {
+    pub tree: TreeId,
+    pub key: &'a [u8],
+    pub side: Side,
+    pub mode: Mode,
+    /// Where the leaf was last seen. That saves the descent, and works even if hints have been
+    /// evicted since. A wrong page costs only time.
+    pub near: Option<PageId>,
+    level: u8,
+}
+
+impl<'a> Want<'a> {
+    pub fn new(tree: TreeId, key: &'a [u8], side: Side, mode: Mode) -> Self {
+        Self { tree, key, side, mode, near: None, level: 0 }
+    }
+
+    #[must_use]
+    pub fn near(self, page: Option<PageId>) -> Self {
+        Self { near: page, ..self }
+    }
+
+    pub(crate) fn on_level(self, level: u8) -> Self {
+        Self { level, ..self }
+    }
+
+    pub(crate) fn level(&self) -> u8 {
+        self.level
+    }
+
+    pub(crate) fn place(&self) -> Place<'a> {
+        Place::new(self.key, self.side)
+    }
+
+    pub(crate) fn bearing<'b>(&self, body: &'b [u8]) -> Bearing<'b> {
+        Bearing::of(body, self.tree, self.level, self.place())
+    }
+
+    /// The node in `body`, if it is the wanted one.
+    pub(crate) fn found_in<'b>(&self, body: &'b [u8]) -> Option<Node<'b>> {
+        match self.bearing(body) {
+            Bearing::Here(node) => Some(node),
+            Bearing::Right(..) | Bearing::Stray => None,
+        }
+    }
+}
+
+/// What following cached pages came to.
+enum Trail<'a> {
+    Found(ReadLatch<'a>),
+    /// This page is the next to look at.
+    Uncached(PageId),
+    Stray,
+}
+
+/// How a search that has to wait for pages is going.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Search {
+    links: u32,
+    strays: u32,
+}
+
+impl Search {
+    /// Counts a link. A second one suggests a hint so old that replacing it is the shorter way.
+    pub fn should_follow_link(&mut self) -> bool {
+        self.links += 1;
+        self.links != 2
+    }
+
+    pub fn went_astray(&mut self, tree: TreeId) -> Result<()> {
+        self.strays += 1;
+        if self.strays > MAX_STRAYS {
+            return Err(Error::Damaged(format!("tree {tree} leads to a page that is not its own")));
+        }
+        Ok(())
+    }
+}
+
+/// Whether a descent may use the hints that it has, or must replace them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Descent {
+    Hinted,
+    Fresh,
+}
+
+impl Forest {
+    /// Shows `look` the wanted leaf under a shared latch, if it is cached here in either mode.
+    pub fn read<R>(&self, want: Want, look: impl FnOnce(&Leaf) -> R) -> Option<R> {
+        let latch = self.find_cached(&want)?;
+        Some(look(&Leaf {
+            node: Node::new(latch.body()),
+            page: latch.page(),
+            version: latch.version(),
+            logged_at: latch.logged_at(),
+        }))
+    }
+
+    /// The page that probably holds the wanted leaf, by the hints alone.
+    pub fn guess(&self, want: Want) -> Option<PageId> {
+        self.0.hints.guess(want.tree, want.level, want.place())
+    }
+
+    /// Brings the wanted leaves here under `claim`, in one wave if the hints are good, and notes in
+    /// each want where its leaf is.
+    pub async fn acquire(&self, claim: &mut Claim, wants: &mut [Want<'_>]) -> Result<()> {
+        let mut searches = SmallVec::<[_; 8]>::from_elem(Search::default(), wants.len());
+        let mut lost = Vec::new();
+        for (index, want) in wants.iter_mut().enumerate() {
+            let near = want.near.filter(|&near| matches!(self.follow(want, near), Trail::Found(_)));
+            want.near = near.or_else(|| self.guess(*want));
+            if want.near.is_none() {
+                lost.push((index, Descent::Hinted));
+            }
+        }
+        loop {
+            if !lost.is_empty() {
+                let descents = lost.iter().map(|&(index, how)| self.descend(wants[index], how));
+                let pages = try_join_all(descents).await?;
+                for ((index, _), page) in lost.drain(..).zip(pages) {
+                    wants[index].near = Some(page);
+                }
+            }
+            let wave = wants.iter().filter_map(|want| Some((want.near?, want.mode)));
+            claim.acquire(&wave.collect::<SmallVec<[_; 8]>>()).await?;
+            if self.inspect(wants, &mut searches, &mut lost)? {
+                return Ok(());
+            }
+            self.0.runtime.probe("tree: a second wave");
+        }
+    }
+
+    /// Whether every want is at its node. Those that are not move on, or are added to `lost`.
+    fn inspect(
+        &self,
+        wants: &mut [Want],
+        searches: &mut [Search],
+        lost: &mut Vec<(usize, Descent)>,
+    ) -> Result<bool> {
+        let mut all_found = true;
+        for (index, (want, search)) in wants.iter_mut().zip(searches).enumerate() {
+            let acquired = want.near.expect("every want was part of the wave");
+            match self.follow(want, acquired) {
+                Trail::Found(latch) if latch.page() == acquired => continue,
+                Trail::Found(latch) => want.near = Some(latch.page()),
+                Trail::Uncached(page) if page == acquired || search.should_follow_link() => {
+                    want.near = Some(page);
+                }
+                Trail::Uncached(_) => lost.push((index, Descent::Fresh)),
+                Trail::Stray => {
+                    search.went_astray(want.tree)?;
+                    lost.push((index, Descent::Fresh));
+                }
+            }
+            all_found = false;
+        }
+        Ok(all_found)
+    }
+
+    pub(crate) fn find_cached(&self, want: &Want) -> Option<ReadLatch<'_>> {
+        let from = |page| match self.follow(want, page) {
+            Trail::Found(latch) => Some(latch),
+            Trail::Uncached(_) | Trail::Stray => None,
+        };
+        want.near.and_then(from).or_else(|| self.guess(*want).and_then(from))
+    }
+
+    /// Follows links from `page` towards the wanted node, for as long as the pages are cached.
+    fn follow(&self, want: &Want, mut page: PageId) -> Trail<'_> {
+        for _ in 0..MAX_CACHED_LINKS {
+            let Some(latch) = self.pages().read(page) else { break };
+            let (fence, right) = match want.bearing(latch.body()) {
+                Bearing::Here(_) => return Trail::Found(latch),
+                Bearing::Stray => return Trail::Stray,
+                Bearing::Right(fence, right) => (fence.to_vec(), right),
+            };
+            drop(latch);
+            self.crossed(Boundary { tree: want.tree, level: want.level, fence }, page, right);
+            page = right;
+        }
+        Trail::Uncached(page)
+    }
+
+    /// Takes note of a link that had to be followed. Whoever split there may have died before
+    /// telling the parent, so that is checked too.
+    pub(crate) fn crossed(&self, boundary: Boundary, left: PageId, right: PageId) {
+        let Boundary { tree, level, fence } = &boundary;
+        if self.0.hints.guess(*tree, *level, Place::at(fence)) != Some(right) {
+            self.0.runtime.probe("tree: a hint had missed a split");
+            self.0.hints.hear(&News::Split { boundary: boundary.clone(), left, right });
+            self.0.chores.post(boundary, right);
+        }
+    }
+
+    /// Walks down from the root over hints, fetching what it lacks, to the page that they name.
+    pub(crate) async fn descend(&self, want: Want<'_>, mut how: Descent) -> Result<PageId> {
+        let (tree, place) = (want.tree, want.place());
+        let (mut page, mut expected_level, mut search) = (tree.root, None, Search::default());
+        loop {
+            let hint = self.hint(tree, page, how).await?;
+            let node = hint.as_deref().map(Hint::node);
+            let level = expected_level.or(node.map(Node::level)).unwrap_or_default();
+            match node.map_or(Bearing::Stray, |node| Bearing::of(node.body(), tree, level, place)) {
+                Bearing::Here(_) if level <= want.level => return Ok(page),
+                Bearing::Here(node) => {
+                    page = node.child(node.child_index(place));
+                    if level == want.level + 1 {
+                        return Ok(page);
+                    }
+                    expected_level = Some(level - 1);
+                }
+                Bearing::Right(fence, right) if how == Descent::Fresh => {
+                    self.crossed(Boundary { tree, level, fence: fence.to_vec() }, page, right);
+                    page = right;
+                }
+                Bearing::Stray if how == Descent::Fresh && page == tree.root => {
+                    return Err(Error::Destroyed(tree));
+                }
+                Bearing::Right(..) | Bearing::Stray => {
+                    search.went_astray(tree)?;
+                    (page, expected_level, how) = (tree.root, None, Descent::Fresh);
+                }
+            }
+        }
+    }
+
+    /// The hint for `page`, unless that is no root or inner node of `tree`.
+    async fn hint(&self, tree: TreeId, page: PageId, how: Descent) -> Result<Option<Arc<Hint>>> {
+        let hints = &self.0.hints;
+        let mut _turn = None;
+        if how == Descent::Hinted {
+            if hints.get(page).is_none() {
+                _turn = Some(hints.turn_to_fetch(page).await);
+            }
+            if let Some(hint) = hints.get(page) {
+                return Ok(Some(hint));
+            }
+        }
+        let copy = self.pages().borrow(page).await?;
+        let node = Node::of(copy.body(), tree).filter(|node| node.level() > 0 || page == tree.root);
+        if node.is_none() {
+            hints.forget(page);
+        }
+        Ok(node.map(|node| hints.install(page, node)))
+    }
+}

@@ -1,0 +1,279 @@
+//! Unlocked copies of inner nodes, which say where a leaf probably is.
+//!
+//! They sit in a set-associative table of fixed size. A lookup takes no lock and writes nothing that
+//! another thread reads; a change replaces a whole copy.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use arc_swap::{ArcSwapOption, Guard};
+use conclave_pages::{BODY_SIZE, PageId};
+use conclave_types::HashMap;
+use parking_lot::Mutex;
+
+use crate::TreeId;
+use crate::announce::{Boundary, News};
+use crate::key::{Key, Place};
+use crate::node::{self, Bearing, Cell, Node, Shape, child_value, entry_size};
+
+const WAYS: usize = 8;
+
+/// Roomier than a page, because a hint learns of splits before its page does.
+const HINT_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
+
+/// Copies of different ages may link in a circle, so a walk over them must be bounded.
+const MAX_STEPS: usize = 64;
+
+pub(crate) struct Hint {
+    used: AtomicBool,
+    body: [u8; HINT_SIZE],
+}
+
+impl Hint {
+    fn new<'e>(shape: Shape, entries: impl Iterator<Item = (Key<'e>, &'e [u8])>) -> Self {
+        let mut hint = Self { used: AtomicBool::new(true), body: [0; HINT_SIZE] };
+        node::build(&mut hint.body, shape, entries);
+        hint
+    }
+
+    /// A parent with nothing but `child`.
+    fn above(tree: TreeId, level: u8, child: PageId) -> Self {
+        let (key, value) = (Key { prefix: &[], suffix: &[] }, child_value(child));
+        Self::new(Shape::whole(tree, level + 1), [(key, &value[..])].into_iter())
+    }
+
+    fn changed(&self, change: impl FnOnce(&mut [u8])) -> Self {
+        let mut body = self.body;
+        change(&mut body);
+        Self { used: AtomicBool::new(self.used.load(Relaxed)), body }
+    }
+
+    pub fn node(&self) -> Node<'_> {
+        Node::new(&self.body)
+    }
+}
+
+#[derive(Default)]
+struct Set {
+    /// The page of each hint. Page 0 is never a node.
+    pages: [AtomicU64; WAYS],
+    hints: [ArcSwapOption<Hint>; WAYS],
+}
+
+impl Set {
+    fn way_of(&self, page: PageId) -> Option<usize> {
+        self.pages.iter().position(|held| held.load(Relaxed) == page.0)
+    }
+
+    /// An empty way, or else one that has not been used since the last time all of them were.
+    fn victim(&self) -> usize {
+        let hints = self.hints.each_ref().map(ArcSwapOption::load_full);
+        let unused = |hint: &Option<Arc<Hint>>| hint.as_ref().is_none_or(|h| !h.used.load(Relaxed));
+        let victim = hints.iter().position(Option::is_none).or(hints.iter().position(unused));
+        victim.unwrap_or_else(|| {
+            hints.iter().flatten().for_each(|hint| hint.used.store(false, Relaxed));
+            let level = |way: &usize| hints[*way].as_ref().map(|hint| hint.node().level());
+            (0..WAYS).min_by_key(level).expect("a set has ways")
+        })
+    }
+}
+
+/// The right to fetch one page's hint, so that a crowd which misses it fetches it once.
+pub(crate) type Turn = tokio::sync::OwnedMutexGuard<()>;
+
+pub(crate) struct Hints {
+    sets: Box<[Set]>,
+    /// Held for every change to `sets`.
+    writer: Mutex<()>,
+    fetches: Mutex<HashMap<PageId, std::sync::Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl Hints {
+    pub fn new(bytes: usize) -> Self {
+        let sets = (0..(bytes / size_of::<Hint>() / WAYS).max(1)).map(|_| Set::default());
+        Self { sets: sets.collect(), writer: Mutex::default(), fetches: Mutex::default() }
+    }
+
+    /// The page that probably holds the node of `level` that covers `place`.
+    pub fn guess(&self, tree: TreeId, level: u8, place: Place) -> Option<PageId> {
+        self.with_parent(tree, level, place, |_, parent| {
+            let parent = parent.node();
+            let is_root = parent.level() <= level;
+            if is_root { tree.root } else { parent.child(parent.child_index(place)) }
+        })
+    }
+
+    /// Shows `look` the hint above `level` that covers `place`, or the root's if that is no higher.
+    pub fn with_parent<R>(
+        &self,
+        tree: TreeId,
+        level: u8,
+        place: Place,
+        look: impl FnOnce(PageId, &Hint) -> R,
+    ) -> Option<R> {
+        let (mut page, mut expected_level) = (tree.root, None);
+        for _ in 0..MAX_STEPS {
+            let guard = self.load(page)?;
+            let hint = guard.as_ref()?;
+            let here = *expected_level.get_or_insert(hint.node().level());
+            match Bearing::of(&hint.body, tree, here, place) {
+                Bearing::Stray => return None,
+                Bearing::Right(_, right) => page = right,
+                Bearing::Here(_) if here <= level + 1 => return Some(look(page, hint)),
+                Bearing::Here(node) => {
+                    page = node.child(node.child_index(place));
+                    expected_level = Some(here - 1);
+                }
+            }
+        }
+        None
+    }
+
+    pub fn get(&self, page: PageId) -> Option<Arc<Hint>> {
+        self.load(page).and_then(Guard::into_inner)
+    }
+
+    /// Replaces the hint for `page` with a copy of `node`, which was read from it. A root that is a
+    /// leaf gets a hint that points at itself.
+    pub fn install(&self, page: PageId, node: Node) -> Arc<Hint> {
+        let hint = Arc::new(match node.level() {
+            0 => Hint::above(node.tree(), 0, page),
+            _ => Hint::new(node.shape(), node.entries()),
+        });
+        let _writer = self.writer.lock();
+        self.put(page, hint.clone());
+        hint
+    }
+
+    pub fn forget(&self, page: PageId) {
+        let _writer = self.writer.lock();
+        self.remove(page);
+    }
+
+    pub async fn turn_to_fetch(&self, page: PageId) -> Turn {
+        let turn = {
+            let mut fetches = self.fetches.lock();
+            if fetches.len() == fetches.capacity() {
+                fetches.retain(|_, turn| turn.strong_count() > 0);
+            }
+            let slot = fetches.entry(page).or_default();
+            let turn = slot.upgrade().unwrap_or_default();
+            *slot = Arc::downgrade(&turn);
+            turn
+        };
+        turn.lock_owned().await
+    }
+
+    /// Brings the hints up to date with `news`, which may be late, early or repeated.
+    pub fn hear(&self, news: &News) {
+        let _writer = self.writer.lock();
+        match news {
+            News::Grew { tree, level, child } => {
+                self.put(tree.root, Arc::new(Hint::above(*tree, *level, *child)));
+            }
+            News::Split { boundary, left, right } => {
+                self.add_child(boundary, *right);
+                if boundary.level > 0 {
+                    self.divide(boundary, *left, *right);
+                }
+            }
+            News::Joined { boundary, left, right } => {
+                self.remove_child(boundary);
+                self.remove(*left);
+                self.remove(*right);
+            }
+        }
+    }
+
+    fn add_child(&self, boundary: &Boundary, child: PageId) {
+        self.change_parent(boundary, |hint| {
+            let (node, value) = (hint.node(), child_value(child));
+            let suffix = Key { prefix: &[], suffix: &boundary.fence[node.prefix().len()..] };
+            if node.size() + entry_size(suffix.len(), value.len()) > HINT_SIZE {
+                return None;
+            }
+            let mut cell = Vec::new();
+            Cell::encode(suffix, &value, &mut cell);
+            Some(hint.changed(|body| {
+                let found = node.search(&boundary.fence);
+                let index = found.inspect(|&index| node::remove(body, index));
+                node::insert(body, index.unwrap_or_else(|index| index), Cell::parse(&cell));
+            }))
+        });
+    }
+
+    fn remove_child(&self, boundary: &Boundary) {
+        self.change_parent(boundary, |hint| {
+            let index = hint.node().search(&boundary.fence).ok()?;
+            Some(hint.changed(|body| node::remove(body, index)))
+        });
+    }
+
+    /// Replaces or drops the hint above `boundary`, if the boundary lies inside it.
+    fn change_parent(&self, boundary: &Boundary, change: impl FnOnce(&Hint) -> Option<Hint>) {
+        let Boundary { tree, level, fence } = boundary;
+        self.with_parent(*tree, *level, Place::at(fence), |page, hint| {
+            if hint.node().level() == level + 1 && hint.node().low() < &fence[..] {
+                match change(hint) {
+                    Some(changed) => self.put(page, Arc::new(changed)),
+                    None => self.remove(page),
+                }
+            }
+        });
+    }
+
+    /// Splits a hint as its page was split, which keeps what it knows beyond the page.
+    fn divide(&self, boundary: &Boundary, left: PageId, right: PageId) {
+        let Boundary { tree, level, fence } = boundary;
+        let Some(hint) = self.get(left) else { return };
+        let Bearing::Here(node) = Bearing::of(&hint.body, *tree, *level, Place::at(fence)) else {
+            return;
+        };
+        let cut = node.search(fence).ok().filter(|&cut| cut > 0);
+        let Some(cut) = cut else { return self.remove(left) };
+        let halves = [
+            (left, Shape { next: Some((fence, right)), ..node.shape() }, 0..cut),
+            (right, Shape { low: fence, ..node.shape() }, cut..node.count()),
+        ];
+        for (page, shape, indexes) in halves {
+            let entries = indexes.map(|index| node.entry(index));
+            if shape.size(entries.clone()) <= HINT_SIZE {
+                self.put(page, Arc::new(Hint::new(shape, entries)));
+            } else {
+                self.remove(page);
+            }
+        }
+    }
+
+    fn set_of(&self, page: PageId) -> &Set {
+        let scattered = page.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        &self.sets[((scattered * self.sets.len() as u64) >> 32) as usize]
+    }
+
+    /// During a replacement this may yield another page's hint, which is then just a bad hint.
+    fn load(&self, page: PageId) -> Option<Guard<Option<Arc<Hint>>>> {
+        let set = self.set_of(page);
+        let guard = set.hints[set.way_of(page)?].load();
+        let used = &guard.as_ref()?.used;
+        if !used.load(Relaxed) {
+            used.store(true, Relaxed);
+        }
+        Some(guard)
+    }
+
+    fn put(&self, page: PageId, hint: Arc<Hint>) {
+        let set = self.set_of(page);
+        let way = set.way_of(page).unwrap_or_else(|| set.victim());
+        set.hints[way].store(Some(hint));
+        set.pages[way].store(page.0, Relaxed);
+    }
+
+    fn remove(&self, page: PageId) {
+        let set = self.set_of(page);
+        if let Some(way) = set.way_of(page) {
+            set.pages[way].store(0, Relaxed);
+            set.hints[way].store(None);
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Changing leaves: all at once, in one redo record, with whatever splits that takes.
+
+use std::ops::Range;
+
+use conclave_pages::{LogPosition, Mode, PageId, Reservation};
+use smallvec::SmallVec;
+
+use crate::announce::{Boundary, News};
+use crate::key::{Key, Place, Side};
+use crate::latches::{Changes, Latches};
+use crate::node::{Node, Shape, child_value};
+use crate::spares::Spares;
+use crate::split::{Edit, Split, edit_in_place};
+use crate::upkeep::UNDERFULL_SIZE;
+use crate::{Forest, Leaf, MAX_ENTRY_SIZE, MAX_KEY_SIZE, Result, TreeId, Want, change};
+
+/// Sets or removes one key, within the limits [`MAX_KEY_SIZE`] and [`MAX_ENTRY_SIZE`].
+#[derive(Clone, Copy, Debug)]
+pub struct Write<'a> {
+    /// The index of a want whose leaf covers the key and was latched exclusively.
+    pub want: usize,
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+}
+
+/// What [`Latched::apply`] lacked. It changed nothing.
+#[derive(Clone, Copy, Debug)]
+#[must_use = "pass it to `Forest::provide` and try again"]
+pub struct Needs {
+    pub(crate) spare_pages: usize,
+    pub(crate) log_bytes: usize,
+}
+
+/// Spare pages and log space, set aside for one commit. Begin with the default, which is nothing
+/// and is nearly always enough. Dropping it gives back what is left.
+#[derive(Default)]
+pub struct Supplies {
+    pub(crate) spares: Spares,
+    reservation: Option<Reservation>,
+}
+
+/// The leaves of a list of wants, all held at once. It must not be kept across an `await`.
+pub struct Latched<'a> {
+    forest: &'a Forest,
+    pub(crate) latches: Latches<'a>,
+    /// The page of each want.
+    pages: SmallVec<[PageId; 8]>,
+}
+
+impl Forest {
+    /// Latches all the wanted leaves, or none if any is not cached here in its mode.
+    pub fn latch(&self, wants: &[Want]) -> Option<Latched<'_>> {
+        self.latch_at(wants, |want| want.near.or_else(|| self.guess(*want)))
+            .or_else(|| self.latch_at(wants, |want| Some(self.find_cached(want)?.page())))
+    }
+
+    fn latch_at(
+        &self,
+        wants: &[Want],
+        locate: impl Fn(&Want) -> Option<PageId>,
+    ) -> Option<Latched<'_>> {
+        let pages: SmallVec<[_; 8]> = wants.iter().map(locate).collect::<Option<_>>()?;
+        let located = || pages.iter().copied().zip(wants);
+        let latches = Latches::take(self.pages(), located().map(|(page, want)| (page, want.mode)))?;
+        let all_found = located().all(|(page, want)| want.found_in(latches.body(page)).is_some());
+        all_found.then(|| Latched { forest: self, latches, pages })
+    }
+
+    /// Waits until `supplies` meet `needs`. That may take a while, so let go of claims first.
+    pub async fn provide(&self, needs: Needs, supplies: &mut Supplies) -> Result<()> {
+        // Fetching spares may itself need the log, so none of that is held meanwhile.
+        supplies.reservation = None;
+        self.0.pool.top_up(&mut supplies.spares, needs.spare_pages).await?;
+        if needs.log_bytes > 0 {
+            supplies.reservation = Some(self.pages().reserve(needs.log_bytes).await?);
+        }
+        Ok(())
+    }
+
+    /// Sets or removes keys of one tree in one record, without looking at what is there.
+    pub async fn write(
+        &self,
+        tree: TreeId,
+        rows: &[(&[u8], Option<&[u8]>)],
+    ) -> Result<LogPosition> {
+        let mut wants = Vec::with_capacity(rows.len());
+        let mut writes = Vec::with_capacity(rows.len());
+        for (want, &(key, value)) in rows.iter().enumerate() {
+            wants.push(Want::new(tree, key, Side::At, Mode::Exclusive));
+            writes.push(Write { want, key, value });
+        }
+        self.commit(&mut wants, |latched, supplies| latched.apply(&writes, &[], supplies)).await
+    }
+
+    /// Acquires, latches and provides until `attempt` succeeds.
+    pub(crate) async fn commit<R>(
+        &self,
+        wants: &mut [Want<'_>],
+        mut attempt: impl FnMut(Latched, &mut Supplies) -> Result<R, Needs>,
+    ) -> Result<R> {
+        let (mut claim, mut supplies) = (self.claim(), Supplies::default());
+        loop {
+            let outcome = self.latch(wants).map(|latched| attempt(latched, &mut supplies));
+            match outcome {
+                None => self.acquire(&mut claim, wants).await?,
+                Some(Ok(result)) => return Ok(result),
+                Some(Err(needs)) => {
+                    claim.release();
+                    self.provide(needs, &mut supplies).await?;
+                }
+            }
+        }
+    }
+}
+
+/// What a record does to the shape of trees, to be acted on once it is committed.
+#[derive(Default)]
+struct Effects {
+    news: Vec<News>,
+    underfull: Vec<Boundary>,
+}
+
+impl Latched<'_> {
+    /// The leaf of the want with this index.
+    pub fn leaf(&self, want: usize) -> Leaf<'_> {
+        let page = self.pages[want];
+        let (body, version, logged_at) = self.latches.state(page);
+        Leaf { node: Node::new(body), page, version, logged_at }
+    }
+
+    /// Makes `writes` and logs them in one record, with `note` unless that is empty. They may come
+    /// in any order; of two with the same key, the later counts. Returns the position to wait for.
+    pub fn apply(
+        self,
+        writes: &[Write],
+        note: &[u8],
+        supplies: &mut Supplies,
+    ) -> Result<LogPosition, Needs> {
+        self.apply_with(Changes::with_capacity(512), writes, note, supplies)
+    }
+
+    /// Like [`Latched::apply`], in a record that already holds `changes`.
+    pub(crate) fn apply_with(
+        mut self,
+        mut changes: Changes,
+        writes: &[Write],
+        note: &[u8],
+        supplies: &mut Supplies,
+    ) -> Result<LogPosition, Needs> {
+        let (forest, mut effects) = (self.forest, Effects::default());
+        let (edits, groups) = self.group(writes);
+        let mut splits = Vec::new();
+        for (page, range) in groups {
+            let (node, edits) = (Node::new(self.latches.body(page)), &edits[range]);
+            match changes.add(page, |output| edit_in_place(node, edits, output)) {
+                Some(size) => effects.note_size(node, size),
+                None => splits.push((page, Split::new(node, edits))),
+            }
+        }
+
+        let spare_pages = splits.iter().map(|(page, split)| new_page_count(*page, split)).sum();
+        let spares = forest.latch_spares(&mut supplies.spares, spare_pages);
+        let spares = spares.ok_or(Needs { spare_pages, log_bytes: 0 })?;
+        let mut new_pages = spares.iter().map(|latch| latch.page());
+        for (page, split) in splits {
+            let new_pages = new_pages.by_ref().take(new_page_count(page, &split));
+            effects.note_split(page, &split, new_pages, &mut changes);
+        }
+
+        let log_bytes = changes.log_size(note);
+        let reservation = forest.reserve(&mut supplies.reservation, log_bytes);
+        let reservation = reservation.ok_or(Needs { spare_pages, log_bytes })?;
+        if spare_pages > 0 {
+            self.latches.extend(spares);
+        }
+        let position = self.latches.commit(reservation, &changes, note);
+        supplies.spares.spend(spare_pages);
+        effects.publish(forest);
+        Ok(position)
+    }
+
+    /// The edits in order of page and key, and the range of them that belongs to each page.
+    fn group<'w>(&self, writes: &[Write<'w>]) -> (SmallVec<[Edit<'w>; 8]>, Groups) {
+        let mut sorted: SmallVec<[_; 8]> = writes.iter().collect();
+        sorted.sort_by_key(|write| (self.pages[write.want], write.key));
+        let (mut edits, mut groups) = (SmallVec::with_capacity(writes.len()), Groups::new());
+        for same_page in sorted.chunk_by(|a, b| self.pages[a.want] == self.pages[b.want]) {
+            let (leaf, start) = (self.leaf(same_page[0].want), edits.len());
+            for same_key in same_page.chunk_by(|a, b| a.key == b.key) {
+                let Write { key, value, .. } = *same_key[same_key.len() - 1];
+                let size = key.len() + value.map_or(0, <[u8]>::len);
+                assert!(key.len() <= MAX_KEY_SIZE && size <= MAX_ENTRY_SIZE, "an entry is too big");
+                assert!(leaf.node.covers(Place::at(key)), "a key was written to the wrong leaf");
+                edits.push(Edit { key, value });
+            }
+            groups.push((leaf.page, start..edits.len()));
+        }
+        (edits, groups)
+    }
+}
+
+type Groups = SmallVec<[(PageId, Range<usize>); 8]>;
+
+/// A root that splits moves all its pieces to new pages; another node keeps the first.
+fn pushes_down(page: PageId, split: &Split) -> bool {
+    page == split.node().tree().root && split.piece_count() > 1
+}
+
+fn new_page_count(page: PageId, split: &Split) -> usize {
+    split.piece_count() - usize::from(!pushes_down(page, split))
+}
+
+impl Effects {
+    fn note_size(&mut self, node: Node, size: usize) {
+        let emptied = size < node.size() && size == node.shape().size(std::iter::empty());
+        if emptied || (size < UNDERFULL_SIZE && node.size() >= UNDERFULL_SIZE) {
+            self.underfull.extend(Boundary::around(node.shape()));
+        }
+    }
+
+    fn note_split(
+        &mut self,
+        page: PageId,
+        split: &Split,
+        new_pages: impl Iterator<Item = PageId>,
+        changes: &mut Changes,
+    ) {
+        let (tree, level) = (split.node().tree(), split.node().level());
+        let kept = (!pushes_down(page, split)).then_some(page);
+        let homes: Vec<PageId> = kept.into_iter().chain(new_pages).collect();
+        if kept.is_some() {
+            changes.add(page, |output| split.shrink(&homes, output));
+        } else {
+            // The other pieces are posted like any split, so there is no limit to their number.
+            let child = child_value(homes[0]);
+            let entries = [(Key { prefix: &[], suffix: &[] }, &child[..])].into_iter();
+            changes
+                .add(page, |output| change::image(Shape::whole(tree, level + 1), entries, output));
+            changes.add(homes[0], |output| split.image(0, &homes, output));
+            self.news.push(News::Grew { tree, level, child: homes[0] });
+        }
+        for piece in 1..homes.len() {
+            changes.add(homes[piece], |output| split.image(piece, &homes, output));
+            let boundary = Boundary { tree, level, fence: split.low(piece).to_vec() };
+            self.news.push(News::Split { boundary, left: homes[piece - 1], right: homes[piece] });
+        }
+    }
+
+    fn publish(self, forest: &Forest) {
+        for news in self.news {
+            if let News::Split { boundary, right, .. } = &news {
+                forest.0.chores.post(boundary.clone(), *right);
+            }
+            forest.announce(news);
+        }
+        self.underfull.into_iter().for_each(|boundary| forest.0.chores.merge(boundary));
+    }
+}

@@ -1,0 +1,165 @@
+//! Holding several pages at once, and changing them in one redo record.
+
+use std::ops::Range;
+
+use conclave_pages::{
+    Body, Claim, LogPosition, Mode, PageId, Pages, ReadLatch, Reservation, Version, WriteLatch,
+    record_size,
+};
+use smallvec::SmallVec;
+
+use crate::{Forest, Result};
+
+enum Latch<'a> {
+    Read(ReadLatch<'a>),
+    Write(WriteLatch<'a>),
+}
+
+/// Latches on a set of pages, in page order.
+pub(crate) struct Latches<'a> {
+    pages: &'a Pages,
+    held: SmallVec<[(PageId, Latch<'a>); 8]>,
+}
+
+impl<'a> Latches<'a> {
+    /// Latches each page once, in the strongest mode that is wanted for it.
+    pub fn take(pages: &'a Pages, wanted: impl Iterator<Item = (PageId, Mode)>) -> Option<Self> {
+        let mut wanted: SmallVec<[_; 8]> = wanted.collect();
+        wanted.sort_unstable_by_key(|&(page, mode)| (page, std::cmp::Reverse(mode)));
+        wanted.dedup_by_key(|(page, _)| *page);
+        let mut held = SmallVec::with_capacity(wanted.len());
+        for (page, mode) in wanted {
+            let latch = match mode {
+                Mode::Shared => Latch::Read(pages.read(page)?),
+                Mode::Exclusive => Latch::Write(pages.write(page)?),
+            };
+            held.push((page, latch));
+        }
+        Some(Self { pages, held })
+    }
+
+    /// Adds latches that were taken without waiting.
+    pub fn extend(&mut self, latches: impl IntoIterator<Item = WriteLatch<'a>>) {
+        self.held.extend(latches.into_iter().map(|latch| (latch.page(), Latch::Write(latch))));
+        self.held.sort_unstable_by_key(|(page, _)| *page);
+    }
+
+    pub fn holds(&self, page: PageId) -> bool {
+        self.held.binary_search_by_key(&page, |(page, _)| *page).is_ok()
+    }
+
+    pub fn body(&self, page: PageId) -> &Body {
+        self.state(page).0
+    }
+
+    pub fn state(&self, page: PageId) -> (&Body, Version, LogPosition) {
+        match &self.held[self.index_of(page)].1 {
+            Latch::Read(latch) => (latch.body(), latch.version(), latch.logged_at()),
+            Latch::Write(latch) => (latch.body(), latch.version(), latch.logged_at()),
+        }
+    }
+
+    /// Makes `changes`, logs them together with `note` (unless it is empty), and lets go.
+    pub fn commit(
+        mut self,
+        reservation: Reservation,
+        changes: &Changes,
+        note: &[u8],
+    ) -> LogPosition {
+        let mut record = self.pages.record(reservation);
+        for (page, span) in &changes.spans {
+            let index = self.index_of(*page);
+            let Latch::Write(latch) = &mut self.held[index].1 else {
+                panic!("page {page} was latched for reading, but written");
+            };
+            record.change(latch, &changes.bytes[span.clone()]);
+        }
+        if !note.is_empty() {
+            record.note(note);
+        }
+        record.commit(self.held.iter_mut().filter_map(|(_, latch)| match latch {
+            Latch::Read(_) => None,
+            Latch::Write(latch) => Some(latch),
+        }))
+    }
+
+    fn index_of(&self, page: PageId) -> usize {
+        let found = self.held.binary_search_by_key(&page, |(page, _)| *page);
+        found.unwrap_or_else(|_| panic!("page {page} is not latched"))
+    }
+}
+
+/// The changes of one redo record, not yet made.
+#[derive(Default)]
+pub(crate) struct Changes {
+    bytes: Vec<u8>,
+    spans: SmallVec<[(PageId, Range<usize>); 8]>,
+}
+
+impl Changes {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), spans: SmallVec::new() }
+    }
+
+    /// Adds whatever `write` appends as a change to `page`.
+    pub fn add<R>(&mut self, page: PageId, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
+        let start = self.bytes.len();
+        let result = write(&mut self.bytes);
+        if self.bytes.len() > start {
+            self.spans.push((page, start..self.bytes.len()));
+        }
+        result
+    }
+
+    pub fn log_size(&self, note: &[u8]) -> usize {
+        record_size(self.spans.len() + 1, self.bytes.len() + note.len())
+    }
+}
+
+impl Forest {
+    /// Takes `held` if it is large enough, or else whatever the log can give without waiting.
+    pub(crate) fn reserve(
+        &self,
+        held: &mut Option<Reservation>,
+        bytes: usize,
+    ) -> Option<Reservation> {
+        if let Some(reservation) = held.take().filter(|held| held.bytes() >= bytes) {
+            return Some(reservation);
+        }
+        let refused = self.0.runtime.buggify("tree: no room in the log");
+        if refused { None } else { self.pages().try_reserve(bytes) }
+    }
+
+    /// Holds `pages` exclusively, and commits the changes that `plan` asks for. `plan` may be
+    /// called more than once.
+    pub(crate) async fn rewrite<R>(
+        &self,
+        claim: &mut Claim,
+        pages: &[PageId],
+        mut plan: impl FnMut(&Latches, &mut Changes) -> R,
+    ) -> Result<R> {
+        let wanted: Vec<_> = pages.iter().map(|&page| (page, Mode::Exclusive)).collect();
+        let mut held = None;
+        loop {
+            claim.acquire(&wanted).await?;
+            let bytes = {
+                let Some(latches) = Latches::take(self.pages(), wanted.iter().copied()) else {
+                    continue;
+                };
+                let mut changes = Changes::default();
+                let result = plan(&latches, &mut changes);
+                if changes.spans.is_empty() {
+                    return Ok(result);
+                }
+                let bytes = changes.log_size(&[]);
+                if let Some(reservation) = self.reserve(&mut held, bytes) {
+                    latches.commit(reservation, &changes, &[]);
+                    return Ok(result);
+                }
+                bytes
+            };
+            claim.release();
+            held = Some(self.pages().reserve(bytes).await?);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! B-link trees of byte strings on the cluster's shared pages, and the allocation of those pages.
+//!
+//! A commit goes like this: [`Forest::acquire`] brings the leaves it wants in one wave,
+//! [`Forest::latch`] holds them all at once, and [`Latched::apply`] changes them in one redo record.
+//!
+//! # Invariants
+//!
+//! 1. Every node states its tree, its level and its range of keys. After every redo record, the
+//!    nodes of a level divide the whole key space among them, and each links to the next. So a
+//!    locked page that claims to cover a key is *the* leaf for it, however it was found.
+//! 2. Therefore the way to a leaf is only a hint, and no answer depends on it. Inner nodes are read
+//!    without locks and kept however stale they get. A wrong hint leads to a page that says so.
+//! 3. A parent's entry names a live child whose low fence is the entry's key. A split needs no
+//!    parent: its entry is posted later, under locks on both pages, by the instance that split or
+//!    by whoever has to follow the link. A merge removes the entry in the same record.
+//! 4. A tree's root page never moves, and nor does the first node of a level below it: the root
+//!    grows by pushing its contents down, and merges keep the left page.
+//! 5. A page is free if and only if it says so, and is allocated only after seeing that under its
+//!    exclusive lock. Lists of free pages may therefore name too many pages without harm.
+//! 6. They never name too few. A page is listed in the record that frees it, and leaves the lists
+//!    only after it was seen in use. Every tree is in the registry from the record that makes its
+//!    root until its last page is free. So a crash leaks nothing.
+//! 7. A [`TreeId`] holds the version that its root page had before, and versions never restart, so
+//!    no id repeats.
+//! 8. Latches are awaited only in the order of their pages. Spare pages are merely tried.
+//!
+//! [`Forest::check_all`] verifies 1, 3 and 6.
+
+mod announce;
+mod borrow;
+mod builder;
+mod change;
+mod check;
+mod destroy;
+mod find;
+mod hints;
+mod key;
+mod latched;
+mod latches;
+mod leaf;
+mod node;
+mod registry;
+mod space;
+mod spares;
+mod split;
+mod upkeep;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_pages::{BODY_SIZE, Claim, PageId, Pages};
+use conclave_runtime::Runtime;
+use conclave_types::Member;
+use serde::{Deserialize, Serialize};
+
+pub use borrow::Direction;
+pub use builder::Builder;
+pub use change::apply;
+pub use check::{ForestReport, TreeReport};
+pub use find::Want;
+pub use key::{Key, Side};
+pub use latched::{Latched, Needs, Supplies, Write};
+pub use leaf::{Entries, Leaf, LeafCopy};
+pub use registry::TreeEntry;
+
+/// The longest key, in bytes.
+pub const MAX_KEY_SIZE: usize = 960;
+
+/// The most bytes that a key and its value may have together. Two such entries fill a page.
+pub const MAX_ENTRY_SIZE: usize = 1960;
+
+// Between the longest fences there is room for the largest entry, or for two children.
+const _: () = {
+    let room = BODY_SIZE - node::HEADER_SIZE - 2 * MAX_KEY_SIZE;
+    assert!(node::entry_size(MAX_KEY_SIZE, MAX_ENTRY_SIZE - MAX_KEY_SIZE) <= room);
+    assert!(2 * node::entry_size(MAX_KEY_SIZE, size_of::<PageId>()) <= room);
+};
+
+/// Names a tree, and finds its root. No two trees ever have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TreeId {
+    root: PageId,
+    /// The version that the root page had while it was still free.
+    birth: u64,
+}
+
+impl TreeId {
+    /// The tree that every database has from the start, for the layers above to begin from.
+    pub const ROOT: Self = Self { root: PageId(2), birth: 0 };
+
+    /// The tree that lists all trees but itself and [`TreeId::ROOT`].
+    const REGISTRY: Self = Self { root: PageId(1), birth: 0 };
+}
+
+impl fmt::Display for TreeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.root, self.birth)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Pages(#[from] conclave_pages::Error),
+    #[error("tree {0} has been destroyed")]
+    Destroyed(TreeId),
+    #[error("{0}")]
+    Damaged(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Memory for copies of inner nodes. A MiB finds about 200 MiB of leaves.
+    pub hint_bytes: usize,
+    /// More free pages are fetched when fewer than this are at hand.
+    pub spare_pages: usize,
+    /// How many pages are handed out, freed, built or checked at a time. At most 512, and well
+    /// below the size of the cache.
+    pub batch_pages: usize,
+    /// The files are kept an eighth larger than what is handed out, but by at most this many pages.
+    pub growth_pages: u64,
+    /// How long splits are collected before the other instances hear of them.
+    pub announce_delay: Duration,
+    /// How long splits and underfull nodes are collected before their parents are changed.
+    pub upkeep_delay: Duration,
+    /// How much of that work is remembered. What is dropped is found again when it matters.
+    pub upkeep_backlog: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            hint_bytes: 96 << 20,
+            spare_pages: 512,
+            batch_pages: 256,
+            growth_pages: 1 << 16,
+            announce_delay: Duration::from_millis(20),
+            upkeep_delay: Duration::from_millis(100),
+            upkeep_backlog: 1 << 15,
+        }
+    }
+}
+
+impl Settings {
+    /// For caches of a hundred pages or so. It also makes the rare paths common.
+    pub fn small() -> Self {
+        Self { hint_bytes: 1 << 18, spare_pages: 4, batch_pages: 4, ..Self::default() }
+    }
+}
+
+/// One incarnation's access to all trees. A cheap handle.
+#[derive(Clone)]
+pub struct Forest(Arc<Shared>);
+
+struct Shared {
+    runtime: Runtime,
+    pages: Pages,
+    me: Member,
+    settings: Settings,
+    hints: hints::Hints,
+    pool: Arc<spares::Pool>,
+    chores: upkeep::Chores,
+}
+
+impl Forest {
+    /// Opens the trees on `pages`, which must apply changes with [`apply`]. If the pages are all
+    /// blank, it first lays them out. Its background tasks end with `runtime`'s scope.
+    pub async fn open(
+        runtime: Runtime,
+        pages: Pages,
+        me: Member,
+        settings: Settings,
+    ) -> Result<Self> {
+        assert!((1..=space::MAX_BATCH_PAGES).contains(&settings.batch_pages));
+        let forest = Self(Arc::new(Shared {
+            runtime,
+            pages,
+            me,
+            hints: hints::Hints::new(settings.hint_bytes),
+            pool: Arc::new(spares::Pool::new(settings.spare_pages)),
+            chores: upkeep::Chores::new(settings.upkeep_backlog),
+            settings,
+        }));
+        forest.lay_out().await?;
+        forest.0.runtime.spawn(forest.clone().keep_pool_filled());
+        forest.0.runtime.spawn(forest.clone().do_chores());
+        Ok(forest)
+    }
+
+    pub fn pages(&self) -> &Pages {
+        &self.0.pages
+    }
+
+    fn claim(&self) -> Claim {
+        self.pages().claim(self.pages().age_now())
+    }
+}

@@ -1,0 +1,463 @@
+//! The layout of a tree's pages. Numbers are little-endian.
+//!
+//! ```text
+//! header | low fence | high fence | slots ->      free      <- cells, with gaps
+//!
+//! header  kind u8, level u8, then u16 each: count, start of the cells, live bytes in cells,
+//!         slot after the latest insertion, prefix length, low length, high length (0 = no bound);
+//!         then u64 each: the tree's root, the tree's birth, the right sibling
+//! slot    offset of the cell u16, first two bytes of the suffix (padded with zeros)
+//! cell    suffix length, value length (one byte below 128, else two), suffix, value
+//! ```
+//!
+//! A node holds the keys from its low fence up to, but not including, its high fence. They all
+//! begin with what the two fences share, so cells hold only the rest. The two bytes in each slot
+//! let a search of a page that is not in the processor's cache touch few cells.
+//!
+//! In an inner node each value is a child's page number, and each key that child's low fence. The
+//! first key would repeat the node's own low fence, and is stored empty.
+//!
+//! Nothing here depends on the body's length, so that hints can use a roomier one.
+
+use std::cmp::Ordering;
+
+use conclave_pages::PageId;
+use smallvec::SmallVec;
+
+use crate::TreeId;
+use crate::key::{Key, Place, Side, common_prefix_length};
+
+pub(crate) const HEADER_SIZE: usize = 40;
+pub(crate) const SLOT_SIZE: usize = 4;
+
+const LEVEL: usize = 1;
+const COUNT: usize = 2;
+const CELLS_START: usize = 4;
+const CELLS_LIVE: usize = 6;
+const AFTER_INSERTION: usize = 8;
+const PREFIX_LENGTH: usize = 10;
+const LOW_LENGTH: usize = 12;
+const HIGH_LENGTH: usize = 14;
+const TREE_ROOT: usize = 16;
+const TREE_BIRTH: usize = 24;
+const RIGHT: usize = 32;
+
+/// The first byte of every page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Kind {
+    /// Zero, so that a page that was never written is free.
+    Free = 0,
+    Node = 1,
+    Space = 2,
+    Ledger = 3,
+    Trunk = 4,
+    Condemned = 5,
+}
+
+impl Kind {
+    pub fn is(self, body: &[u8]) -> bool {
+        body[0] == self as u8
+    }
+}
+
+/// Everything about a node but its entries. Leaves are on level 0.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Shape<'a> {
+    pub tree: TreeId,
+    pub level: u8,
+    pub low: &'a [u8],
+    /// The high fence, and the right sibling, whose low fence it is.
+    pub next: Option<(&'a [u8], PageId)>,
+}
+
+impl<'a> Shape<'a> {
+    /// The only node of its level.
+    pub fn whole(tree: TreeId, level: u8) -> Self {
+        Self { tree, level, low: &[], next: None }
+    }
+
+    /// The high fence as it is stored: empty if there is none.
+    pub fn high(&self) -> &'a [u8] {
+        self.next.map_or(&[], |(high, _)| high)
+    }
+
+    pub fn prefix_length(&self) -> usize {
+        common_prefix_length(self.low, self.high())
+    }
+
+    /// What a node of this shape stores of its `index`th key.
+    pub fn stored<'k>(&self, index: usize, key: Key<'k>) -> Key<'k> {
+        key.skip(if self.level > 0 && index == 0 { key.len() } else { self.prefix_length() })
+    }
+
+    /// The bytes that a node of this shape needs for `entries`.
+    pub fn size<'e>(&self, entries: impl Iterator<Item = (Key<'e>, &'e [u8])>) -> usize {
+        let entry = |(index, (key, value)): (usize, (Key, &[u8]))| {
+            entry_size(self.stored(index, key).len(), value.len())
+        };
+        let entries: usize = entries.enumerate().map(entry).sum();
+        HEADER_SIZE + self.low.len() + self.high().len() + entries
+    }
+}
+
+/// Where a place lies, seen from some page that was thought to cover it.
+#[derive(Clone, Copy)]
+pub(crate) enum Bearing<'a> {
+    Here(Node<'a>),
+    /// The node has split: go on to the sibling that begins at this fence.
+    Right(&'a [u8], PageId),
+    /// The page is no node on the way there.
+    Stray,
+}
+
+impl<'a> Bearing<'a> {
+    pub fn of(body: &'a [u8], tree: TreeId, level: u8, place: Place) -> Self {
+        let Some(node) = Node::of(body, tree).filter(|node| node.level() == level) else {
+            return Self::Stray;
+        };
+        match node.next() {
+            Some((high, right)) if place.reaches(high) => Self::Right(high, right),
+            _ if place.reaches(node.low()) => Self::Here(node),
+            _ => Self::Stray,
+        }
+    }
+}
+
+/// A view of a page that holds a node.
+#[derive(Clone, Copy)]
+pub(crate) struct Node<'a> {
+    body: &'a [u8],
+    slots: &'a [[u8; SLOT_SIZE]],
+}
+
+impl<'a> Node<'a> {
+    pub fn new(body: &'a [u8]) -> Self {
+        assert!(Kind::Node.is(body), "a page of kind {} was taken for a node", body[0]);
+        let slots = &body[slots_start(body)..][..get(body, COUNT) * SLOT_SIZE];
+        Self { body, slots: slots.as_chunks().0 }
+    }
+
+    pub fn any(body: &'a [u8]) -> Option<Self> {
+        Kind::Node.is(body).then(|| Self::new(body))
+    }
+
+    /// The node in `body`, if there is one and it belongs to `tree`.
+    pub fn of(body: &'a [u8], tree: TreeId) -> Option<Self> {
+        Self::any(body).filter(|node| node.tree() == tree)
+    }
+
+    pub fn body(self) -> &'a [u8] {
+        self.body
+    }
+
+    pub fn tree(self) -> TreeId {
+        let root = PageId(get_wide(self.body, TREE_ROOT));
+        TreeId { root, birth: get_wide(self.body, TREE_BIRTH) }
+    }
+
+    pub fn level(self) -> u8 {
+        self.body[LEVEL]
+    }
+
+    pub fn count(self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn low(self) -> &'a [u8] {
+        &self.body[HEADER_SIZE..][..get(self.body, LOW_LENGTH)]
+    }
+
+    /// The high fence and the right sibling.
+    pub fn next(self) -> Option<(&'a [u8], PageId)> {
+        let high = &self.body[HEADER_SIZE + get(self.body, LOW_LENGTH)..slots_start(self.body)];
+        (!high.is_empty()).then(|| (high, PageId(get_wide(self.body, RIGHT))))
+    }
+
+    pub fn high(self) -> Option<&'a [u8]> {
+        self.next().map(|(high, _)| high)
+    }
+
+    pub fn shape(self) -> Shape<'a> {
+        Shape { tree: self.tree(), level: self.level(), low: self.low(), next: self.next() }
+    }
+
+    pub fn prefix(self) -> &'a [u8] {
+        &self.body[HEADER_SIZE..][..get(self.body, PREFIX_LENGTH)]
+    }
+
+    /// The bytes in use, not counting gaps between cells.
+    pub fn size(self) -> usize {
+        slots_start(self.body) + self.count() * SLOT_SIZE + get(self.body, CELLS_LIVE)
+    }
+
+    /// Whether an insertion at `index` would directly follow the one before.
+    pub fn continues_run(self, index: usize) -> bool {
+        index > 0 && index == get(self.body, AFTER_INSERTION)
+    }
+
+    pub fn covers(self, place: Place) -> bool {
+        place.reaches(self.low()) && !self.high().is_some_and(|high| place.reaches(high))
+    }
+
+    pub fn cell(self, index: usize) -> Cell<'a> {
+        Cell::parse(&self.body[self.offset(index)..])
+    }
+
+    fn offset(self, index: usize) -> usize {
+        get(&self.slots[index], 0)
+    }
+
+    pub fn entry(self, index: usize) -> (Key<'a>, &'a [u8]) {
+        let (prefix, cell) = (self.prefix(), self.cell(index));
+        let is_low = index == 0 && self.level() > 0;
+        let suffix = if is_low { &self.low()[prefix.len()..] } else { cell.suffix };
+        (Key { prefix, suffix }, cell.value)
+    }
+
+    pub fn entries(self) -> impl ExactSizeIterator<Item = (Key<'a>, &'a [u8])> + Clone {
+        (0..self.count()).map(move |index| self.entry(index))
+    }
+
+    /// The index of `key`, or else where it would go. It may lie outside the node's range.
+    pub fn search(self, key: &[u8]) -> Result<usize, usize> {
+        let prefix = self.prefix();
+        let Some(suffix) = key.strip_prefix(prefix) else {
+            return Err(if key < prefix { 0 } else { self.count() });
+        };
+        let wanted = u16::from_be_bytes(head(suffix));
+        let (mut start, mut end) = (0, self.count());
+        while start < end {
+            let middle = start.midpoint(end);
+            let [_, _, first, second] = self.slots[middle];
+            let by_head = u16::from_be_bytes([first, second]).cmp(&wanted);
+            match by_head.then_with(|| self.cell(middle).suffix.cmp(suffix)) {
+                Ordering::Less => start = middle + 1,
+                Ordering::Greater => end = middle,
+                Ordering::Equal => return Ok(middle),
+            }
+        }
+        Err(start)
+    }
+
+    /// The index of the child that leads to `place`, which this inner node must cover.
+    pub fn child_index(self, place: Place) -> usize {
+        match place.side {
+            Side::Last => self.count() - 1,
+            Side::At => self.search(place.key).unwrap_or_else(|index| index - 1),
+            Side::Below => self.search(place.key).unwrap_or_else(|index| index) - 1,
+        }
+    }
+
+    pub fn child(self, index: usize) -> PageId {
+        let bytes = self.cell(index).value.iter().rev();
+        PageId(bytes.fold(0, |number, &byte| number << 8 | u64::from(byte)))
+    }
+
+    /// Checks everything that can be checked of a node on its own.
+    pub fn verify(self) -> Result<(), &'static str> {
+        let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
+        require(self.high().is_none_or(|high| self.low() < high), "its fences are out of order")?;
+        require(self.prefix().len() == self.shape().prefix_length(), "its prefix is wrong")?;
+        require(self.level() == 0 || self.count() > 0, "it has no child")?;
+        let cells_start = get(self.body, CELLS_START);
+        let slots_end = slots_start(self.body) + self.count() * SLOT_SIZE;
+        require(slots_end <= cells_start, "its slots run into its cells")?;
+        let mut previous: Option<Vec<u8>> = None;
+        let mut live = 0;
+        for index in 0..self.count() {
+            let inside = (cells_start..self.body.len()).contains(&self.offset(index));
+            require(inside, "a slot points outside the cells")?;
+            let (cell, key) = (self.cell(index), self.entry(index).0.to_vec());
+            require(self.slots[index][2..] == head(cell.suffix), "a slot differs from its key")?;
+            require(self.covers(Place::at(&key)), "a key lies outside its fences")?;
+            require(previous.is_none_or(|previous| previous < key), "its keys are out of order")?;
+            previous = Some(key);
+            live += cell.bytes.len();
+        }
+        require(live == get(self.body, CELLS_LIVE), "its count of live bytes is wrong")
+    }
+}
+
+/// One entry as it is stored.
+#[derive(Clone, Copy)]
+pub(crate) struct Cell<'a> {
+    pub bytes: &'a [u8],
+    pub suffix: &'a [u8],
+    pub value: &'a [u8],
+}
+
+impl<'a> Cell<'a> {
+    /// The cell at the start of `bytes`.
+    pub fn parse(bytes: &'a [u8]) -> Self {
+        let mut rest = bytes;
+        let (suffix_length, value_length) = (take_length(&mut rest), take_length(&mut rest));
+        let (suffix, value) = rest[..suffix_length + value_length].split_at(suffix_length);
+        let length = bytes.len() - rest.len() + suffix_length + value_length;
+        Self { bytes: &bytes[..length], suffix, value }
+    }
+
+    pub fn encode(suffix: Key, value: &[u8], output: &mut Vec<u8>) {
+        put_length(suffix.len(), output);
+        put_length(value.len(), output);
+        suffix.append_to(output);
+        output.extend_from_slice(value);
+    }
+}
+
+/// The room that an entry takes in a node, with its slot.
+pub(crate) const fn entry_size(suffix_length: usize, value_length: usize) -> usize {
+    let lengths = 2 + (suffix_length >= 0x80) as usize + (value_length >= 0x80) as usize;
+    SLOT_SIZE + lengths + suffix_length + value_length
+}
+
+/// The value that names `child` in an inner node.
+pub(crate) fn child_value(child: PageId) -> SmallVec<[u8; 8]> {
+    let length = 8 - child.0.leading_zeros() as usize / 8;
+    SmallVec::from_slice(&child.0.to_le_bytes()[..length])
+}
+
+/// Makes `body` an empty node.
+pub(crate) fn format(body: &mut [u8], shape: Shape) {
+    body.fill(0);
+    body[0] = Kind::Node as u8;
+    body[LEVEL] = shape.level;
+    set(body, CELLS_START, body.len());
+    set(body, PREFIX_LENGTH, shape.prefix_length());
+    set(body, LOW_LENGTH, shape.low.len());
+    set(body, HIGH_LENGTH, shape.high().len());
+    let right = shape.next.map_or(0, |(_, right)| right.0);
+    for (at, number) in
+        [(TREE_ROOT, shape.tree.root.0), (TREE_BIRTH, shape.tree.birth), (RIGHT, right)]
+    {
+        body[at..at + 8].copy_from_slice(&number.to_le_bytes());
+    }
+    let (low, high) = body[HEADER_SIZE..].split_at_mut(shape.low.len());
+    low.copy_from_slice(shape.low);
+    high[..shape.high().len()].copy_from_slice(shape.high());
+}
+
+/// Makes `body` a node that holds `entries`, which must fit.
+pub(crate) fn build<'e>(
+    body: &mut [u8],
+    shape: Shape,
+    entries: impl Iterator<Item = (Key<'e>, &'e [u8])>,
+) {
+    format(body, shape);
+    let mut cell = Vec::new();
+    for (index, (key, value)) in entries.enumerate() {
+        cell.clear();
+        Cell::encode(shape.stored(index, key), value, &mut cell);
+        insert(body, index, Cell::parse(&cell));
+    }
+}
+
+/// Adds `cell`, which must fit, before the entry at `index`.
+pub(crate) fn insert(body: &mut [u8], index: usize, cell: Cell) {
+    let (count, length) = (get(body, COUNT), cell.bytes.len());
+    assert!(index <= count, "slot {index} is beyond a node of {count} entries");
+    let slot = slots_start(body) + index * SLOT_SIZE;
+    let slots_end = slots_start(body) + count * SLOT_SIZE;
+    if get(body, CELLS_START) < slots_end + SLOT_SIZE + length {
+        close_gaps(body);
+        assert!(get(body, CELLS_START) >= slots_end + SLOT_SIZE + length, "a node overflowed");
+    }
+    let offset = get(body, CELLS_START) - length;
+    body[offset..offset + length].copy_from_slice(cell.bytes);
+    body.copy_within(slot..slots_end, slot + SLOT_SIZE);
+    set(body, slot, offset);
+    body[slot + 2..slot + SLOT_SIZE].copy_from_slice(&head(cell.suffix));
+    set(body, COUNT, count + 1);
+    set(body, CELLS_START, offset);
+    set(body, CELLS_LIVE, get(body, CELLS_LIVE) + length);
+    set(body, AFTER_INSERTION, index + 1);
+}
+
+pub(crate) fn remove(body: &mut [u8], index: usize) {
+    let node = Node::new(body);
+    let (count, length) = (node.count(), node.cell(index).bytes.len());
+    let slots = slots_start(body);
+    let slot = slots + index * SLOT_SIZE;
+    body.copy_within(slot + SLOT_SIZE..slots + count * SLOT_SIZE, slot);
+    set(body, COUNT, count - 1);
+    set(body, CELLS_LIVE, get(body, CELLS_LIVE) - length);
+    let after_insertion = get(body, AFTER_INSERTION);
+    set(body, AFTER_INSERTION, after_insertion - usize::from(index < after_insertion));
+}
+
+/// Replaces all of a value but its first `front` and last `back` bytes with `middle`.
+pub(crate) fn splice(body: &mut [u8], index: usize, front: usize, back: usize, middle: &[u8]) {
+    let node = Node::new(body);
+    let old = node.cell(index);
+    if front + middle.len() + back == old.value.len() {
+        let end = node.offset(index) + old.bytes.len() - back;
+        body[end - middle.len()..end].copy_from_slice(middle);
+        return;
+    }
+    let value = [&old.value[..front], middle, &old.value[old.value.len() - back..]].concat();
+    let mut cell = Vec::with_capacity(entry_size(old.suffix.len(), value.len()));
+    Cell::encode(Key { prefix: &[], suffix: old.suffix }, &value, &mut cell);
+    let after_insertion = get(body, AFTER_INSERTION);
+    remove(body, index);
+    insert(body, index, Cell::parse(&cell));
+    set(body, AFTER_INSERTION, after_insertion);
+}
+
+fn close_gaps(body: &mut [u8]) {
+    let old = body.to_vec();
+    let node = Node::new(&old);
+    let mut offset = body.len();
+    for index in 0..node.count() {
+        let cell = node.cell(index).bytes;
+        offset -= cell.len();
+        body[offset..offset + cell.len()].copy_from_slice(cell);
+        set(body, slots_start(&old) + index * SLOT_SIZE, offset);
+    }
+    set(body, CELLS_START, offset);
+}
+
+/// Padding with zeros keeps the order: heads that differ sort as their suffixes do.
+fn head(suffix: &[u8]) -> [u8; 2] {
+    match *suffix {
+        [] => [0, 0],
+        [first] => [first, 0],
+        [first, second, ..] => [first, second],
+    }
+}
+
+fn slots_start(body: &[u8]) -> usize {
+    HEADER_SIZE + get(body, LOW_LENGTH) + get(body, HIGH_LENGTH)
+}
+
+fn get(body: &[u8], at: usize) -> usize {
+    usize::from(u16::from_le_bytes([body[at], body[at + 1]]))
+}
+
+fn get_wide(body: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(*body[at..].first_chunk().expect("a body is longer than its header"))
+}
+
+fn set(body: &mut [u8], at: usize, number: usize) {
+    let number = u16::try_from(number).expect("a body is shorter than 64 KiB");
+    body[at..at + 2].copy_from_slice(&number.to_le_bytes());
+}
+
+/// Appends a number below 2^15, in one byte if it is below 128.
+pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
+    if length < 0x80 {
+        output.push(length as u8);
+    } else {
+        assert!(length < 0x8000, "{length} is no length within a page");
+        output.extend_from_slice(&(length as u16 | 0x8000).to_be_bytes());
+    }
+}
+
+pub(crate) fn take_length(input: &mut &[u8]) -> usize {
+    let (length, rest) = match *input {
+        [first @ ..0x80, rest @ ..] => (usize::from(*first), rest),
+        [first, second, rest @ ..] => (usize::from(first & 0x7F) << 8 | usize::from(*second), rest),
+        _ => panic!("a length is cut short"),
+    };
+    *input = rest;
+    length
+}

@@ -1,0 +1,80 @@
+//! Making trees, and the list of them.
+
+use conclave_pages::{Mode, WriteLatch};
+use conclave_types::{Member, codec};
+
+use crate::latches::Changes;
+use crate::space::plant;
+use crate::{Direction, Forest, Needs, Result, Side, Supplies, TreeId, Want, Write};
+
+/// A tree that has been created, and not yet wholly destroyed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TreeEntry {
+    pub id: TreeId,
+    /// Once this member is gone, a tree that nothing refers to will never be referred to.
+    pub creator: Member,
+}
+
+impl Forest {
+    /// Makes an empty tree, durably.
+    pub async fn create_tree(&self) -> Result<TreeId> {
+        let (mut claim, mut supplies) = (self.claim(), Supplies::default());
+        let mut root = Supplies::default();
+        let creator = codec::encode(&self.0.me);
+        loop {
+            self.provide(Needs { spare_pages: 1, log_bytes: 0 }, &mut root).await?;
+            let Some(tree) = self.latch_root(&mut root).map(|(tree, _)| tree) else { continue };
+            let key = codec::encode(&tree);
+            let mut wants = [Want::new(TreeId::REGISTRY, &key, Side::At, Mode::Exclusive)];
+            self.acquire(&mut claim, &mut wants).await?;
+            let outcome = self.latch(&wants).and_then(|mut latched| {
+                let (_, latch) = self.latch_root(&mut root).filter(|(now, _)| *now == tree)?;
+                latched.latches.extend([latch]);
+                let mut changes = Changes::default();
+                plant(tree, &mut changes);
+                let writes = [Write { want: 0, key: &key, value: Some(&creator) }];
+                Some(latched.apply_with(changes, &writes, &[], &mut supplies))
+            });
+            claim.release();
+            match outcome {
+                Some(Ok(position)) => {
+                    root.spares.spend(1);
+                    self.pages().durable(position).await?;
+                    return Ok(tree);
+                }
+                Some(Err(needs)) => self.provide(needs, &mut supplies).await?,
+                None => {}
+            }
+        }
+    }
+
+    /// Latches a spare page, and names the tree whose root it would be.
+    fn latch_root(&self, root: &mut Supplies) -> Option<(TreeId, WriteLatch<'_>)> {
+        let latch = self.latch_spares(&mut root.spares, 1)?.pop()?;
+        Some((TreeId { root: latch.page(), birth: latch.version().0 }, latch))
+    }
+
+    /// Every tree that existed throughout the call, except [`TreeId::ROOT`].
+    pub async fn trees(&self) -> Result<Vec<TreeEntry>> {
+        let (mut trees, mut from) = (Vec::new(), Vec::new());
+        loop {
+            let count = self.0.settings.batch_pages;
+            let copies =
+                self.borrow_leaves(TreeId::REGISTRY, &from, None, Direction::Forward, count);
+            for copy in copies.await? {
+                let leaf = copy.leaf();
+                trees.extend(leaf.range(&from, None).map(|(key, value)| TreeEntry {
+                    id: codec::decode(&key.to_vec()).expect("the registry's keys are ids"),
+                    creator: codec::decode(value).expect("the registry's values are members"),
+                }));
+                let Some(high) = leaf.high() else { return Ok(trees) };
+                from = high.to_vec();
+            }
+        }
+    }
+
+    pub(crate) async fn unregister(&self, tree: TreeId) -> Result<()> {
+        let position = self.write(TreeId::REGISTRY, &[(&codec::encode(&tree), None)]).await?;
+        Ok(self.pages().durable(position).await?)
+    }
+}

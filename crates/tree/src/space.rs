@@ -1,0 +1,167 @@
+//! The pages that account for all other pages.
+//!
+//! ```text
+//! page 0        the space page: how far pages have been handed out, and what has been freed
+//! pages 1, 2    the roots of the registry and of `TreeId::ROOT`
+//! pages 3..256  a ledger for each node: the batches of pages that it is using up
+//! ```
+//!
+//! Freed pages are listed on the space page until they make a batch. The next page to be freed then
+//! becomes a trunk, which lists them and joins a stack. Each of these pages holds its kind, then
+//! one value in the common encoding.
+
+use conclave_pages::{Body, PageId, Version};
+use conclave_types::{NodeId, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::latches::Changes;
+use crate::node::{Kind, Shape};
+use crate::{Error, Forest, Result, TreeId, change};
+
+/// The version of every layout in this crate.
+const FORMAT: u32 = 1;
+
+pub(crate) const SPACE_PAGE: PageId = PageId(0);
+pub(crate) const FIRST_ALLOCATED_PAGE: u64 = 256;
+
+/// So many page numbers fit a page.
+pub(crate) const MAX_BATCH_PAGES: usize = 512;
+
+/// So many batches fit a ledger.
+pub(crate) const MAX_LEDGER_BATCHES: usize = 256;
+
+/// A value that has a page to itself.
+pub(crate) trait Stored: Serialize + DeserializeOwned {
+    const KIND: Kind;
+
+    fn read(body: &Body) -> Option<Self> {
+        let decode = || codec::decode_prefix(&body[1..]).expect("a page holds what it says");
+        Self::KIND.is(body).then(|| decode().0)
+    }
+
+    fn write(&self, page: PageId, changes: &mut Changes) {
+        let bytes = codec::encode(&(Self::KIND as u8, self));
+        changes.add(page, |output| change::store(&bytes, output));
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Space {
+    /// Comes first in every format.
+    format: u32,
+    /// No page from here on has ever been handed out.
+    pub frontier: u64,
+    /// No higher node has a ledger.
+    pub last_node: NodeId,
+    pub top_trunk: Option<PageId>,
+    pub freed: Vec<PageId>,
+}
+
+impl Stored for Space {
+    const KIND: Kind = Kind::Space;
+}
+
+impl Space {
+    pub fn of(body: &Body) -> Self {
+        Self::read(body).expect("the space page was seen when the forest was opened")
+    }
+
+    /// Frees `page`, which must be latched. This value must be written in the same record.
+    pub fn free(&mut self, page: PageId, batch_pages: usize, changes: &mut Changes) {
+        if self.freed.len() < batch_pages {
+            self.freed.push(page);
+            changes.add(page, |output| change::store(&[], output));
+        } else {
+            let below = self.top_trunk.replace(page);
+            Trunk { below, pages: std::mem::take(&mut self.freed) }.write(page, changes);
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trunk {
+    pub below: Option<PageId>,
+    pub pages: Vec<PageId>,
+}
+
+impl Stored for Trunk {
+    const KIND: Kind = Kind::Trunk;
+}
+
+/// Pages that were handed to a node together. The ledger does not say which of them are still
+/// free, so a split changes no page but its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Batch {
+    Fresh { start: u64, count: u32 },
+    Trunk(PageId),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub batches: Vec<Batch>,
+}
+
+impl Stored for Ledger {
+    const KIND: Kind = Kind::Ledger;
+}
+
+impl Ledger {
+    pub fn page(node: NodeId) -> PageId {
+        let page = TreeId::ROOT.root.0 + u64::from(node.0);
+        assert!(node.0 > 0 && page < FIRST_ALLOCATED_PAGE, "there is no ledger for node {node}");
+        PageId(page)
+    }
+
+    /// A node that has never had a batch has a blank ledger.
+    pub fn of(body: &Body) -> Self {
+        Self::read(body).unwrap_or_default()
+    }
+}
+
+impl Forest {
+    /// Checks the format, after laying out the first pages if that has never been done.
+    pub(crate) async fn lay_out(&self) -> Result<()> {
+        self.pages().ensure_capacity(FIRST_ALLOCATED_PAGE).await?;
+        let mut space = self.pages().borrow(SPACE_PAGE).await?;
+        if space.version() == Version(0) {
+            let trees = [TreeId::REGISTRY, TreeId::ROOT];
+            let pages = [SPACE_PAGE, trees[0].root, trees[1].root];
+            self.rewrite(&mut self.claim(), &pages, |latches, changes| {
+                if pages.iter().any(|&page| latches.state(page).1 != Version(0)) {
+                    return;
+                }
+                let (frontier, last_node) = (FIRST_ALLOCATED_PAGE, NodeId(0));
+                Space { format: FORMAT, frontier, last_node, top_trunk: None, freed: Vec::new() }
+                    .write(SPACE_PAGE, changes);
+                for tree in trees {
+                    plant(tree, changes);
+                }
+            })
+            .await?;
+            space = self.pages().borrow(SPACE_PAGE).await?;
+        }
+        match codec::decode_prefix::<(u8, u32)>(space.body()) {
+            Ok(((kind, FORMAT), _)) if kind == Kind::Space as u8 => Ok(()),
+            _ => Err(Error::Damaged(format!("the trees are not in format {FORMAT}"))),
+        }
+    }
+
+    /// The pages of `batch`, or `None` if its trunk is gone.
+    pub(crate) async fn pages_of(&self, batch: Batch) -> Result<Option<Vec<PageId>>> {
+        Ok(match batch {
+            Batch::Fresh { start, count } => {
+                Some((start..start + u64::from(count)).map(PageId).collect())
+            }
+            Batch::Trunk(page) => {
+                Trunk::read(self.pages().borrow(page).await?.body()).map(|trunk| trunk.pages)
+            }
+        })
+    }
+}
+
+/// Makes the root page of `tree` an empty leaf.
+pub(crate) fn plant(tree: TreeId, changes: &mut Changes) {
+    let shape = Shape::whole(tree, 0);
+    changes.add(tree.root, |output| change::image(shape, std::iter::empty(), output));
+}

@@ -1,0 +1,346 @@
+//! This instance's pool of free pages, locked and cached ahead of need so that a split never waits.
+//!
+//! Each page of each batch in the node's ledger has one [`Spare`], which is spent once the page has
+//! been seen in use. A batch leaves the ledger when all its spares are spent. The node's next
+//! incarnation starts again from the ledger, and finds out which pages are still free.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_pages::{Claim, Error as PagesError, Mode, PageId, WriteLatch};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::latches::{Changes, Latches};
+use crate::node::Kind;
+use crate::space::{Batch, Ledger, MAX_LEDGER_BATCHES, SPACE_PAGE, Space, Stored, Trunk};
+use crate::{Error, Forest, Result};
+
+/// How long the pool rests after it could not be filled.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+struct Spare {
+    page: PageId,
+    batch: Batch,
+}
+
+/// Spares that are set aside. Dropping them returns them to their pool.
+#[derive(Default)]
+pub(crate) struct Spares {
+    list: VecDeque<Spare>,
+    pool: Option<Arc<Pool>>,
+}
+
+impl Spares {
+    /// Notes that the first `count` are in use, by a record that has been appended.
+    pub fn spend(&mut self, count: usize) {
+        if let Some(pool) = self.pool.as_ref().filter(|_| count > 0) {
+            let mut state = pool.state.lock();
+            self.list.drain(..count).for_each(|spare| state.spend(spare));
+        }
+    }
+}
+
+impl Drop for Spares {
+    fn drop(&mut self) {
+        if let Some(pool) = self.pool.as_ref().filter(|_| !self.list.is_empty()) {
+            let mut state = pool.state.lock();
+            self.list.drain(..).rev().for_each(|spare| state.ready.push_front(spare));
+        }
+    }
+}
+
+pub(crate) struct Pool {
+    target: usize,
+    state: Mutex<PoolState>,
+    running_low: Notify,
+}
+
+#[derive(Default)]
+struct PoolState {
+    /// Free and locked here when last seen. The oldest go first, so that their batches end.
+    ready: VecDeque<Spare>,
+    /// To be fetched before they can be used.
+    cold: VecDeque<Spare>,
+    /// How many spares of each batch are not yet spent.
+    unspent: BTreeMap<Batch, usize>,
+    waiters: VecDeque<(usize, oneshot::Sender<Result<Spares>>)>,
+}
+
+impl PoolState {
+    fn spend(&mut self, spare: Spare) {
+        *self.unspent.get_mut(&spare.batch).expect("a batch outlives its spares") -= 1;
+    }
+}
+
+impl Pool {
+    pub fn new(target: usize) -> Self {
+        Self { target, state: Mutex::default(), running_low: Notify::new() }
+    }
+
+    /// Waits until `spares` has at least `count`.
+    pub async fn top_up(self: &Arc<Self>, spares: &mut Spares, count: usize) -> Result<()> {
+        while spares.list.len() < count {
+            if self.take_one(spares) {
+                continue;
+            }
+            let (sender, receiver) = oneshot::channel();
+            self.state.lock().waiters.push_back((count - spares.list.len(), sender));
+            self.running_low.notify_one();
+            let mut more = receiver.await.map_err(|_| PagesError::Evicted)??;
+            spares.list.append(&mut more.list);
+        }
+        Ok(())
+    }
+
+    fn take_one(self: &Arc<Self>, spares: &mut Spares) -> bool {
+        spares.pool.get_or_insert_with(|| self.clone());
+        let mut state = self.state.lock();
+        let spare = state.ready.pop_front();
+        if state.ready.len() < self.target {
+            self.running_low.notify_one();
+        }
+        spares.list.extend(spare);
+        spare.is_some()
+    }
+
+    fn add_batch(&self, batch: Batch, pages: &[PageId], is_ready: bool) {
+        let mut state = self.state.lock();
+        state.unspent.insert(batch, pages.len());
+        let queue = if is_ready { &mut state.ready } else { &mut state.cold };
+        queue.extend(pages.iter().map(|&page| Spare { page, batch }));
+    }
+
+    /// Serves the waiters that can be served, in order. Returns how many more spares are wanted.
+    fn serve(self: &Arc<Self>) -> usize {
+        loop {
+            let mut state = self.state.lock();
+            let ready = state.ready.len();
+            let Some((count, waiter)) = state.waiters.pop_front_if(|(count, _)| *count <= ready)
+            else {
+                let awaited: usize = state.waiters.iter().map(|(count, _)| count).sum();
+                return (awaited + self.target).saturating_sub(ready);
+            };
+            let list = state.ready.drain(..count).collect();
+            drop(state);
+            drop(waiter.send(Ok(Spares { list, pool: Some(self.clone()) })));
+        }
+    }
+
+    fn fail_waiters(&self, error: &Error) {
+        let waiters = std::mem::take(&mut self.state.lock().waiters);
+        waiters.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
+    }
+}
+
+/// What the task that fills the pool remembers.
+#[derive(Default)]
+struct Filler {
+    has_adopted_ledger: bool,
+    /// The files hold at least so many pages.
+    capacity: u64,
+}
+
+/// What came of trying to take a batch.
+enum Taken {
+    Batch(Batch, Vec<PageId>),
+    NeedsTrunk(PageId),
+    NeedsCapacity(u64),
+    LedgerFull,
+}
+
+impl Forest {
+    /// Latches the first `count` of `spares`, filling up from the pool, if that needs no waiting.
+    pub(crate) fn latch_spares(
+        &self,
+        spares: &mut Spares,
+        count: usize,
+    ) -> Option<Vec<WriteLatch<'_>>> {
+        let pool = &self.0.pool;
+        let mut latches = Vec::with_capacity(count);
+        while latches.len() < count {
+            if spares.list.len() == latches.len() && !pool.take_one(spares) {
+                self.0.runtime.probe("tree: a split waited for spare pages");
+                return None;
+            }
+            let spare = spares.list[latches.len()];
+            match self.pages().try_write(spare.page) {
+                Some(latch) if Kind::Free.is(latch.body()) => {
+                    latches.push(latch);
+                    continue;
+                }
+                Some(_) => pool.state.lock().spend(spare),
+                None => pool.state.lock().cold.push_back(spare),
+            }
+            spares.list.remove(latches.len());
+        }
+        Some(latches)
+    }
+
+    pub(crate) async fn keep_pool_filled(self) {
+        let (pool, mut filler) = (&self.0.pool, Filler::default());
+        loop {
+            let wanted = pool.serve();
+            if wanted == 0 {
+                pool.running_low.notified().await;
+            } else if let Err(error) = self.fill_pool(&mut filler, wanted).await {
+                tracing::debug!(%error, "no spare pages could be fetched");
+                pool.fail_waiters(&error);
+                self.0.runtime.sleep(RETRY_DELAY).await;
+                pool.running_low.notified().await;
+            }
+        }
+    }
+
+    /// Takes one step towards having `wanted` more spares ready.
+    async fn fill_pool(&self, filler: &mut Filler, wanted: usize) -> Result<()> {
+        if !filler.has_adopted_ledger {
+            self.adopt_ledger().await?;
+            filler.has_adopted_ledger = true;
+            Ok(())
+        } else if self.0.pool.state.lock().cold.is_empty() {
+            self.take_batch(filler, wanted).await
+        } else {
+            self.warm_spares().await
+        }
+    }
+
+    async fn adopt_ledger(&self) -> Result<()> {
+        let ledger = self.pages().borrow(Ledger::page(self.0.me.node)).await?;
+        let mut batches = Vec::new();
+        for batch in Ledger::of(ledger.body()).batches {
+            self.0.runtime.probe("tree: a batch of an earlier incarnation was adopted");
+            let pages = self.pages_of(batch).await?;
+            batches.push((batch, pages.expect("only this node retires the trunks in its ledger")));
+        }
+        batches.iter().for_each(|(batch, pages)| self.0.pool.add_batch(*batch, pages, false));
+        Ok(())
+    }
+
+    async fn warm_spares(&self) -> Result<()> {
+        let state = &self.0.pool.state;
+        let wave = |spare: &Spare| (spare.page, Mode::Exclusive);
+        let wanted: Vec<_> =
+            state.lock().cold.iter().take(self.0.settings.batch_pages).map(wave).collect();
+        let mut claim = self.claim();
+        match claim.acquire(&wanted).await {
+            // One unreadable page must not stop all allocation. It stays listed in the ledger.
+            Err(PagesError::Corrupt(page)) if wanted.iter().any(|&(spare, _)| spare == page) => {
+                state.lock().cold.retain(|spare| spare.page != page);
+                return Ok(());
+            }
+            outcome => outcome?,
+        }
+        for (page, _) in wanted {
+            let in_use = self.pages().read(page).is_some_and(|latch| !Kind::Free.is(latch.body()));
+            let mut state = state.lock();
+            let spare = state.cold.pop_front().expect("only this task takes cold spares");
+            if in_use { state.spend(spare) } else { state.ready.push_back(spare) }
+        }
+        Ok(())
+    }
+
+    /// Retires the batches that are used up, and takes another: freed pages if there are enough.
+    async fn take_batch(&self, filler: &mut Filler, wanted: usize) -> Result<()> {
+        let mut claim = self.claim();
+        self.retire_batches(&mut claim).await?;
+        let mut pages = vec![SPACE_PAGE, Ledger::page(self.0.me.node)];
+        let (batch, pages) = loop {
+            let capacity = filler.capacity;
+            let plan = |latches: &Latches, changes: &mut Changes| {
+                self.plan_batch(latches, changes, wanted, capacity)
+            };
+            match self.rewrite(&mut claim, &pages, plan).await? {
+                Taken::Batch(batch, pages) => break (batch, pages),
+                Taken::NeedsTrunk(trunk) => pages = vec![pages[0], pages[1], trunk],
+                Taken::NeedsCapacity(capacity) => {
+                    claim.release();
+                    self.pages().ensure_capacity(capacity).await?;
+                    filler.capacity = capacity;
+                    self.grow_ahead_of(capacity);
+                }
+                Taken::LedgerFull => return Err(PagesError::TooLarge.into()),
+            }
+        };
+        drop(claim);
+        let is_blank = matches!(batch, Batch::Fresh { .. });
+        let is_ready = is_blank && self.pages().acquire_blank(&pages).await.is_ok();
+        self.0.pool.add_batch(batch, &pages, is_ready);
+        Ok(())
+    }
+
+    fn plan_batch(
+        &self,
+        latches: &Latches,
+        changes: &mut Changes,
+        wanted: usize,
+        capacity: u64,
+    ) -> Taken {
+        let (node, batch_pages) = (self.0.me.node, self.0.settings.batch_pages);
+        let mut space = Space::of(latches.body(SPACE_PAGE));
+        let mut ledger = Ledger::of(latches.body(Ledger::page(node)));
+        // A huge commit could fill the ledger with trunks, so from some point it gets one range.
+        let is_crowded = ledger.batches.len() >= MAX_LEDGER_BATCHES / 2;
+        let (batch, pages) = match space.top_trunk.filter(|_| !is_crowded) {
+            _ if ledger.batches.len() == MAX_LEDGER_BATCHES => return Taken::LedgerFull,
+            Some(page) if !latches.holds(page) => return Taken::NeedsTrunk(page),
+            Some(page) => {
+                self.0.runtime.probe("tree: freed pages were taken for reuse");
+                let trunk = Trunk::read(latches.body(page)).expect("the stack holds only trunks");
+                space.top_trunk = trunk.below;
+                (Batch::Trunk(page), trunk.pages)
+            }
+            None => {
+                let count = if is_crowded { wanted.max(batch_pages) } else { batch_pages } as u32;
+                let start = space.frontier;
+                space.frontier += u64::from(count);
+                if space.frontier > capacity {
+                    // Other nodes move the frontier too, so ask for some slack.
+                    return Taken::NeedsCapacity(space.frontier + 8 * batch_pages as u64);
+                }
+                (Batch::Fresh { start, count }, (start..space.frontier).map(PageId).collect())
+            }
+        };
+        space.last_node = space.last_node.max(node);
+        ledger.batches.push(batch);
+        space.write(SPACE_PAGE, changes);
+        ledger.write(Ledger::page(node), changes);
+        Taken::Batch(batch, pages)
+    }
+
+    /// Growing a file takes a while, so it is done long before the space is needed.
+    fn grow_ahead_of(&self, page_count: u64) {
+        let ahead = page_count + (page_count / 8).min(self.0.settings.growth_pages);
+        let pages = self.pages().clone();
+        self.0.runtime.spawn(async move { drop(pages.ensure_capacity(ahead).await) });
+    }
+
+    async fn retire_batches(&self, claim: &mut Claim) -> Result<()> {
+        let (state, batch_pages) = (&self.0.pool.state, self.0.settings.batch_pages);
+        let is_used_up = |(batch, unspent): (&Batch, &usize)| (*unspent == 0).then_some(*batch);
+        let used_up: Vec<Batch> =
+            state.lock().unspent.iter().filter_map(is_used_up).take(batch_pages).collect();
+        let ledger_page = Ledger::page(self.0.me.node);
+        let mut pages = vec![SPACE_PAGE, ledger_page];
+        pages.extend(used_up.iter().filter_map(|batch| match batch {
+            Batch::Trunk(page) => Some(page),
+            Batch::Fresh { .. } => None,
+        }));
+        if used_up.is_empty() {
+            return Ok(());
+        }
+        self.rewrite(claim, &pages, |latches, changes| {
+            let mut space = Space::of(latches.body(SPACE_PAGE));
+            pages[2..].iter().for_each(|&trunk| space.free(trunk, batch_pages, changes));
+            space.write(SPACE_PAGE, changes);
+            let mut ledger = Ledger::of(latches.body(ledger_page));
+            ledger.batches.retain(|batch| !used_up.contains(batch));
+            ledger.write(ledger_page, changes);
+        })
+        .await?;
+        state.lock().unspent.retain(|batch, _| !used_up.contains(batch));
+        Ok(())
+    }
+}

@@ -1,0 +1,214 @@
+//! Works out what a set of edits does to one node, without touching it.
+
+use conclave_pages::{BODY_SIZE, Body, PageId};
+
+use crate::change;
+use crate::key::{Key, common_prefix_length};
+use crate::node::{HEADER_SIZE, Node, Shape, entry_size};
+
+/// How full a run of ascending keys leaves its pages. The rest is for values that grow, and for
+/// keys that arrive a little out of order.
+const DENSE_SIZE: usize = BODY_SIZE * 15 / 16;
+
+/// Sets a key to a value, or removes it. A node's edits come in key order, one for each key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edit<'a> {
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+}
+
+/// Appends the change that makes `edits` within the node, and returns the node's size after it.
+/// If they would overflow it at any step, appends nothing.
+pub(crate) fn edit_in_place(node: Node, edits: &[Edit], output: &mut Vec<u8>) -> Option<usize> {
+    let start = output.len();
+    let (mut size, mut inserted, mut removed) = (node.size(), 0, 0);
+    for edit in edits {
+        let suffix = &edit.key[node.prefix().len()..];
+        let size_with = |value: &[u8]| entry_size(suffix.len(), value.len());
+        match (node.search(edit.key), edit.value) {
+            (Err(_), None) => {}
+            (Err(index), Some(value)) => {
+                change::insert(index + inserted - removed, suffix, value, output);
+                size += size_with(value);
+                inserted += 1;
+            }
+            (Ok(index), None) => {
+                change::remove(index + inserted - removed, output);
+                size -= size_with(node.cell(index).value);
+                removed += 1;
+            }
+            (Ok(index), Some(value)) => {
+                let old = node.cell(index).value;
+                change::update(index + inserted - removed, old, value, output);
+                size = size + size_with(value) - size_with(old);
+            }
+        }
+        if size > BODY_SIZE {
+            output.truncate(start);
+            return None;
+        }
+    }
+    Some(size)
+}
+
+/// A node's entries after its edits, cut into pieces that each fit a page.
+pub(crate) struct Split<'a> {
+    node: Node<'a>,
+    edits: &'a [Edit<'a>],
+    /// Suffixes (after the old node's prefix) and values.
+    entries: Vec<(&'a [u8], &'a [u8])>,
+    /// The size of the first so many entries.
+    sums: Vec<usize>,
+    /// The index at which each piece begins, and its low fence.
+    pieces: Vec<(usize, Vec<u8>)>,
+}
+
+impl<'a> Split<'a> {
+    pub fn new(node: Node<'a>, edits: &'a [Edit<'a>]) -> Self {
+        let (entries, run_end) = edited_entries(node, edits);
+        let mut sums = vec![0];
+        for (index, (suffix, value)) in entries.iter().enumerate() {
+            sums.push(sums[index] + entry_size(suffix.len(), value.len()));
+        }
+        let mut split = Self { node, edits, entries, sums, pieces: vec![(0, node.low().to_vec())] };
+        let mut start = 0;
+        while split.size(start, split.entries.len()) > BODY_SIZE {
+            start = match run_end {
+                Some(run_end) => split.cut_for_run(start, run_end),
+                None => split.cut_evenly(start),
+            };
+            split.pieces.push((start, [node.prefix(), split.fence(start)].concat()));
+        }
+        split
+    }
+
+    pub fn node(&self) -> Node<'a> {
+        self.node
+    }
+
+    pub fn piece_count(&self) -> usize {
+        self.pieces.len()
+    }
+
+    pub fn low(&self, piece: usize) -> &[u8] {
+        &self.pieces[piece].1
+    }
+
+    /// Appends a change that makes any page hold `piece`. `pages` are the homes of all pieces.
+    pub fn image(&self, piece: usize, pages: &[PageId], output: &mut Vec<u8>) {
+        let end = self.pieces.get(piece + 1).map_or(self.entries.len(), |(start, _)| *start);
+        let prefix = self.node.prefix();
+        let entries = self.entries[self.pieces[piece].0..end].iter();
+        let entries = entries.map(|&(suffix, value)| (Key { prefix, suffix }, value));
+        change::image(self.shape(piece, pages), entries, output);
+    }
+
+    /// Appends a change that turns the old node into the first piece, as briefly as it can.
+    pub fn shrink(&self, pages: &[PageId], output: &mut Vec<u8>) {
+        let start = output.len();
+        if self.truncate_and_edit(pages, output).is_none() {
+            output.truncate(start);
+            self.image(0, pages, output);
+        }
+    }
+
+    fn truncate_and_edit(&self, pages: &[PageId], output: &mut Vec<u8>) -> Option<usize> {
+        let (_, high) = self.pieces.get(1)?;
+        let (Ok(kept) | Err(kept)) = self.node.search(high);
+        if self.shape(0, pages).size(self.node.entries().take(kept)) > BODY_SIZE {
+            return None;
+        }
+        let start = output.len();
+        change::truncate(kept, high, pages[1], output);
+        let mut truncated: Body = self.node.body().try_into().expect("only pages are split");
+        change::apply(&mut truncated, &output[start..]);
+        let staying = self.edits.partition_point(|edit| edit.key < &high[..]);
+        edit_in_place(Node::new(&truncated), &self.edits[..staying], output)
+    }
+
+    fn shape(&self, piece: usize, pages: &[PageId]) -> Shape<'_> {
+        let next = self.pieces.get(piece + 1).map(|(_, low)| (&low[..], pages[piece + 1]));
+        Shape { low: self.low(piece), next: next.or(self.node.next()), ..self.node.shape() }
+    }
+
+    /// Leaves what is behind an ascending run full, and parts the run from what is ahead of it.
+    fn cut_for_run(&self, start: usize, run_end: usize) -> usize {
+        let full = self.fill(start, DENSE_SIZE);
+        if run_end >= start + self.fewest_entries() { full.min(run_end) } else { full }
+    }
+
+    /// Cuts off an even share. Nearby it prefers a short fence, which keeps parents small and
+    /// tends to keep keys with a common prefix together.
+    fn cut_evenly(&self, start: usize) -> usize {
+        let remaining = self.size(start, self.entries.len());
+        let even = self.fill(start, remaining / remaining.div_ceil(DENSE_SIZE));
+        let reach = (even - start) / 8;
+        (even - reach..self.entries.len().min(even + reach + 1))
+            .filter(|&end| end == even || self.size(start, end) <= DENSE_SIZE)
+            .min_by_key(|&end| (self.fence(end).len(), end.abs_diff(even)))
+            .expect("the even cut is a candidate")
+    }
+
+    /// Where a piece ends that begins at `start` and is filled up to `size`.
+    fn fill(&self, start: usize, size: usize) -> usize {
+        let mut end = start + self.fewest_entries();
+        while end + 1 < self.entries.len() && self.size(start, end + 1) <= size {
+            end += 1;
+        }
+        end
+    }
+
+    /// So many entries fit any page, by the limits on their size. Two children keep a tree low.
+    fn fewest_entries(&self) -> usize {
+        if self.node.level() == 0 { 1 } else { 2 }
+    }
+
+    /// The size of a piece, or a little more.
+    fn size(&self, start: usize, end: usize) -> usize {
+        let prefix = self.node.prefix().len();
+        let low = if start == 0 { &self.node.low()[prefix..] } else { self.fence(start) };
+        let high = match self.node.high() {
+            _ if end < self.entries.len() => self.fence(end),
+            Some(high) => &high[prefix..],
+            None => &[],
+        };
+        let saved = (end - start) * common_prefix_length(low, high);
+        let fences = 2 * prefix + low.len() + high.len();
+        HEADER_SIZE + fences + self.sums[end] - self.sums[start] - saved
+    }
+
+    /// The fence of a cut before the entry at `index`, without the old node's prefix. Between
+    /// leaves it is the shortest that parts the two keys; between inner nodes, a child's own.
+    fn fence(&self, index: usize) -> &'a [u8] {
+        let (before, after) = (self.entries[index - 1].0, self.entries[index].0);
+        if self.node.level() > 0 { after } else { &after[..=common_prefix_length(before, after)] }
+    }
+}
+
+type Entries<'a> = Vec<(&'a [u8], &'a [u8])>;
+
+/// The entries after `edits`. If the insertions among them look like part of an ascending run,
+/// also the index at which that run now ends.
+fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Option<usize>) {
+    let old = |index| {
+        let (key, value) = node.entry(index);
+        (key.suffix, value)
+    };
+    let mut entries = Vec::with_capacity(node.count() + edits.len());
+    let (mut copied, mut run_end, mut ascending) = (0, None, true);
+    for edit in edits {
+        let found = node.search(edit.key);
+        let (Ok(index) | Err(index)) = found;
+        entries.extend((copied..index).map(old));
+        copied = index + usize::from(found.is_ok());
+        if let Some(value) = edit.value {
+            entries.push((&edit.key[node.prefix().len()..], value));
+            if found.is_err() {
+                ascending &= index == node.count() || node.continues_run(index);
+                run_end = Some(entries.len());
+            }
+        }
+    }
+    entries.extend((copied..node.count()).map(old));
+    (entries, run_end.filter(|_| ascending))
+}

@@ -1,0 +1,229 @@
+//! Work on inner nodes that no commit waits for: posting splits to parents, and merging.
+//!
+//! None of it is needed for a right answer, so it is kept in memory and given up on any error.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use conclave_pages::{BODY_SIZE, Claim, Mode, PageId};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::announce::{Boundary, News};
+use crate::latches::{Changes, Latches};
+use crate::node::{Node, Shape, child_value};
+use crate::space::{SPACE_PAGE, Space, Stored};
+use crate::{Error, Forest, Latched, Needs, Result, Side, Supplies, Want, Write, change};
+
+/// A node that shrinks below this is offered to its neighbours.
+pub(crate) const UNDERFULL_SIZE: usize = BODY_SIZE / 4;
+
+/// A merge must leave room, or the next few insertions would undo it.
+const MERGED_SIZE: usize = BODY_SIZE * 3 / 4;
+
+/// A boundary that its parent may lack, and the node that was seen to begin there.
+type Post = (Boundary, PageId);
+
+pub(crate) struct Chores {
+    limit: usize,
+    posts: Mutex<BTreeMap<Boundary, PageId>>,
+    merges: Mutex<BTreeSet<Boundary>>,
+    added: Notify,
+}
+
+impl Chores {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, posts: Mutex::default(), merges: Mutex::default(), added: Notify::new() }
+    }
+
+    pub fn post(&self, boundary: Boundary, right: PageId) {
+        let mut posts = self.posts.lock();
+        if posts.len() < self.limit {
+            posts.insert(boundary, right);
+            self.added.notify_one();
+        }
+    }
+
+    pub fn merge(&self, boundary: Boundary) {
+        let mut merges = self.merges.lock();
+        if merges.len() < self.limit {
+            merges.insert(boundary);
+            self.added.notify_one();
+        }
+    }
+}
+
+impl Forest {
+    pub(crate) async fn do_chores(self) {
+        loop {
+            self.0.chores.added.notified().await;
+            self.0.runtime.sleep(self.0.settings.upkeep_delay).await;
+            self.tidy().await;
+        }
+    }
+
+    /// Does now what would soon be done in the background: posts splits, and merges underfull nodes.
+    pub async fn tidy(&self) {
+        loop {
+            let inner_nodes_split = self.post_splits().await;
+            let merges = Vec::from_iter(std::mem::take(&mut *self.0.chores.merges.lock()));
+            for same_tree in merges.chunk_by(|a, b| a.tree == b.tree) {
+                for wave in same_tree.chunks(self.0.settings.batch_pages.div_ceil(4)) {
+                    give_up_on(self.merge_all(wave).await);
+                    self.0.runtime.yield_now().await;
+                }
+            }
+            // New splits of leaves are left for the next round, so that they collect into batches.
+            if merges.is_empty() && !inner_nodes_split {
+                return;
+            }
+        }
+    }
+
+    /// Posts the splits known so far. Returns whether that has left splits of inner nodes to post.
+    pub(crate) async fn post_splits(&self) -> bool {
+        let mut posts = Vec::from_iter(std::mem::take(&mut *self.0.chores.posts.lock()));
+        posts.retain(|_| !self.0.runtime.buggify("tree: a split is not posted"));
+        let parent = |(boundary, _): &Post| (boundary.tree, self.guess(boundary.parent()));
+        for wave in posts.chunks(self.0.settings.batch_pages) {
+            let families: Vec<_> = wave.chunk_by(|a, b| parent(a) == parent(b)).collect();
+            let outcomes = join_all(families.into_iter().map(|family| self.post(family))).await;
+            outcomes.into_iter().for_each(give_up_on);
+        }
+        self.0.chores.posts.lock().keys().any(|boundary| boundary.level > 0)
+    }
+
+    /// Gives each boundary its entry in its parent, if it still exists and has none.
+    async fn post(&self, posts: &[Post]) -> Result<()> {
+        // Parents come first: if another instance has posted, its busy leaves are left with it.
+        let mut parents: Vec<Want> = posts.iter().map(|(boundary, _)| boundary.parent()).collect();
+        let mut claim = self.claim();
+        self.acquire(&mut claim, &mut parents).await?;
+        let mut wants = Vec::new();
+        for (parent, (boundary, right)) in parents.into_iter().zip(posts) {
+            if self.read(parent, |parent| has_entry(parent.node, &boundary.fence)) != Some(true) {
+                wants.extend([
+                    parent,
+                    boundary.neighbour(Side::At, Mode::Shared).near(Some(*right)),
+                ]);
+            }
+        }
+        drop(claim);
+        let fences: Vec<&[u8]> = wants.iter().step_by(2).map(|parent| parent.key).collect();
+        self.commit(&mut wants, |latched, supplies| add_entries(latched, &fences, supplies)).await
+    }
+
+    async fn merge_all(&self, boundaries: &[Boundary]) -> Result<()> {
+        let mut claim = self.claim();
+        let mut wants: Vec<Want> = boundaries.iter().flat_map(merge_wants).collect();
+        self.acquire(&mut claim, &mut wants).await?;
+        for boundary in boundaries {
+            self.merge(&mut claim, boundary).await?;
+        }
+        Ok(())
+    }
+
+    /// Joins the nodes on both sides of `boundary`, if that is worth it.
+    async fn merge(&self, claim: &mut Claim, boundary: &Boundary) -> Result<()> {
+        let mut wants = merge_wants(boundary);
+        self.acquire(claim, &mut wants).await?;
+        let pages = wants.map(|want| want.near.expect("acquire finds every want's page"));
+        let [left, right, parent] = pages;
+        // The space page is wanted by every instance, so it is fetched only for a real merge.
+        let is_due = |latches: &Latches, _: &mut Changes| Merge::plan(latches, &wants).is_some();
+        if !self.rewrite(claim, &pages, is_due).await? {
+            return Ok(());
+        }
+        let merge = |latches: &Latches, changes: &mut Changes| {
+            let underfull = Merge::plan(latches, &wants)?.write(pages, changes);
+            let mut space = Space::of(latches.body(SPACE_PAGE));
+            space.free(right, self.0.settings.batch_pages, changes);
+            space.write(SPACE_PAGE, changes);
+            Some(underfull)
+        };
+        if let Some(more) = self.rewrite(claim, &[SPACE_PAGE, left, right, parent], merge).await? {
+            self.0.runtime.probe("tree: two nodes were merged");
+            self.announce(News::Joined { boundary: boundary.clone(), left, right });
+            more.into_iter().for_each(|boundary| self.0.chores.merge(boundary));
+        }
+        Ok(())
+    }
+}
+
+fn give_up_on(outcome: Result<()>) {
+    match outcome {
+        Err(Error::Damaged(problem)) => tracing::warn!(problem, "a tree could not be tidied"),
+        Err(error) => tracing::debug!(%error, "a tree was left untidy"),
+        Ok(()) => {}
+    }
+}
+
+fn has_entry(parent: Node, fence: &[u8]) -> bool {
+    parent.low() == fence || parent.search(fence).is_ok()
+}
+
+/// `latched` holds a parent and a child for each of `fences`.
+fn add_entries(latched: Latched, fences: &[&[u8]], supplies: &mut Supplies) -> Result<(), Needs> {
+    let mut entries = Vec::new();
+    for (index, &fence) in fences.iter().enumerate() {
+        let (parent, child) = (latched.leaf(2 * index), latched.leaf(2 * index + 1));
+        if child.low() == fence && !has_entry(parent.node, fence) {
+            entries.push((2 * index, fence, child_value(child.page())));
+        }
+    }
+    if entries.is_empty() {
+        return Ok(());
+    }
+    let writes =
+        entries.iter().map(|(want, key, child)| Write { want: *want, key, value: Some(child) });
+    latched.apply(&writes.collect::<Vec<_>>(), &[], supplies).map(drop)
+}
+
+fn merge_wants(boundary: &Boundary) -> [Want<'_>; 3] {
+    let neighbour = |side| boundary.neighbour(side, Mode::Exclusive);
+    [neighbour(Side::Below), neighbour(Side::At), boundary.parent()]
+}
+
+struct Merge<'a> {
+    left: Node<'a>,
+    right: Node<'a>,
+    parent: Node<'a>,
+    shape: Shape<'a>,
+    size: usize,
+}
+
+impl<'a> Merge<'a> {
+    /// The merge across a boundary, if the pages of its [`merge_wants`] allow a useful one.
+    fn plan(latches: &'a Latches, wants: &[Want; 3]) -> Option<Self> {
+        let [left, right, parent] = wants.map(|want| want.found_in(latches.body(want.near?)));
+        let (left, right, parent, fence) = (left?, right?, parent?, wants[0].key);
+        let shape = Shape { next: right.next(), ..left.shape() };
+        let size = (right.low() == fence && parent.low() != fence)
+            .then(|| shape.size(left.entries().chain(right.entries())))?;
+        let has_empty = left.count().min(right.count()) == 0;
+        let has_underfull = left.size().min(right.size()) < UNDERFULL_SIZE;
+        let is_useful = (has_empty && size <= BODY_SIZE) || (has_underfull && size <= MERGED_SIZE);
+        is_useful.then_some(Self { left, right, parent, shape, size })
+    }
+
+    /// Changes the left node and the parent. Returns the boundaries that may be worth a merge next.
+    fn write(&self, [left, _, parent]: [PageId; 3], changes: &mut Changes) -> Vec<Boundary> {
+        let entries: Vec<_> = self.left.entries().chain(self.right.entries()).collect();
+        let mut next = Vec::new();
+        if self.size < UNDERFULL_SIZE || entries.is_empty() {
+            next.extend(Boundary::around(self.shape));
+        }
+        changes.add(left, |output| change::image(self.shape, entries.into_iter(), output));
+        if let Ok(index) = self.parent.search(self.right.low()) {
+            changes.add(parent, |output| change::remove(index, output));
+            if self.parent.size() < UNDERFULL_SIZE || self.parent.count() == 2 {
+                next.extend(Boundary::around(self.parent.shape()));
+            }
+        }
+        if let Some(level) = self.shape.level.checked_sub(1) {
+            // Two children have become siblings.
+            next.push(Boundary { tree: self.shape.tree, level, fence: self.right.low().to_vec() });
+        }
+        next
+    }
+}
