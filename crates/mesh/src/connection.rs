@@ -1,0 +1,302 @@
+//! Keeps a link supplied with a connection, and moves its batches.
+//!
+//! One connection carries both directions, so that acknowledgements, TCP's and ours, ride on the
+//! answers. Whichever end has something to send dials; an idle link costs nothing, not even a timer.
+//! When both dial at once, both keep the connection of higher [`Rank`]. Nothing but progress depends
+//! on that: batches are numbered, so any mixture of connections delivers them properly.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use conclave_runtime::{Listener, Runtime, Stream};
+use conclave_transport::{Connection, Error, FrameReader, FrameWriter, Purpose};
+use conclave_types::Member;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::batch::{self, Batch};
+use crate::link::Link;
+use crate::{Channel, MAX_MESSAGE_BYTES, Mesh, delivery};
+
+/// The wait before dialling again grows with the stall, between these bounds.
+const SHORTEST_REDIAL: Duration = Duration::from_millis(2);
+const LONGEST_REDIAL: Duration = Duration::from_millis(200);
+
+/// Patience with a connection also grows with the stall, up to this many times its setting, so that
+/// a link that is merely very slow gets somewhere.
+const MOST_PATIENCE: u32 = 4;
+
+/// Callers that have not yet said who they are: how many at once, and for how long.
+const MOST_STRANGERS: usize = 1024;
+const GREETING_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Rank {
+    /// One more than that of any connection of this link that the dialler had seen.
+    generation: u64,
+    dialler: Member,
+}
+
+/// The first frame of a connection. The dialler sends batches without waiting for an answer.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    rank: Rank,
+    to: Member,
+    channel: Channel,
+}
+
+pub(crate) struct Offer {
+    rank: Rank,
+    connection: Connection,
+}
+
+pub(crate) async fn listen(mesh: Mesh, listener: Arc<Listener>) {
+    let runtime = &mesh.0.runtime;
+    let strangers = Arc::new(Semaphore::new(MOST_STRANGERS));
+    loop {
+        let permit = strangers.clone().acquire_owned().await.expect("it is never closed");
+        match listener.accept().await {
+            Ok((stream, address)) => {
+                let mesh = mesh.clone();
+                runtime.spawn(async move {
+                    if let Ok(Err(error)) =
+                        mesh.0.runtime.timeout(GREETING_TIME, greet(&mesh, stream)).await
+                    {
+                        tracing::debug!(address, %error, "a caller was turned away");
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection from another instance");
+                runtime.sleep(LONGEST_REDIAL).await;
+            }
+        }
+    }
+}
+
+async fn greet(mesh: &Mesh, stream: Stream) -> Result<(), Error> {
+    let mut connection =
+        conclave_transport::accept(&mesh.0.runtime, &mesh.0.credentials, stream, Purpose::Mesh)
+            .await?;
+    let Hello { rank, to, channel } = connection.reader.receive().await?;
+    if to == mesh.0.me && rank.dialler != to {
+        mesh.with_link(rank.dialler, channel, |link| {
+            link.offer.update(|best| {
+                if best.as_ref().is_none_or(|best| rank > best.rank) {
+                    *best = Some(Offer { rank, connection });
+                }
+            });
+        });
+    }
+    Ok(())
+}
+
+/// The one long-lived task of a link. It ends when the peer is gone.
+pub(crate) async fn maintain(mesh: Mesh, link: Arc<Link>) {
+    let work = mesh.0.runtime.spawn_owned(work(mesh.clone(), link.clone()));
+    mesh.0.roster.wait_for(|roster| roster.is_gone(link.peer).then_some(())).await;
+    drop(work);
+}
+
+async fn work(mesh: Mesh, link: Arc<Link>) -> Infallible {
+    if link.peer == mesh.0.me {
+        return loop_back(&mesh, &link).await;
+    }
+    let address = mesh.0.roster.wait_for(|roster| roster.address(link.peer)).await;
+    let _clock = mesh.0.runtime.spawn_owned(keep_time(mesh.0.runtime.clone(), link.clone()));
+    let mut driver =
+        Driver { mesh, link, address, generation: 0, reported: 0, unacknowledged: VecDeque::new() };
+    let mut offer = driver.find_connection(Duration::ZERO).await;
+    loop {
+        offer = match driver.use_connection(offer).await {
+            Some(better) => better,
+            None => driver.find_connection(SHORTEST_REDIAL).await,
+        };
+    }
+}
+
+async fn loop_back(mesh: &Mesh, link: &Arc<Link>) -> Infallible {
+    let mut buffer = Vec::new();
+    loop {
+        link.wait_for_work(false).await;
+        link.take_batch(&mut buffer);
+        batch::finish(&mut buffer, link.counts.received.load(Ordering::Relaxed), 0);
+        if delivery::receive(mesh, link, &Batch::from_own(&buffer)).is_err() {
+            return std::future::pending().await;
+        }
+        // A handler that keeps sending to itself must not keep the thread.
+        mesh.0.runtime.yield_now().await;
+    }
+}
+
+/// Has late acknowledgements sent, and measures stalls.
+async fn keep_time(runtime: Runtime, link: Arc<Link>) -> Infallible {
+    loop {
+        if !link.is_owed_an_acknowledgement() {
+            link.stall.set(Duration::ZERO);
+            link.activity.notified().await;
+        }
+        let (was_owed, before) =
+            (link.is_owed_an_acknowledgement(), link.counts.acknowledged.load(Ordering::Relaxed));
+        runtime.sleep(link.settings.tick).await;
+        let stalled = was_owed && link.counts.acknowledged.load(Ordering::Relaxed) == before;
+        link.stall.update(|stall| {
+            *stall = if stalled { *stall + link.settings.tick } else { Duration::ZERO }
+        });
+        link.nudge();
+    }
+}
+
+struct Driver {
+    mesh: Mesh,
+    link: Arc<Link>,
+    address: String,
+    generation: u64,
+    /// How many of its batches the peer has been told arrived.
+    reported: u64,
+    /// The latest batches sent, up to the last, that the peer may not have.
+    unacknowledged: VecDeque<Box<[u8]>>,
+}
+
+impl Driver {
+    /// Waits for the peer to dial, and meanwhile dials if there is anything to send.
+    async fn find_connection(&self, first_wait: Duration) -> Offer {
+        tokio::select! {
+            biased;
+            offer = next_offer(&self.link) => offer,
+            offer = self.dial_when_needed(first_wait) => offer,
+        }
+    }
+
+    async fn dial_when_needed(&self, first_wait: Duration) -> Offer {
+        let (runtime, link) = (&self.mesh.0.runtime, &self.link);
+        if !link.is_owed_an_acknowledgement() {
+            link.wait_for_work(false).await;
+        }
+        link.activity.notify_one();
+        let mut least_wait = first_wait;
+        loop {
+            runtime.sleep((link.stall.get() / 4).clamp(least_wait, LONGEST_REDIAL)).await;
+            least_wait = SHORTEST_REDIAL;
+            match runtime.timeout(patience(link), self.dial()).await.unwrap_or(Err(Error::TimedOut))
+            {
+                Ok(offer) => return offer,
+                Err(error) => {
+                    tracing::trace!(peer = %link.peer, channel = ?link.channel, %error, "cannot connect")
+                }
+            }
+        }
+    }
+
+    async fn dial(&self) -> Result<Offer, Error> {
+        let shared = &self.mesh.0;
+        let mut connection = conclave_transport::connect(
+            &shared.runtime,
+            &shared.credentials,
+            &self.address,
+            Purpose::Mesh,
+        )
+        .await?;
+        let rank = Rank { generation: self.generation + 1, dialler: shared.me };
+        connection
+            .writer
+            .send(&Hello { rank, to: self.link.peer, channel: self.link.channel })
+            .await?;
+        Ok(Offer { rank, connection })
+    }
+
+    /// Uses a connection until it fails or stalls, or the peer makes a better one, which is returned.
+    async fn use_connection(&mut self, Offer { rank, connection }: Offer) -> Option<Offer> {
+        self.generation = self.generation.max(rank.generation);
+        let (runtime, link) = (self.mesh.0.runtime.clone(), self.link.clone());
+        let reader = runtime.spawn_owned(read(self.mesh.clone(), link.clone(), connection.reader));
+        let better = async {
+            loop {
+                match next_offer(&link).await {
+                    offer if offer.rank > rank => return offer,
+                    _ => runtime.probe("mesh: both ends dialled"),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = self.write(connection.writer) => {}
+            _ = reader => {}
+            offer = better => return Some(offer),
+            () = stalled(&link) => runtime.probe("mesh: a stalled connection is replaced"),
+        }
+        tracing::debug!(peer = %link.peer, channel = ?link.channel, "a connection has ended");
+        None
+    }
+
+    /// May be dropped at any point: a batch is put with the unacknowledged before it is written.
+    async fn write(&mut self, mut writer: FrameWriter) -> Result<(), Error> {
+        let mut buffer = Vec::new();
+        // Whatever the last connection acknowledged may have been lost with it.
+        self.finish(&mut buffer);
+        writer.write_frames(&buffer).await?;
+        for batch in &self.unacknowledged {
+            writer.write_frames(batch).await?;
+        }
+        let fragile = self.mesh.0.runtime.buggify("mesh: a connection that soon fails");
+        while !(fragile && self.mesh.0.runtime.random_in(0..8) == 0) {
+            self.link.wait_for_work(true).await;
+            // Tasks that are ready now may add to the batch. On an idle thread this costs no time.
+            self.mesh.0.runtime.yield_now().await;
+            self.link.take_batch(&mut buffer);
+            if self.finish(&mut buffer) {
+                writer.write_frames(&buffer).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Numbers and keeps a batch, which may be empty. Returns whether it tells the peer anything.
+    fn finish(&mut self, buffer: &mut Vec<u8>) -> bool {
+        let counts = &self.link.counts;
+        let (number, has_entries) = (counts.sent.load(Ordering::Relaxed), !buffer.is_empty());
+        let outstanding = (number - counts.acknowledged.load(Ordering::Relaxed)) as usize;
+        self.unacknowledged.drain(..self.unacknowledged.len() - outstanding);
+        let received = counts.received.load(Ordering::Relaxed);
+        batch::finish(buffer, number, received);
+        if has_entries {
+            self.unacknowledged.push_back(buffer.as_slice().into());
+            counts.sent.store(number + 1, Ordering::Relaxed);
+            self.link.activity.notify_one();
+        }
+        std::mem::replace(&mut self.reported, received) < received || has_entries
+    }
+}
+
+async fn read(mesh: Mesh, link: Arc<Link>, mut reader: FrameReader) -> Option<Infallible> {
+    // A batch is closed only after the entry that fills it, and the peer's setting may differ.
+    reader.set_limit(2 * MAX_MESSAGE_BYTES);
+    loop {
+        let batch = Batch::parse(reader.next().await.ok()?)?;
+        delivery::receive(&mesh, &link, &batch).ok()?;
+    }
+}
+
+async fn next_offer(link: &Link) -> Offer {
+    link.offer.wait_for(|offer| offer.is_some().then_some(())).await;
+    link.offer.update(Option::take).expect("only this task takes offers")
+}
+
+fn patience(link: &Link) -> Duration {
+    let least = link.settings.reconnect_after;
+    link.stall.get().clamp(least, MOST_PATIENCE * least)
+}
+
+/// Waits until the link has been stalled for a further [`patience`].
+async fn stalled(link: &Link) {
+    let (mut since, patience) = (link.stall.get(), patience(link));
+    let is_exhausted = |&stall: &Duration| {
+        since = since.min(stall);
+        stall - since >= patience
+    };
+    link.stall.wait_until(is_exhausted).await;
+}

@@ -1,0 +1,202 @@
+//! The state of one link, which outlives its connections.
+//!
+//! Lock order: `inbox`, then the locks of whoever handles messages, then `calls` or `outbox`.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::mem;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::Watched;
+use conclave_types::Member;
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::{Notify, oneshot};
+
+use crate::batch::{self, CallNumber, Kind};
+use crate::connection::Offer;
+use crate::delivery::Inbox;
+use crate::{Channel, Settings};
+
+pub(crate) struct Link {
+    pub(crate) peer: Member,
+    pub(crate) channel: Channel,
+    pub(crate) settings: Settings,
+    outbox: Mutex<Outbox>,
+    /// `None` once the link is closed, as is `calls`.
+    pub(crate) inbox: Mutex<Option<Inbox>>,
+    calls: Mutex<Option<Slab<oneshot::Sender<Bytes>>>>,
+    overflowed: AtomicBool,
+    pub(crate) counts: Counts,
+    /// For how long something has been waiting to be acknowledged, with no progress.
+    pub(crate) stall: Watched<Duration>,
+    /// The best connection that the peer has made and that has not been looked at yet.
+    pub(crate) offer: Watched<Option<Offer>>,
+    /// Wakes the link's clock, which stops while there is nothing to time.
+    pub(crate) activity: Notify,
+    emptied: Notify,
+}
+
+/// Numbers of batches. Each only rises.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub(crate) sent: AtomicU64,
+    /// How many of those sent the peer is known to have.
+    pub(crate) acknowledged: AtomicU64,
+    pub(crate) received: AtomicU64,
+}
+
+#[derive(Default)]
+struct Outbox {
+    /// Batches that take no more entries, oldest first. All are older than `open`.
+    full: VecDeque<Vec<u8>>,
+    full_bytes: usize,
+    open: Vec<u8>,
+    /// The writer should run even if there is no batch.
+    nudged: bool,
+    /// Nothing more is queued, because the link has closed or overflowed.
+    shut: bool,
+    /// Set only while the writer is idle, so that a burst costs one wake-up.
+    idle_writer: Option<Waker>,
+}
+
+impl Outbox {
+    fn bytes(&self) -> usize {
+        self.full_bytes + self.open.len()
+    }
+}
+
+impl Link {
+    pub(crate) fn new(peer: Member, channel: Channel, settings: Settings) -> Self {
+        Self {
+            peer,
+            channel,
+            settings,
+            outbox: Mutex::default(),
+            inbox: Mutex::new(Some(Inbox::default())),
+            calls: Mutex::new(Some(Slab::new())),
+            overflowed: AtomicBool::new(false),
+            counts: Counts::default(),
+            stall: Watched::default(),
+            offer: Watched::default(),
+            activity: Notify::new(),
+            emptied: Notify::new(),
+        }
+    }
+
+    pub(crate) fn push(&self, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)) {
+        self.change_outbox(|outbox| {
+            if outbox.bytes() > self.settings.queue_limit_bytes {
+                outbox.shut = true;
+                self.report_overflow();
+            }
+            if outbox.shut {
+                return;
+            }
+            if outbox.open.len() >= self.settings.batch_bytes {
+                outbox.full_bytes += outbox.open.len();
+                outbox.full.push_back(mem::take(&mut outbox.open));
+            }
+            batch::append(&mut outbox.open, kind, fill);
+        });
+    }
+
+    /// Queues a request, unless the link is closed.
+    pub(crate) fn call(&self, request: &[u8]) -> Option<oneshot::Receiver<Bytes>> {
+        let (sender, receiver) = oneshot::channel();
+        let call = self.calls.lock().as_mut()?.insert(sender);
+        self.push(Kind::Request(call as CallNumber), |buffer| buffer.extend_from_slice(request));
+        Some(receiver)
+    }
+
+    pub(crate) fn finish_call(&self, call: CallNumber, reply: Bytes) {
+        let caller = self.calls.lock().as_mut().and_then(|calls| calls.try_remove(call as usize));
+        // The caller is free to have stopped waiting.
+        let _ = caller.map(|caller| caller.send(reply));
+    }
+
+    pub(crate) async fn room(&self) {
+        loop {
+            let emptied = self.emptied.notified();
+            if self.outbox.lock().bytes() < self.settings.window_bytes {
+                return;
+            }
+            emptied.await;
+        }
+    }
+
+    /// Makes the writer run, to acknowledge what has come and to forget what has been acknowledged.
+    pub(crate) fn nudge(&self) {
+        self.change_outbox(|outbox| outbox.nudged = true);
+    }
+
+    /// Waits until there is a batch to send or, if `or_nudge`, a nudge. For the writer alone.
+    pub(crate) async fn wait_for_work(&self, or_nudge: bool) {
+        poll_fn(|context| {
+            let mut outbox = self.outbox.lock();
+            if outbox.bytes() > 0 || (or_nudge && outbox.nudged) {
+                return Poll::Ready(());
+            }
+            outbox.idle_writer = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Exchanges the writer's spent buffer for the oldest batch, or for an empty one.
+    pub(crate) fn take_batch(&self, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        buffer.shrink_to(2 * self.settings.batch_bytes);
+        let mut outbox = self.outbox.lock();
+        let was_crowded = outbox.bytes() >= self.settings.window_bytes;
+        outbox.nudged = false;
+        if let Some(batch) = outbox.full.pop_front() {
+            outbox.full_bytes -= batch.len();
+            *buffer = batch;
+        } else {
+            mem::swap(buffer, &mut outbox.open);
+        }
+        drop(outbox);
+        if was_crowded {
+            self.emptied.notify_waiters();
+        }
+    }
+
+    /// Whether anything queued here is not yet known to have reached the peer.
+    pub(crate) fn is_owed_an_acknowledgement(&self) -> bool {
+        let Counts { sent, acknowledged, .. } = &self.counts;
+        self.outbox.lock().bytes() > 0
+            || acknowledged.load(Ordering::Relaxed) < sent.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn report_overflow(&self) {
+        if !self.overflowed.swap(true, Ordering::Relaxed) {
+            tracing::error!(peer = %self.peer, channel = ?self.channel, "a link's queue has overflowed");
+        }
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.overflowed.load(Ordering::Relaxed) || self.stall.get() >= self.settings.broken_after
+    }
+
+    pub(crate) fn close(&self) {
+        *self.inbox.lock() = None;
+        *self.outbox.lock() = Outbox { shut: true, ..Outbox::default() };
+        let calls = self.calls.lock().take();
+        drop(calls);
+        self.emptied.notify_waiters();
+    }
+
+    fn change_outbox(&self, change: impl FnOnce(&mut Outbox)) {
+        let mut outbox = self.outbox.lock();
+        change(&mut outbox);
+        let writer = outbox.idle_writer.take();
+        drop(outbox);
+        if let Some(writer) = writer {
+            writer.wake();
+        }
+    }
+}
