@@ -1,0 +1,103 @@
+//! A fenced member writes nothing, now or ever.
+
+use conclave_disk::Durability::Durable;
+use conclave_disk::{Priority, RESERVED_BYTES};
+use conclave_runtime::Bug;
+use conclave_simulator::{DeviceSpeed, catch_bug, simulate};
+
+use super::*;
+
+/// The writer is paused with requests in its queue, on the wire and at the device.
+async fn fence_a_paused_writer(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let (rig, boot) = Rig::open(&world).await;
+    rig.drive
+        .set_speed(DeviceSpeed { service: SECOND / 500, latency: Duration::ZERO..SECOND / 10 });
+    let node = world.process("node");
+    let data = client_on(&node.boot(), ONE, boot);
+    data.ready().await.unwrap();
+    let write = |n: u64| data.write(n * BLOCK, block(1), Durable, *world.choose(&Priority::ALL));
+    let early: Vec<_> = (0..200).map(write).collect();
+    world.sleep(world.random_duration(Duration::ZERO..SECOND / 5)).await;
+    node.pause();
+    let late: Vec<_> = (200..250).map(write).collect();
+
+    rig.fence(2, &[TWO]).await.unwrap();
+    let contents = || rig.drive.peek(RESERVED_BYTES, 250 * BLOCK_SIZE);
+    let fenced = contents();
+    world.sleep(20 * SECOND).await;
+    node.resume();
+    world.sleep(5 * SECOND).await;
+    assert!(contents() == fenced, "a write landed after the fence");
+
+    for (writing, landed) in early.into_iter().zip(fenced.chunks(BLOCK_SIZE)) {
+        assert!(writing.await.is_err() || number_in(landed) == 1);
+    }
+    for writing in late {
+        assert_eq!(writing.await, Err(Error::Revoked(ONE)));
+    }
+    assert_eq!(data.read(0, BLOCK_SIZE, Priority::Read).await, Err(Error::Revoked(ONE)));
+    assert!(!rig.control.confirm(ONE).await.unwrap().admitted);
+    assert!(rig.control.confirm(TWO).await.unwrap().admitted);
+    assert!(rig.header().await.refused_writes > 0);
+}
+
+#[test]
+fn no_write_lands_after_its_member_is_fenced() {
+    simulate(0..30, fence_a_paused_writer);
+}
+
+#[test]
+fn without_the_fence_one_does() {
+    let failure = catch_bug(Bug::SkipFence, 0..5, fence_a_paused_writer);
+    assert!(failure.contains("landed after the fence"), "{failure}");
+}
+
+#[test]
+fn records_only_move_forwards_even_across_a_power_cut() {
+    simulate(0..10, |world| async move {
+        let (rig, _) = Rig::open(&world).await;
+        rig.fence(3, &[TWO]).await.unwrap();
+        let header = rig.power_cycle().await;
+        assert_eq!((header.epoch, header.stamp.epoch), (Some(Epoch(3)), Epoch(3)));
+
+        assert_eq!(rig.fence(2, &[ONE, TWO]).await, Err(Error::Superseded { epoch: Epoch(3) }));
+        assert_eq!(rig.fence(3, &[]).await, Err(Error::Conflict { epoch: Epoch(3) }));
+        assert_eq!(rig.fence(4, &[ONE, TWO]).await, Err(Error::Resurrection(ONE)));
+        assert!(!rig.header().await.open);
+        rig.fence(3, &[TWO]).await.unwrap();
+        let boot = rig.fence(4, &[member(1, 2), TWO]).await.unwrap().boot;
+
+        let write = async |member| {
+            rig.client(member, boot).write(0, block(1), Durable, Priority::Redo).await
+        };
+        assert_eq!(write(ONE).await, Err(Error::Revoked(ONE)));
+        assert_eq!(write(member(1, 2)).await, Ok(()));
+    });
+}
+
+#[test]
+fn an_acknowledged_fence_survives_a_torn_successor_or_a_damaged_copy() {
+    simulate(0..60, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let large = |epoch: u64| FenceRecord {
+            payload: vec![epoch as u8; 10 * BLOCK_SIZE].into(),
+            ..record(epoch, &[TWO])
+        };
+        rig.control.fence(boot, large(2), true).await.unwrap();
+        if world.chance(0.7) {
+            drop(rig.control.fence(boot, large(3), true));
+            world.sleep(world.random_duration(Duration::ZERO..SECOND / 300)).await;
+        } else {
+            rig.drive.corrupt(*world.choose(&[0, 256 << 10]));
+        }
+        rig.power_cycle().await;
+        let found = rig.control.survey().await.unwrap().record.unwrap();
+        assert!(found == large(2) || found == large(3));
+
+        // The restart made both copies whole again, so either may now be lost.
+        rig.drive.corrupt(*world.choose(&[0, 256 << 10]));
+        rig.power_cycle().await;
+        assert_eq!(rig.control.survey().await.unwrap().record, Some(found));
+    });
+}

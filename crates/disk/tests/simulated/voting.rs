@@ -1,0 +1,71 @@
+//! Ballots, stamps and heartbeat slots.
+
+use conclave_disk::{Ballot, Slot, Stamp};
+use conclave_simulator::simulate;
+
+use super::*;
+
+fn ballot(epoch: u64, round: u64) -> Ballot {
+    Ballot { epoch: Epoch(epoch), round, proposer: 1 }
+}
+
+#[test]
+fn promises_and_values_outlast_a_power_cut() {
+    simulate(0..10, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let (base, value) = (Bytes::from("base"), Bytes::from("value"));
+        let control = &rig.control;
+        assert!(!control.prepare(boot, ballot(1, 9), base.clone()).await.unwrap().granted);
+        assert!(control.accept(boot, ballot(2, 1), value.clone()).await.unwrap().granted);
+        assert!(control.prepare(boot, ballot(2, 3), base.clone()).await.unwrap().granted);
+
+        let boot = rig.power_cycle().await.boot;
+        let vote = control.accept(boot, ballot(2, 2), "other".into()).await.unwrap();
+        assert!(!vote.granted && !vote.header.open);
+        assert_eq!((vote.register.promised, vote.register.base), (ballot(2, 3), base));
+        assert_eq!(vote.register.accepted, Some((ballot(2, 1), value)));
+    });
+}
+
+#[test]
+fn stamps_only_rise() {
+    simulate(0..5, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let stamp = |count| Stamp { epoch: Epoch(1), count };
+        rig.control.raise_stamps(boot, stamp(5), stamp(2)).await.unwrap();
+        rig.control.raise_stamps(boot, stamp(4), stamp(3)).await.unwrap();
+        let header = rig.power_cycle().await;
+        assert_eq!((header.stamp, header.recorded), (stamp(5), stamp(3)));
+    });
+}
+
+#[test]
+fn a_slot_belongs_to_the_highest_incarnation_that_is_not_fenced() {
+    simulate(0..5, |world| async move {
+        let (rig, _) = Rig::open(&world).await;
+        let beat = async |member, text: &'static str| {
+            let slots = rig.control.beat(member, text.into()).await.unwrap().slots;
+            slots.into_iter().map(|slot| slot.payload).collect::<Vec<_>>()
+        };
+        assert_eq!(beat(member(1, 2), "new").await, ["new"]);
+        assert_eq!(beat(ONE, "old").await, ["new"]);
+        assert_eq!(beat(TWO, "member").await, ["new", "member"]);
+        rig.fence(2, &[]).await.unwrap();
+        assert_eq!(beat(TWO, "fenced").await, ["new", "member"]);
+    });
+}
+
+#[test]
+fn a_slot_shows_its_age_and_that_its_writer_has_hung_up() {
+    simulate(0..5, |world| async move {
+        let rig = Rig::blank(&world).await;
+        let node = world.process("node");
+        let control =
+            ControlClient::new(&node.boot(), &credentials(), endpoint(), &Settings::default());
+        assert!(control.beat(ONE, Bytes::new()).await.unwrap().slots[0].connected);
+        node.kill();
+        world.sleep(SECOND).await;
+        let Slot { age, connected, .. } = rig.control.survey().await.unwrap().slots[0];
+        assert!(!connected && age >= SECOND);
+    });
+}

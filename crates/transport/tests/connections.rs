@@ -1,0 +1,132 @@
+//! Handshakes and frames over real sockets.
+
+use conclave_runtime::Runtime;
+use conclave_transport::{
+    Connection, Credentials, Error, Outbox, Purpose, Refusal, Tls, accept, connect,
+};
+use conclave_types::ClusterId;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+type Outcome = Result<Connection, Error>;
+
+fn plain() -> Credentials {
+    Credentials::new(ClusterId(1), [1; 32])
+}
+
+/// An authority's certificate, then a certificate that it signed and its key.
+fn certificates() -> [String; 3] {
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    let leaf = CertificateParams::new([Tls::PEER_NAME.into()]).unwrap().signed_by(&key, &authority);
+    [authority.pem(), leaf.unwrap().pem(), key.serialize_pem()]
+}
+
+fn encrypted([authority, certificate, key]: [String; 3]) -> Credentials {
+    plain().with_tls(Tls::from_pem(authority.as_ref(), certificate.as_ref(), key.as_ref()).unwrap())
+}
+
+async fn meet(
+    runtime: &Runtime,
+    caller: &Credentials,
+    callee: &Credentials,
+    purpose: Purpose,
+) -> (Outcome, Outcome) {
+    let listener = runtime.listen("127.0.0.1:0").unwrap();
+    let accepting =
+        async { accept(runtime, callee, listener.accept().await.unwrap().0, Purpose::Mesh).await };
+    tokio::join!(connect(runtime, caller, listener.address(), purpose), accepting)
+}
+
+#[test]
+fn frames_of_many_senders_arrive_whole_and_in_order() {
+    Runtime::run(4, |runtime| async move {
+        for credentials in [plain(), encrypted(certificates())] {
+            let (caller, callee) = meet(&runtime, &credentials, &credentials, Purpose::Mesh).await;
+            let (writer, mut reader) = (caller.unwrap().writer, callee.unwrap().reader);
+            let filler = |sequence: usize| vec![sequence as u8; sequence.pow(3) % 100_000];
+            let outbox = Outbox::default();
+            for sender in 0..4_usize {
+                let outbox = outbox.clone();
+                runtime.spawn(async move {
+                    for sequence in 0..200 {
+                        outbox.room().await;
+                        outbox.send(&(sender, filler(sequence)));
+                    }
+                });
+            }
+            let receiving = async {
+                let mut next = [0; 4];
+                while next != [200; 4] {
+                    let (sender, bytes): (usize, Vec<u8>) = reader.receive().await.unwrap();
+                    assert!(bytes == filler(next[sender]));
+                    next[sender] += 1;
+                }
+                outbox.close();
+            };
+            tokio::join!(outbox.run(writer), receiving).0.unwrap();
+        }
+    })
+    .unwrap();
+}
+
+#[test]
+fn both_ends_learn_why_they_cannot_talk() {
+    Runtime::run(1, |runtime| async move {
+        for (caller, purpose, expected) in [
+            (Credentials::new(ClusterId(2), [1; 32]), Purpose::Mesh, Refusal::OtherCluster),
+            (Credentials::new(ClusterId(1), [2; 32]), Purpose::Mesh, Refusal::WrongSecret),
+            (plain(), Purpose::Admin, Refusal::OtherPurpose),
+            (encrypted(certificates()), Purpose::Mesh, Refusal::TlsMismatch),
+        ] {
+            let (caller, callee) = meet(&runtime, &caller, &plain(), purpose).await;
+            for outcome in [caller, callee] {
+                assert!(matches!(outcome, Err(Error::Refused(refusal)) if refusal == expected));
+            }
+        }
+    })
+    .unwrap();
+}
+
+#[test]
+fn each_end_needs_a_certificate_from_the_clusters_authority() {
+    Runtime::run(1, |runtime| async move {
+        let (ours, [_, certificate, key]) = (certificates(), certificates());
+        let (stranger, member) = (encrypted([ours[0].clone(), certificate, key]), encrypted(ours));
+        for (caller, callee) in [(&stranger, &member), (&member, &stranger)] {
+            let (caller, callee) = meet(&runtime, caller, callee, Purpose::Mesh).await;
+            assert!(caller.is_err() && callee.is_err());
+        }
+    })
+    .unwrap();
+}
+
+#[test]
+fn another_version_is_told_ours() {
+    Runtime::run(1, |runtime| async move {
+        let listener = runtime.listen("127.0.0.1:0").unwrap();
+        let mut caller = runtime.connect(listener.address()).await.unwrap();
+        caller.write_all(&[&b"CONCLAVE"[..], &[0xff; 28]].concat()).await.unwrap();
+        let outcome =
+            accept(&runtime, &plain(), listener.accept().await.unwrap().0, Purpose::Mesh).await;
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::OtherVersion))));
+        let mut answer = Vec::new();
+        caller.read_to_end(&mut answer).await.unwrap();
+        assert_eq!(answer[8..10], conclave_transport::PROTOCOL_VERSION.to_le_bytes());
+    })
+    .unwrap();
+}
+
+#[test]
+fn an_oversized_frame_is_refused_from_its_length_alone() {
+    Runtime::run(1, |runtime| async move {
+        let (caller, callee) = meet(&runtime, &plain(), &plain(), Purpose::Mesh).await;
+        let (mut writer, mut reader) = (caller.unwrap().writer, callee.unwrap().reader);
+        reader.set_limit(100);
+        writer.write_frames(&101_u32.to_le_bytes()).await.unwrap();
+        assert!(matches!(reader.next().await, Err(Error::TooLarge { length: 101, limit: 100 })));
+    })
+    .unwrap();
+}
