@@ -212,3 +212,110 @@ fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Optio
     entries.extend((copied..node.count()).map(old));
     (entries, run_end.filter(|_| ascending))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::key::Place;
+    use crate::{MAX_ENTRY_SIZE, MAX_KEY_SIZE, TreeId, node};
+
+    type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+    /// Few letters and a long common start make repeats, shared prefixes and long fences common.
+    fn key() -> impl Strategy<Value = Vec<u8>> {
+        let padding = prop_oneof![6 => Just(0), 1 => Just(130), 1 => Just(MAX_KEY_SIZE - 5)];
+        (vec(0..3u8, 0..2), padding, vec(0..3u8, 0..5))
+            .prop_map(|(start, padding, end)| [start, vec![1; padding], end].concat())
+    }
+
+    fn batch() -> impl Strategy<Value = Batch> {
+        let length = prop_oneof![4 => 0..40usize, 1 => 0..=MAX_ENTRY_SIZE - MAX_KEY_SIZE];
+        let value = (length, 0..3u8).prop_map(|(length, byte)| vec![byte; length]);
+        btree_map(key(), proptest::option::weighted(0.7, value), 1..30)
+    }
+
+    /// Applies a batch to a level of leaves, through the changes that the log would hold.
+    fn apply_batch(leaves: Vec<Body>, batch: &Batch) -> Vec<Body> {
+        let mut after = Vec::new();
+        for old in leaves {
+            let node = Node::new(&old);
+            let edits = batch.iter().map(|(key, value)| Edit { key, value: value.as_deref() });
+            let edits: Vec<Edit> = edits.filter(|edit| node.covers(Place::at(edit.key))).collect();
+            let mut changes = vec![Vec::new()];
+            let size = edit_in_place(node, &edits, &mut changes[0]);
+            if size.is_none() {
+                let split = Split::new(node, &edits);
+                let pages = vec![PageId(9); split.piece_count()];
+                changes.resize(pages.len(), Vec::new());
+                split.shrink(&pages, &mut changes[0]);
+                (1..pages.len()).for_each(|piece| split.image(piece, &pages, &mut changes[piece]));
+            }
+            for change in changes {
+                let mut body = old;
+                change::apply(&mut body, &change);
+                assert!(size.is_none_or(|size| size == Node::new(&body).size()));
+                after.push(body);
+            }
+        }
+        after
+    }
+
+    fn empty_level() -> Vec<Body> {
+        let mut body = [0; BODY_SIZE];
+        node::format(&mut body, Shape::whole(TreeId::ROOT, 0));
+        vec![body]
+    }
+
+    proptest! {
+        #[test]
+        fn leaves_hold_what_a_map_holds(batches in vec(batch(), 1..20)) {
+            let (mut leaves, mut model) = (empty_level(), Batch::new());
+            for batch in batches {
+                leaves = apply_batch(leaves, &batch);
+                model.extend(batch);
+                model.retain(|_, value| value.is_some());
+                let (mut held, mut low) = (Vec::new(), Some(&[][..]));
+                for node in leaves.iter().map(|body| Node::new(body)) {
+                    prop_assert_eq!(node.verify(), Ok(()));
+                    prop_assert_eq!(Some(node.low()), low);
+                    low = node.high();
+                    held.extend(node.entries().map(|(key, value)| (key.to_vec(), Some(value.to_vec()))));
+                }
+                prop_assert_eq!(low, None);
+                prop_assert_eq!(held, Vec::from_iter(model.clone()));
+            }
+        }
+    }
+
+    #[test]
+    fn interleaved_ascending_runs_leave_their_pages_full() {
+        let mut leaves = empty_level();
+        for number in 0..3000u16 {
+            for account in 0..3 {
+                let key = [&[account][..], &number.to_be_bytes()].concat();
+                leaves = apply_batch(leaves, &Batch::from([(key, Some(vec![7; 24]))]));
+            }
+        }
+        let used: usize = leaves.iter().map(|body| Node::new(body).size()).sum();
+        assert!(used > leaves.len() * BODY_SIZE * 85 / 100, "{used} bytes in {}", leaves.len());
+    }
+
+    #[test]
+    fn an_update_logs_only_the_bytes_that_changed() {
+        let mut value = vec![5; 200];
+        let leaves = apply_batch(empty_level(), &Batch::from([(vec![1], Some(value.clone()))]));
+        value[100] = 6;
+        let mut change = Vec::new();
+        edit_in_place(
+            Node::new(&leaves[0]),
+            &[Edit { key: &[1], value: Some(&value) }],
+            &mut change,
+        );
+        assert_eq!(change.len(), 6);
+    }
+}
