@@ -29,7 +29,9 @@ number_type! {
 }
 
 /// A mark that only rises, kept on a disk so that an old image of it is recognised.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Stamp {
     pub epoch: Epoch,
     pub count: u64,

@@ -26,6 +26,8 @@ bugs! {
     NoHeartbeatLane,
     /// A disk takes five seconds over each heartbeat. The cluster must tolerate this one.
     LateHeartbeats,
+    /// A member answers "am I still a member" from its own memory.
+    ConfirmWithoutAsking,
 
     // Storage.
 

@@ -1,0 +1,131 @@
+//! Heartbeats to the vote disks, and polls of the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_disk::{ControlClient, Endpoint, Error, Header};
+use conclave_runtime::Task;
+use conclave_types::{DiskId, codec};
+
+use super::Agent;
+use crate::View;
+use crate::knowledge::Exchange;
+
+pub(super) struct DiskLink {
+    client: ControlClient,
+    _watcher: Task<()>,
+}
+
+impl Agent {
+    /// Keeps one link to each disk of the newest record, or of the configuration until there is one.
+    pub(super) async fn keep_disk_links(self: Arc<Self>) {
+        let mut record = self.record.get();
+        loop {
+            let disks: Vec<DiskId> = match &record {
+                Some(record) => record.view.disks.keys().copied().collect(),
+                None => self.config.disks.keys().copied().collect(),
+            };
+            self.disks.lock().retain(|disk, _| disks.contains(disk));
+            for disk in disks {
+                self.disk_client(disk, record.as_ref().map(|record| &record.view));
+            }
+            record = Some(self.record_other_than(record.map(|record| record.epoch())).await);
+        }
+    }
+
+    /// The service's own connection to a disk of `view` or of the configuration.
+    pub(super) fn disk_client(
+        self: &Arc<Self>,
+        disk: DiskId,
+        view: Option<&View>,
+    ) -> ControlClient {
+        let mut links = self.disks.lock();
+        let link = links.entry(disk).or_insert_with(|| {
+            let (credentials, endpoint) = (&self.config.credentials, self.endpoint(disk, view));
+            let client =
+                ControlClient::new(&self.runtime, credentials, endpoint, &self.settings().disk);
+            let watcher = self.runtime.spawn_owned(self.clone().watch_disk(client.clone()));
+            DiskLink { client, _watcher: watcher }
+        });
+        link.client.clone()
+    }
+
+    pub(super) fn disk_clients(self: &Arc<Self>, view: &View) -> BTreeMap<DiskId, ControlClient> {
+        view.disks.keys().map(|&disk| (disk, self.disk_client(disk, Some(view)))).collect()
+    }
+
+    pub(super) fn endpoint(&self, disk: DiskId, view: Option<&View>) -> Endpoint {
+        match self.config.disks.get(&disk) {
+            Some(configured) => Endpoint { disk, address: configured.address.clone() },
+            None => {
+                view.expect("a disk is known from the configuration or a record").endpoint(disk)
+            }
+        }
+    }
+
+    async fn watch_disk(self: Arc<Self>, client: ControlClient) {
+        let disk = client.disk();
+        let mut failures = 0_u64;
+        loop {
+            let (alarm, asked) = (self.alarm.get(), self.runtime.now());
+            let record = self.record.get();
+            let entry = record.as_ref().and_then(|record| record.view.disks.get(&disk));
+            let votes = entry.is_some_and(|entry| entry.vote);
+            let Err(error) = self.ask_disk(&client, votes).await else {
+                failures = 0;
+                if votes {
+                    self.rest(alarm).await;
+                } else {
+                    // A node that has just read its first record starts to beat at once.
+                    let first_record =
+                        self.record.wait_until(|it| it.is_some() != record.is_some());
+                    let _ = self.runtime.timeout(self.settings().poll_period, first_record).await;
+                }
+                continue;
+            };
+            failures += 1;
+            // The first failure may be that of an old connection. The second is of a new one.
+            if failures == 2 {
+                tracing::warn!(%disk, %error, "lost contact with a disk");
+            }
+            if failures >= 2 {
+                if error != Error::Silent {
+                    self.know(|knowledge| knowledge.disk_refused(disk, asked));
+                }
+                self.runtime.sleep(self.settings().beat_period).await;
+            }
+        }
+    }
+
+    async fn ask_disk(&self, client: &ControlClient, beat: bool) -> Result<(), Error> {
+        let asked = self.runtime.now();
+        let report = beat.then(|| self.know(|knowledge| knowledge.report())).flatten();
+        let (header, slots) = match report {
+            Some(report) => {
+                let answer = client.beat(report.seat.member, codec::encode(&report).into()).await?;
+                (answer.header, Some(answer.slots))
+            }
+            None => (client.header().await?, None),
+        };
+        let exchange = Exchange { asked, ended: self.runtime.now() };
+        // The record comes first, so that nothing this disk shows is judged by an older one.
+        self.catch_up(client, &header).await?;
+        self.know(|knowledge| {
+            knowledge.disk_answered(&header, exchange);
+            slots.inspect(|slots| knowledge.read_slots(header.disk, slots, asked));
+        });
+        Ok(())
+    }
+
+    /// Reads the disk's record if it is newer than any known here.
+    pub(super) async fn catch_up(
+        &self,
+        client: &ControlClient,
+        header: &Header,
+    ) -> Result<(), Error> {
+        if header.epoch > self.record.read(|record| record.as_ref().map(|it| it.epoch())) {
+            client.survey().await?.record.inspect(|record| self.learn(&record.payload));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Heartbeats over the network. Each node calls every other, and each call and each answer is an
+//! `Option<Report>`. Only an answer counts as contact, since only it shows that both ways work.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use conclave_runtime::{Listener, Stream, Task};
+use conclave_transport::{Connection, Error, Purpose};
+use conclave_types::NodeId;
+use tokio::sync::Semaphore;
+
+use super::Agent;
+use crate::knowledge::Exchange;
+use crate::report::Report;
+
+/// Beyond this many unfinished handshakes, callers are hung up on.
+const MAX_HANDSHAKES: usize = 256;
+
+impl Agent {
+    pub(super) async fn keep_peer_links(self: Arc<Self>) {
+        let mut links: BTreeMap<NodeId, (String, Task<()>)> = BTreeMap::new();
+        loop {
+            let alarm = self.alarm.get();
+            let wanted = self.know(|knowledge| knowledge.peer_addresses());
+            links.retain(|node, (address, _)| wanted.get(node) == Some(address));
+            for (node, address) in wanted {
+                links.entry(node).or_insert_with(|| {
+                    let watcher = self.clone().watch_peer(node, address.clone());
+                    (address, self.runtime.spawn_owned(watcher))
+                });
+            }
+            self.rest(alarm).await;
+        }
+    }
+
+    async fn watch_peer(self: Arc<Self>, node: NodeId, address: String) {
+        let (runtime, credentials) = (&self.runtime, &self.config.credentials);
+        loop {
+            let (alarm, asked) = (self.alarm.get(), runtime.now());
+            let dial =
+                conclave_transport::connect(runtime, credentials, &address, Purpose::Heartbeat);
+            match runtime.timeout(self.settings().disk.connect_timeout, dial).await {
+                Ok(Ok(connection)) => {
+                    let Err(error) = self.call_peer(node, connection).await;
+                    tracing::debug!(%node, %error, "a heartbeat connection ended");
+                    // Calling again at once tells a dead peer from a broken connection.
+                    runtime.sleep_until(asked + self.settings().hurried_period).await;
+                }
+                Ok(Err(Error::TimedOut)) | Err(_) => {}
+                Ok(Err(_)) => {
+                    self.know(|knowledge| knowledge.peer_refused(node, asked));
+                    self.rest(alarm).await;
+                }
+            }
+        }
+    }
+
+    async fn call_peer(&self, node: NodeId, connection: Connection) -> Result<Infallible, Error> {
+        let Connection { mut reader, mut writer } = connection;
+        loop {
+            let (alarm, asked) = (self.alarm.get(), self.runtime.now());
+            let call = async {
+                writer.send(&self.know(|knowledge| knowledge.report())).await?;
+                reader.receive::<Option<Report>>().await
+            };
+            let answer = self.runtime.timeout(self.settings().request_timeout, call).await;
+            let report = answer.map_err(|_| Error::TimedOut)??;
+            let exchange = Exchange { asked, ended: self.runtime.now() };
+            self.know(|knowledge| knowledge.peer_answered(node, report, exchange));
+            tokio::select! {
+                biased;
+                // A peer never speaks unasked, so this is its socket closing.
+                ended = reader.next() => return Err(ended.err().unwrap_or(Error::Closed)),
+                () = self.rest(alarm) => {}
+            }
+        }
+    }
+
+    pub(super) async fn answer_peers(self: Arc<Self>, listener: Listener) {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        loop {
+            match listener.accept().await {
+                Ok((stream, peer)) => {
+                    let (agent, handshakes) = (self.clone(), handshakes.clone());
+                    self.runtime.spawn(async move {
+                        let Err(error) = agent.answer_peer(stream, &handshakes).await;
+                        tracing::debug!(peer, %error, "a caller's heartbeat connection ended");
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a heartbeat connection");
+                    self.runtime.sleep(self.settings().beat_period).await;
+                }
+            }
+        }
+    }
+
+    async fn answer_peer(
+        &self,
+        stream: Stream,
+        handshakes: &Semaphore,
+    ) -> Result<Infallible, Error> {
+        let (runtime, credentials) = (&self.runtime, &self.config.credentials);
+        let place = handshakes.try_acquire().map_err(|_| Error::Closed)?;
+        let Connection { mut reader, mut writer } =
+            conclave_transport::accept(runtime, credentials, stream, Purpose::Heartbeat).await?;
+        drop(place);
+        loop {
+            let answer = async {
+                let call: Option<Report> = reader.receive().await?;
+                let report = self.know(|knowledge| {
+                    call.into_iter().for_each(|report| knowledge.peer_called(report));
+                    knowledge.report()
+                });
+                writer.send(&report).await
+            };
+            let answered = runtime.timeout(self.settings().request_timeout, answer).await;
+            answered.map_err(|_| Error::TimedOut)??;
+        }
+    }
+}

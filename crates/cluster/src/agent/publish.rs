@@ -1,0 +1,61 @@
+//! Handing settled epochs to the mesh and the layers above.
+
+use std::sync::Arc;
+
+use conclave_mesh::{Mesh, Peer};
+use conclave_runtime::Listener;
+use conclave_types::Epoch;
+
+use super::Agent;
+use crate::record::{Record, Seat};
+use crate::{Published, View};
+
+impl Agent {
+    /// Runs among the node's ordinary tasks, and so also shows that those are still being run.
+    pub(super) async fn publish_views(self: Arc<Self>, mut listener: Option<Listener>) {
+        let mut published = Epoch(0);
+        loop {
+            let newer = self.settled.wait_for(|it| it.clone().filter(|it| it.epoch() > published));
+            if let Ok(record) = self.workers.timeout(self.settings().beat_period, newer).await {
+                self.publish(&record, listener.take());
+                published = record.epoch();
+            }
+            *self.progress_at.lock() = self.workers.now();
+            if let Some((_, mesh)) = self.admission.get() {
+                let broken_links = mesh.broken_links();
+                self.know(|knowledge| knowledge.broken_links = broken_links);
+            }
+        }
+    }
+
+    fn publish(&self, record: &Record, listener: Option<Listener>) {
+        let me = record.member_with(self.token).expect("only our own epochs are published");
+        let (_, mesh) = self.admission.get_or_init(|| {
+            let (credentials, settings) = (&self.config.credentials, &self.settings().mesh);
+            (me, Mesh::new(self.workers.clone(), credentials.clone(), me, settings.clone()))
+        });
+        let peers: Vec<_> =
+            record.seats.values().map(|seat| self.peer(&record.view, seat)).collect();
+        mesh.set_members(&peers);
+        if let Some(listener) = listener {
+            mesh.listen(listener);
+        }
+
+        let mut view = record.view.clone();
+        for (&id, disk) in &mut view.disks {
+            disk.address = self.endpoint(id, Some(&record.view)).address;
+        }
+        let view = Arc::new(view);
+        for event in record.events() {
+            tracing::info!(epoch = %view.epoch, "{event}");
+        }
+        self.workers.observe(|| Published { member: me, view: view.clone() });
+        self.standing.update(|standing| standing.view = Some(view));
+    }
+
+    fn peer(&self, view: &View, seat: &Seat) -> Peer {
+        let addresses = self.config.nodes.get(&seat.member.node).or(seat.addresses.as_ref());
+        let address = addresses.map(|addresses| addresses.mesh.clone()).unwrap_or_default();
+        Peer { member: seat.member, address, present: view.contains(seat.member) }
+    }
+}

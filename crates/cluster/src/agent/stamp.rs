@@ -1,0 +1,48 @@
+//! Raising the stamp by which an old copy of a disk is recognised.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_disk::Stamp;
+use conclave_types::DiskId;
+
+use super::Agent;
+use crate::fence::Target;
+use crate::record::Record;
+use crate::{Evicted, View};
+
+impl Agent {
+    /// See [`crate::Membership::raise_stamp`].
+    pub async fn raise_stamp(self: &Arc<Self>) -> Result<Stamp, Evicted> {
+        let mut view = self.view_where(|_| true).await?;
+        loop {
+            let epoch = view.epoch;
+            tokio::select! {
+                biased;
+                next = self.view_where(|view| view.epoch > epoch) => view = next?,
+                Some(stamp) = self.raise_stamp_in(view.clone()) => return Ok(stamp),
+            }
+        }
+    }
+
+    /// `None` if the view is being replaced. A disk fenced in a later epoch already outranks every
+    /// stamp of this one, and so would a copy of it.
+    async fn raise_stamp_in(self: &Arc<Self>, view: Arc<View>) -> Option<Stamp> {
+        let record: Arc<Record> = self.record.get().filter(|it| it.epoch() == view.epoch)?;
+        let clients = self.disk_clients(&view);
+        let group: Vec<Target> = record.fence_targets().filter(|target| target.open).collect();
+        let is_whole_group = |done: &BTreeSet<DiskId>| done.len() == group.len();
+
+        // The new stamp must exceed what any copy made before the call can show.
+        self.insist(&group, |it| clients[&it.disk].header(), is_whole_group).await;
+        let highest = self.know(|knowledge| knowledge.highest_stamp());
+        if highest.epoch != view.epoch {
+            return None;
+        }
+        let stamp = Stamp { count: highest.count + 1, ..highest };
+        let raise = |it: Target| clients[&it.disk].raise_stamps(it.boot, stamp, Stamp::default());
+        self.insist(&group, raise, is_whole_group).await;
+        self.record_stamp(&record, stamp).await;
+        Some(stamp)
+    }
+}

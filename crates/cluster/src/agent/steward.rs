@@ -1,0 +1,164 @@
+//! Turning verdicts and requested changes into decided records.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_disk::{Ballot, BootId, ControlClient, Pending, Vote};
+use conclave_runtime::Instant;
+use conclave_types::Epoch;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::Agent;
+use crate::ballot::{Electorate, Proposal, Tally};
+use crate::evidence::DiskEvidence;
+use crate::record::{Hindsight, Record};
+use crate::{Evicted, ProposeError, Refusal, View, verdict};
+
+impl Agent {
+    pub(super) async fn act_on_verdicts(self: Arc<Self>) {
+        // The epoch that has needed a successor without a break, and since when.
+        let mut wanting: Option<(Epoch, Instant)> = None;
+        loop {
+            let (alarm, now) = (self.alarm.get(), self.runtime.now());
+            let Some((base, evidence)) = self.know(|knowledge| knowledge.evidence()) else {
+                self.rest(alarm).await;
+                continue;
+            };
+            let verdict = verdict::judge(&base, &evidence, self.settings(), || self.hindsight());
+            wanting = wanting.filter(|&(epoch, _)| epoch == base.epoch() && verdict.is_some());
+            if let Some(verdict) = verdict {
+                let &mut (_, since) = wanting.get_or_insert((base.epoch(), now));
+                if now - since >= self.turn(verdict.rank) {
+                    self.put_to_vote(&base, &verdict.record, &evidence.disks).await;
+                    continue;
+                }
+            }
+            self.rest(alarm).await;
+        }
+    }
+
+    /// Decides records until one holds what `edit` asks for, and returns it once it is published.
+    /// `edit` notes an event in the draft unless there is nothing left to do.
+    pub async fn amend(
+        self: &Arc<Self>,
+        edit: impl Fn(&mut Record, &DiskEvidence) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Result<Arc<View>, ProposeError> {
+        let agent = self.clone();
+        let amending = self.runtime.spawn_owned(async move {
+            loop {
+                let (base, evidence) =
+                    agent.know(|it| it.evidence()).expect("a member has a record");
+                let view = agent.view_where(|view| view.epoch >= base.epoch()).await?;
+                if view.epoch > base.epoch() {
+                    continue;
+                }
+                let mut draft = base.successor(&agent.hindsight());
+                edit(&mut draft, &evidence.disks)?;
+                if draft.events().is_empty() {
+                    return Ok(view);
+                }
+                agent.put_to_vote(&base, &draft, &evidence.disks).await;
+            }
+        });
+        amending.await.map_err(|_| Evicted)?
+    }
+
+    fn hindsight(&self) -> Hindsight {
+        self.know(|knowledge| knowledge.hindsight(self.runtime.wall_clock()))
+    }
+
+    /// Runs one ballot for `draft`. Returns once some successor of `base` is known, or it is time
+    /// to try again.
+    async fn put_to_vote(self: &Arc<Self>, base: &Record, draft: &Record, evidence: &DiskEvidence) {
+        draft.assert_follows(base);
+        let attempt = async {
+            let began = self.runtime.now();
+            if let Some(electorate) = Electorate::choose(&base.view, evidence, self.settings()) {
+                let ballot = self.run_ballot(base, draft, electorate);
+                let _ = self.runtime.timeout(self.settings().request_timeout, ballot).await;
+            }
+            self.runtime.sleep(self.back_off(self.runtime.now() - began)).await;
+        };
+        tokio::select! {
+            biased;
+            _ = self.record_other_than(Some(base.epoch())) => {}
+            () = attempt => self.runtime.probe("cluster: ballot lost"),
+        }
+    }
+
+    /// Long enough for a rival's ballot to finish, judging by how long our own took.
+    fn back_off(&self, took: Duration) -> Duration {
+        let unit = took.clamp(self.settings().hurried_period, self.settings().suspicion);
+        unit * self.runtime.random_in(100..400) as u32 / 100
+    }
+
+    async fn run_ballot(self: &Arc<Self>, base: &Record, draft: &Record, electorate: Electorate) {
+        let began = self.runtime.now();
+        let mut round = self.round.lock().await;
+        *round += 1;
+        if electorate.voters.iter().any(|(disk, boot)| base.view.disks[disk].boot != *boot) {
+            self.runtime.probe("cluster: restarted disks vote");
+        }
+        let ballot = Ballot { epoch: draft.epoch(), round: *round, proposer: self.token.0 };
+        let mut proposal = Proposal::new(ballot, electorate, draft.encode());
+        let voters = proposal.electorate.voters.clone();
+        let voters: Vec<_> = voters
+            .iter()
+            .map(|&(it, boot)| (self.disk_client(it, Some(&base.view)), boot))
+            .collect();
+
+        let (base, own_value) = (base.encode(), proposal.value.clone());
+        let prepare = |client: &ControlClient, boot| client.prepare(boot, ballot, base.clone());
+        let on_promise = |vote: Option<&Vote>| proposal.on_promise(vote.map(|it| &it.register));
+        if !self.canvass(&voters, ballot, &mut round, prepare, on_promise).await {
+            return;
+        }
+        let value = proposal.value.clone();
+        if value != own_value {
+            self.runtime.probe("cluster: ballot finishes another's record");
+        }
+        let accept = |client: &ControlClient, boot| client.accept(boot, ballot, value.clone());
+        let on_acceptance = |vote: Option<&Vote>| proposal.on_acceptance(vote.is_some());
+        if self.canvass(&voters, ballot, &mut round, accept, on_acceptance).await {
+            *self.decided_here.lock() = Some((ballot.epoch, began));
+            self.learn(&value);
+        }
+    }
+
+    /// Runs one phase of `ballot`, and returns whether it passed. `count` is given each vote in
+    /// favour, or `None` for a voter that failed.
+    async fn canvass(
+        &self,
+        voters: &[(ControlClient, BootId)],
+        ballot: Ballot,
+        round: &mut u64,
+        ask: impl Fn(&ControlClient, BootId) -> Pending<Vote>,
+        mut count: impl FnMut(Option<&Vote>) -> Tally,
+    ) -> bool {
+        let mut votes = FuturesUnordered::new();
+        for (client, boot) in voters {
+            let vote = ask(client, *boot);
+            votes.push(async move { (client, vote.await.ok()) });
+        }
+        while let Some((client, vote)) = votes.next().await {
+            if let Some(Vote { header, granted, register }) = &vote {
+                self.know(|knowledge| knowledge.saw(header));
+                // Someone is ahead. Waiting for the other voters could mean waiting for a dead one.
+                if !granted {
+                    *round = register.promised.round.max(*round);
+                    if register.promised.epoch > ballot.epoch && !register.base.is_empty() {
+                        self.learn(&register.base);
+                    }
+                    let _ = self.catch_up(client, header).await;
+                    return false;
+                }
+            }
+            match count(vote.as_ref()) {
+                Tally::Open => {}
+                tally => return tally == Tally::Passed,
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,105 @@
+//! Deciding one epoch: Paxos, with the vote disks as acceptors. Nothing here does I/O.
+//!
+//! The vote disks of epoch *e* decide epoch *e* + 1. Paxos assumes that an acceptor never forgets,
+//! and a disk that was swapped for a blank or older one has. It shows only as a new boot id, so a
+//! ballot is addressed to particular boots, chosen before it starts: see [`Electorate::choose`].
+
+use bytes::Bytes;
+use conclave_disk::{Ballot, BootId, Register};
+use conclave_types::DiskId;
+
+use crate::evidence::{Condition, DiskEvidence};
+use crate::{Settings, View};
+
+/// The acceptors of one ballot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Electorate {
+    pub voters: Vec<(DiskId, BootId)>,
+    /// How many must grant each phase.
+    pub needed: usize,
+}
+
+impl Electorate {
+    /// Who may decide the epoch after `view`, or `None` if nobody may yet.
+    ///
+    /// Normally that is any majority of the boots that `view` names, none of which can have
+    /// forgotten anything. A vote disk that restarted takes no part until an epoch names it again.
+    ///
+    /// When too few of those boots are left, as after a power cut, restarted disks must count. Then
+    /// every vote disk that answers and is not visibly rolled back has to grant the ballot, and
+    /// every disk is first given its time to show a later record. One that forgot a vote is thus
+    /// outweighed by any other that remembers it.
+    pub fn choose(view: &View, evidence: &DiskEvidence, settings: &Settings) -> Option<Self> {
+        let needed = view.vote_majority();
+        let condition = |id: DiskId| evidence.condition(id, &view.disks[&id]);
+        let unchanged = view.vote_disks().filter(|&id| condition(id) == Some(Condition::Unchanged));
+        if unchanged.count() >= needed {
+            let voters = view.vote_disks().map(|id| (id, view.disks[&id].boot)).collect();
+            return Some(Self { voters, needed });
+        }
+        let mut worth_hearing = view.disks.iter().filter(|(_, disk)| disk.vote || disk.in_group());
+        if worth_hearing.any(|(&id, _)| evidence.is_awaited(id, settings)) {
+            return None;
+        }
+        let sound = view.vote_disks().filter(|&id| condition(id) != Some(Condition::RolledBack));
+        let voters: Vec<_> =
+            sound.filter_map(|id| Some((id, evidence.present(id)?.boot))).collect();
+        (voters.len() >= needed).then_some(Self { needed: voters.len(), voters })
+    }
+}
+
+/// One attempt to decide an epoch. Send `prepare` to every voter and feed the answers to
+/// [`Proposal::on_promise`]; once that passes, do the same with `accept` and
+/// [`Proposal::on_acceptance`]. Each voter is heard at most once in each phase.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Proposal {
+    pub ballot: Ballot,
+    pub electorate: Electorate,
+    /// The encoded record: the proposer's own, unless an earlier ballot may have decided another.
+    pub value: Bytes,
+    adopted_from: Option<Ballot>,
+    granted: usize,
+    lost: usize,
+}
+
+/// Where a phase stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tally {
+    Open,
+    Passed,
+    Failed,
+}
+
+impl Proposal {
+    pub fn new(ballot: Ballot, electorate: Electorate, value: Bytes) -> Self {
+        Self { ballot, electorate, value, adopted_from: None, granted: 0, lost: 0 }
+    }
+
+    /// Takes a voter's answer to `prepare`: its register if it promised, and otherwise `None`.
+    pub fn on_promise(&mut self, promise: Option<&Register>) -> Tally {
+        if let Some((ballot, value)) = promise.and_then(|register| register.accepted.as_ref())
+            && ballot.epoch == self.ballot.epoch
+            && Some(*ballot) > self.adopted_from
+        {
+            (self.adopted_from, self.value) = (Some(*ballot), value.clone());
+        }
+        self.count(promise.is_some())
+    }
+
+    /// Takes a voter's answer to `accept`. Once this passes, `value` is decided.
+    pub fn on_acceptance(&mut self, accepted: bool) -> Tally {
+        self.count(accepted)
+    }
+
+    fn count(&mut self, granted: bool) -> Tally {
+        *if granted { &mut self.granted } else { &mut self.lost } += 1;
+        if self.granted == self.electorate.needed {
+            (self.granted, self.lost) = (0, 0);
+            Tally::Passed
+        } else if self.lost + self.electorate.needed > self.electorate.voters.len() {
+            Tally::Failed
+        } else {
+            Tally::Open
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The changes that the layers above may ask for, and when they are refused.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use conclave_disk::BootId;
+use conclave_types::{DiskId, Epoch};
+
+use crate::evidence::{Condition, DiskEvidence};
+use crate::record::Record;
+use crate::{Disk, DiskEvent, DiskState, Event};
+
+/// The most bytes that [`crate::View::storage_root`] may have.
+pub const STORAGE_ROOT_LIMIT: usize = 4096;
+
+/// Each change is safe to ask for twice: one that is already in effect succeeds without an epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Brings a disk online. Refused if anything happened to it after epoch `since`.
+    Resynced {
+        disk: DiskId,
+        since: Epoch,
+    },
+    /// Takes a disk offline although it answers heartbeats. It is tried again after a rest.
+    DiskFailed {
+        disk: DiskId,
+        boot: BootId,
+    },
+    /// Has a disk resynced in full.
+    Distrust {
+        disk: DiskId,
+        boot: BootId,
+    },
+    SetStorageRoot {
+        expected: Bytes,
+        new: Bytes,
+    },
+    SetMirrorSets(Vec<Vec<DiskId>>),
+    /// The disk starts offline, and is resyncing as soon as every member reaches it.
+    AddDisk {
+        disk: DiskId,
+        address: String,
+        failure_group: u16,
+    },
+    /// Refused while the disk votes or is in a mirror set.
+    RemoveDisk(DiskId),
+    /// An odd number of disks in the group.
+    SetVoteDisks(BTreeSet<DiskId>),
+}
+
+/// Why a change cannot be made.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no disk {0} in the cluster")]
+    NoSuchDisk(DiskId),
+    #[error("there is already a disk {0} in the cluster")]
+    DuplicateDisk(DiskId),
+    #[error("disk {0} has restarted or changed its state meanwhile")]
+    DiskChanged(DiskId),
+    #[error(
+        "disk {0} does not answer this node's heartbeats, which will decide what becomes of it"
+    )]
+    Unreachable(DiskId),
+    #[error("disk {0} holds the last current copy of some data; resync its mirror first")]
+    LastCopy(DiskId),
+    #[error("disk {0} is a vote disk; move its vote to another disk first")]
+    Votes(DiskId),
+    #[error("disk {0} still mirrors other disks; move its data away first")]
+    Mirrors(DiskId),
+    #[error("disk {0} is offline, and cannot become a vote disk")]
+    Offline(DiskId),
+    #[error("there must be 1, 3 or 5 vote disks, not {0}")]
+    VoteCount(usize),
+    #[error("the mirror set {0:?} has no online disk")]
+    NoOnlineDisk(Vec<DiskId>),
+    #[error("the storage root has changed meanwhile")]
+    RootChanged,
+    #[error("a storage root of {0} bytes exceeds the limit of {STORAGE_ROOT_LIMIT}")]
+    RootTooLarge(usize),
+}
+
+impl Change {
+    /// Makes the change in `draft`. It notes no event if the change is in effect already.
+    pub(crate) fn apply(&self, draft: &mut Record, evidence: &DiskEvidence) -> Result<(), Refusal> {
+        match *self {
+            Self::Resynced { disk, since } => bring_online(draft, disk, since),
+            Self::DiskFailed { disk, boot } => {
+                demote(draft, evidence, disk, boot, DiskState::Offline)
+            }
+            Self::Distrust { disk, boot } => {
+                demote(draft, evidence, disk, boot, DiskState::Resyncing)
+            }
+            Self::SetStorageRoot { ref expected, ref new } => set_root(draft, expected, new),
+            Self::SetMirrorSets(ref sets) => set_mirror_sets(draft, sets),
+            Self::AddDisk { disk, ref address, failure_group } => {
+                add_disk(draft, disk, address, failure_group)
+            }
+            Self::RemoveDisk(disk) => remove_disk(draft, disk),
+            Self::SetVoteDisks(ref disks) => set_vote_disks(draft, disks),
+        }
+    }
+}
+
+fn find(draft: &Record, disk: DiskId) -> Result<&Disk, Refusal> {
+    draft.view.disks.get(&disk).ok_or(Refusal::NoSuchDisk(disk))
+}
+
+fn bring_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Result<(), Refusal> {
+    let entry = find(draft, disk)?;
+    match entry.state {
+        DiskState::Online => {}
+        DiskState::Resyncing if entry.since == since => {
+            draft.move_disk(disk, DiskState::Online, DiskEvent::Resynced);
+        }
+        _ => return Err(Refusal::DiskChanged(disk)),
+    }
+    Ok(())
+}
+
+fn demote(
+    draft: &mut Record,
+    evidence: &DiskEvidence,
+    disk: DiskId,
+    boot: BootId,
+    state: DiskState,
+) -> Result<(), Refusal> {
+    let entry = find(draft, disk)?;
+    if entry.boot != boot {
+        return Err(Refusal::DiskChanged(disk));
+    }
+    let (in_effect, event) = match state {
+        DiskState::Offline => (!entry.in_group(), DiskEvent::Failed),
+        _ => (entry.behind.is_some_and(|behind| behind.rolled_back), DiskEvent::RolledBack),
+    };
+    if in_effect {
+        return Ok(());
+    }
+    let is_well = |id| evidence.condition(id, &draft.view.disks[&id]) == Some(Condition::Unchanged);
+    // Whether the disk or this node is at fault is then for all the members' heartbeats to tell.
+    if !entry.in_group() || !is_well(disk) {
+        return Err(Refusal::Unreachable(disk));
+    }
+    if draft.view.is_online(disk) && !draft.view.is_covered(disk, is_well) {
+        return Err(Refusal::LastCopy(disk));
+    }
+    draft.move_disk(disk, state, event);
+    Ok(())
+}
+
+fn set_root(draft: &mut Record, expected: &Bytes, new: &Bytes) -> Result<(), Refusal> {
+    if new.len() > STORAGE_ROOT_LIMIT {
+        return Err(Refusal::RootTooLarge(new.len()));
+    }
+    if draft.view.storage_root != new {
+        if draft.view.storage_root != expected {
+            return Err(Refusal::RootChanged);
+        }
+        draft.view.storage_root = new.clone();
+        draft.note(Event::StorageRootChanged);
+    }
+    Ok(())
+}
+
+fn set_mirror_sets(draft: &mut Record, sets: &[Vec<DiskId>]) -> Result<(), Refusal> {
+    for set in sets {
+        set.iter().try_for_each(|&disk| find(draft, disk).map(drop))?;
+        if !set.iter().any(|&disk| draft.view.is_online(disk)) {
+            return Err(Refusal::NoOnlineDisk(set.clone()));
+        }
+    }
+    if draft.view.mirror_sets != sets {
+        draft.view.mirror_sets = sets.to_vec();
+        draft.note(Event::MirrorSetsChanged);
+    }
+    Ok(())
+}
+
+fn add_disk(draft: &mut Record, disk: DiskId, address: &str, group: u16) -> Result<(), Refusal> {
+    if let Ok(entry) = find(draft, disk) {
+        let is_same = entry.address == address && entry.failure_group == group;
+        return if is_same { Ok(()) } else { Err(Refusal::DuplicateDisk(disk)) };
+    }
+    draft.view.disks.insert(disk, Disk::unseen(address.to_owned(), group, draft.epoch()));
+    draft.note(Event::Disk(disk, DiskEvent::Added));
+    Ok(())
+}
+
+fn remove_disk(draft: &mut Record, disk: DiskId) -> Result<(), Refusal> {
+    let Ok(entry) = find(draft, disk) else { return Ok(()) };
+    if entry.vote || draft.former_vote_disks.contains(&disk) {
+        return Err(Refusal::Votes(disk));
+    }
+    if draft.view.mirror_sets.iter().any(|set| set.contains(&disk)) {
+        return Err(Refusal::Mirrors(disk));
+    }
+    draft.view.disks.remove(&disk);
+    draft.note(Event::Disk(disk, DiskEvent::Removed));
+    Ok(())
+}
+
+fn set_vote_disks(draft: &mut Record, disks: &BTreeSet<DiskId>) -> Result<(), Refusal> {
+    check_vote_count(disks.len())?;
+    for &disk in disks {
+        let entry = find(draft, disk)?;
+        if !entry.vote && !entry.in_group() {
+            return Err(Refusal::Offline(disk));
+        }
+    }
+    if draft.view.vote_disks().eq(disks.iter().copied()) {
+        return Ok(());
+    }
+    assert!(draft.former_vote_disks.is_empty(), "a change is made only to a settled epoch");
+    draft.former_vote_disks = draft.view.vote_disks().collect();
+    for (id, disk) in &mut draft.view.disks {
+        disk.vote = disks.contains(id);
+    }
+    draft.note(Event::VoteDisksChanged);
+    Ok(())
+}
+
+pub(crate) fn check_vote_count(count: usize) -> Result<(), Refusal> {
+    if matches!(count, 1 | 3 | 5) { Ok(()) } else { Err(Refusal::VoteCount(count)) }
+}

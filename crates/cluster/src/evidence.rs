@@ -1,0 +1,125 @@
+//! What one node knows of the others and of the disks at one moment: all that a decision may use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_disk::{BootId, Stamp};
+use conclave_types::{DiskId, Epoch};
+
+use crate::record::{Seat, Token};
+use crate::report::{Contact, Report};
+use crate::{Disk, Settings};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Evidence {
+    pub me: Token,
+    /// Every member, and every node that is heard asking to become one, in order of node.
+    pub nodes: Vec<NodeEvidence>,
+    pub disks: DiskEvidence,
+    /// How many nodes a cold start hopes for.
+    pub expected_nodes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct NodeEvidence {
+    pub seat: Seat,
+    pub report: Option<Arc<Report>>,
+    /// Over the network, from the judge.
+    pub contact: Contact,
+    /// Since its heartbeat last advanced on a vote disk, or it last heard a majority of them,
+    /// whichever is longer.
+    pub vote_silence: Duration,
+    /// A majority of the vote disks have lost their connection to it.
+    pub closed_on_disks: bool,
+}
+
+impl NodeEvidence {
+    pub fn peer(&self, other: &Self) -> Contact {
+        self.report.as_ref().map(|report| report.peer(other.seat.token)).unwrap_or_default()
+    }
+
+    pub fn disk(&self, disk: DiskId) -> Contact {
+        self.report.as_ref().map(|report| report.disk(disk)).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DiskEvidence {
+    pub sightings: BTreeMap<DiskId, Sighting>,
+    /// The highest stamp that any disk has shown as recorded.
+    pub recorded: Stamp,
+    /// For how long the judge has been running, and hearing a majority of the vote disks, without a
+    /// gap. It believes no silence longer than that: the fault may have been its own.
+    pub steady_for: Duration,
+}
+
+/// What the judge last saw of a disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sighting {
+    pub contact: Contact,
+    pub shown: Option<Shown>,
+    /// For how long it has been answering without a gap.
+    pub reached_for: Duration,
+    /// Since the judge learnt of the disk's last change of state.
+    pub unchanged_for: Duration,
+    /// For how long it has lacked an epoch that most disks have.
+    pub unfenced_for: Duration,
+}
+
+/// The part of a disk's header that decisions use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Shown {
+    pub boot: BootId,
+    pub capacity: u64,
+    /// Zero for a blank disk.
+    pub epoch: Epoch,
+    pub stamp: Stamp,
+    pub recorded: Stamp,
+}
+
+/// How a disk that answers compares with what the record says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    /// It has run without a break since the record named it, and so has forgotten nothing.
+    Unchanged,
+    /// It has restarted, and nothing shows that it lost anything durable.
+    Restarted,
+    /// It has restarted blank, or with an older copy of its contents.
+    RolledBack,
+}
+
+impl DiskEvidence {
+    pub fn sighting(&self, disk: DiskId) -> Sighting {
+        self.sightings.get(&disk).copied().unwrap_or_default()
+    }
+
+    /// As much of `silence` as the judge can vouch for.
+    pub fn believed(&self, silence: Duration) -> Duration {
+        silence.min(self.steady_for)
+    }
+
+    /// What `disk` shows, if it is answering promptly.
+    pub fn present(&self, disk: DiskId) -> Option<Shown> {
+        let sighting = self.sighting(disk);
+        sighting.shown.filter(|_| sighting.contact.prompt)
+    }
+
+    /// `None` unless the disk is answering promptly.
+    pub fn condition(&self, id: DiskId, disk: &Disk) -> Option<Condition> {
+        let shown = self.present(id)?;
+        Some(if shown.boot == disk.boot {
+            Condition::Unchanged
+        } else if shown.stamp < disk.least_stamp(self.recorded) {
+            Condition::RolledBack
+        } else {
+            Condition::Restarted
+        })
+    }
+
+    /// Whether the disk neither answers nor has been given its full time to.
+    pub fn is_awaited(&self, disk: DiskId, settings: &Settings) -> bool {
+        let contact = self.sighting(disk).contact;
+        !contact.prompt && self.believed(contact.silence) < settings.disk_timeout
+    }
+}

@@ -1,0 +1,103 @@
+//! Making blank disks into a cluster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_disk::Survey;
+use conclave_runtime::Runtime;
+use conclave_types::{DiskId, Epoch};
+
+use crate::change::check_vote_count;
+use crate::observe::survey_all;
+use crate::record::{FORMATTER, Record};
+use crate::{Config, Disk, DiskEvent, DiskState, Error, Event, Membership, ProposeError};
+
+/// How long the disks get to answer, as they may have just been started, and then to vote.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Makes the configured disks a cluster whose only member is the caller, as node [`FORMATTER`]. The
+/// caller lays out whatever else the disks should hold, then calls [`Membership::finish_format`].
+/// Until then no node can join, and formatting may be started over.
+pub async fn format(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
+    let vote_disks = config.disks.values().filter(|disk| disk.vote).count();
+    check_vote_count(vote_disks).map_err(ProposeError::from)?;
+    let surveys = survey_every_disk(runtime, config).await?;
+    let mut base = Record::genesis(blank_disks(config, &surveys));
+    for (&disk, survey) in &surveys {
+        let Some(fence) = &survey.record else { continue };
+        let record = Record::decode(&fence.payload)?;
+        if record.formatted {
+            return Err(Error::AlreadyFormatted(disk));
+        }
+        base = std::cmp::max_by_key(base, record, Record::epoch);
+    }
+    let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
+    let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
+    let start_over = |draft: &mut Record, _: &_| {
+        forget_earlier_attempt(draft);
+        Ok(())
+    };
+    membership.agent().amend(start_over).await?;
+    Ok(membership)
+}
+
+impl Membership {
+    /// Ends what [`format()`] began, and leaves the cluster to the nodes.
+    pub async fn finish_format(&self) -> Result<(), ProposeError> {
+        let finish = |draft: &mut Record, _: &_| {
+            if !std::mem::replace(&mut draft.formatted, true) {
+                draft.note(Event::Formatted);
+            }
+            Ok(())
+        };
+        self.agent().amend(finish).await?;
+        self.agent().end("the disks are formatted");
+        Ok(())
+    }
+}
+
+async fn survey_every_disk(
+    runtime: &Runtime,
+    config: &Config,
+) -> Result<BTreeMap<DiskId, Survey>, Error> {
+    let deadline = runtime.now() + PATIENCE;
+    loop {
+        let addresses = config.disks.iter().map(|(&id, disk)| (id, disk.address.clone())).collect();
+        let surveys = survey_all(runtime, config, addresses).await.into_iter();
+        let surveys = surveys.map(|(disk, survey)| match survey {
+            Ok(survey) => Ok((disk, survey)),
+            Err(source) => Err(Error::DiskUnreachable { disk, source }),
+        });
+        match surveys.collect() {
+            Err(_) if runtime.now() < deadline => runtime.sleep(config.settings.beat_period).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn blank_disks(config: &Config, surveys: &BTreeMap<DiskId, Survey>) -> BTreeMap<DiskId, Disk> {
+    let disks = config.disks.iter().map(|(&id, configured)| {
+        let header = &surveys[&id].header;
+        let mut disk = Disk::unseen(configured.address.clone(), configured.failure_group, Epoch(0));
+        (disk.vote, disk.boot, disk.capacity) = (configured.vote, header.boot, header.capacity);
+        disk.enter(DiskState::Online, Epoch(0));
+        (id, disk)
+    });
+    disks.collect()
+}
+
+/// The disks hold nothing worth keeping yet, so none of them can be behind.
+fn forget_earlier_attempt(draft: &mut Record) {
+    if draft.formatted {
+        return;
+    }
+    if !draft.view.storage_root.is_empty() || !draft.view.mirror_sets.is_empty() {
+        (draft.view.storage_root, draft.view.mirror_sets) = (Bytes::new(), Vec::new());
+        draft.note(Event::StorageRootChanged);
+    }
+    let behind = draft.view.group().filter(|(_, disk)| disk.state == DiskState::Resyncing);
+    for disk in behind.map(|(id, _)| id).collect::<Vec<_>>() {
+        draft.move_disk(disk, DiskState::Online, DiskEvent::Resynced);
+    }
+}

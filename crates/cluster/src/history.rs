@@ -1,0 +1,134 @@
+//! What happened in recent epochs, for operators. No decision depends on any of it.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use conclave_types::{DiskId, Epoch, Member};
+use serde::{Deserialize, Serialize};
+
+/// How many epochs the record remembers.
+pub const HISTORY_LENGTH: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EpochSummary {
+    pub epoch: Epoch,
+    /// By the clock of the node that proposed it, in milliseconds since 1970.
+    pub(crate) proposed_at_millis: u64,
+    pub events: Vec<Event>,
+    pub timing: Timing,
+}
+
+impl EpochSummary {
+    pub fn proposed_at(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.proposed_at_millis)
+    }
+}
+
+/// How long the steps after a verdict took. Each is absent until some node has reported it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Timing {
+    /// From the start of the ballot until every disk enforced the epoch.
+    pub fencing: Option<Duration>,
+    /// From then until the slowest member had recovered what the evicted ones left.
+    pub recovery: Option<Duration>,
+}
+
+impl Timing {
+    #[must_use]
+    pub(crate) fn merged(self, other: Self) -> Self {
+        Self {
+            fencing: self.fencing.max(other.fencing),
+            recovery: self.recovery.max(other.recovery),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Event {
+    /// No member was left, and this epoch's members founded the cluster anew.
+    ColdStart,
+    Admitted(Member),
+    /// `detection` is how long the member had been unheard, or cut off, at the verdict.
+    Evicted {
+        member: Member,
+        reason: Reason,
+        detection: Duration,
+    },
+    Disk(DiskId, DiskEvent),
+    VoteDisksChanged,
+    MirrorSetsChanged,
+    StorageRootChanged,
+    Formatted,
+}
+
+/// Why a member was evicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reason {
+    Left,
+    Died,
+    Silent,
+    Partitioned,
+    CutFromVoteDisks,
+    CutFromDisk(DiskId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskEvent {
+    Died,
+    Silent,
+    Failed,
+    Unfenced,
+    Returned,
+    Restarted,
+    RolledBack,
+    Reopened,
+    Resynced,
+    Added,
+    Removed,
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ColdStart => write!(formatter, "cold start"),
+            Self::Admitted(member) => write!(formatter, "instance {member} joined"),
+            Self::Evicted { member, reason, .. } => write!(formatter, "instance {member} {reason}"),
+            Self::Disk(disk, event) => write!(formatter, "disk {disk} {event}"),
+            Self::VoteDisksChanged => write!(formatter, "the vote disks changed"),
+            Self::MirrorSetsChanged => write!(formatter, "the mirror sets changed"),
+            Self::StorageRootChanged => write!(formatter, "the storage metadata moved"),
+            Self::Formatted => write!(formatter, "the disks were formatted"),
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Left => write!(formatter, "left"),
+            Self::Died => write!(formatter, "was evicted: its sockets closed"),
+            Self::Silent => write!(formatter, "was evicted: silent on the network and on disk"),
+            Self::Partitioned => write!(formatter, "was evicted: cut from other instances"),
+            Self::CutFromVoteDisks => write!(formatter, "was evicted: cut from the vote disks"),
+            Self::CutFromDisk(disk) => write!(formatter, "was evicted: cut from disk {disk}"),
+        }
+    }
+}
+
+impl fmt::Display for DiskEvent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Died => "went offline: its sockets closed",
+            Self::Silent => "went offline: it stopped answering",
+            Self::Failed => "went offline: its reads or writes failed",
+            Self::Unfenced => "went offline: it did not finish a fence",
+            Self::Returned => "returned, and is resyncing",
+            Self::Restarted => "restarted, and is resyncing",
+            Self::RolledBack => "is blank or old, and is resyncing in full",
+            Self::Reopened => "restarted with its mirrors, and stays online",
+            Self::Resynced => "is resynced and online",
+            Self::Added => "was added",
+            Self::Removed => "was removed",
+        })
+    }
+}

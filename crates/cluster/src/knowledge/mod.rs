@@ -1,0 +1,297 @@
+//! All that one node has heard. Answers and the time go in; reports and evidence come out.
+//! Nothing here does I/O.
+
+mod link;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_disk::{Header, Slot, Stamp};
+use conclave_runtime::Instant;
+use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
+
+use crate::evidence::Shown;
+use crate::record::{Record, Seat, Token};
+use crate::report::Report;
+use crate::view::majority;
+use crate::{Config, NodeAddresses, Settings, Timing};
+pub(crate) use link::Exchange;
+use link::Link;
+
+pub(crate) struct Knowledge {
+    settings: Settings,
+    node: NodeId,
+    token: Token,
+    configured_nodes: BTreeMap<NodeId, NodeAddresses>,
+    /// The time of the latest [`Knowledge::advance`].
+    now: Instant,
+    /// Since this node last found that it had been paused.
+    awake_since: Instant,
+    steady_since: Instant,
+    /// The newest record known to be decided.
+    pub record: Option<Arc<Record>>,
+    /// The newest record known to be settled that has this node as a member.
+    pub settled: Option<Arc<Record>>,
+    /// Set once this node, having been a member, knows that it is none.
+    pub ousted: bool,
+    pub leaving: bool,
+    /// Peers with which the mesh cannot go on.
+    pub broken_links: Vec<Member>,
+    /// Set by anything after which an epoch is likely to follow soon.
+    pub alarmed: bool,
+    /// The highest epoch that a peer claims to have published.
+    rumoured: Epoch,
+    mostly_fenced_since: Option<Instant>,
+    /// The highest of each of the two stamps that any disk has shown.
+    stamp: Stamp,
+    recorded: Stamp,
+    timings: BTreeMap<Epoch, Timing>,
+    reports_made: u64,
+    disks: BTreeMap<DiskId, DiskWatch>,
+    lives: BTreeMap<Token, Life>,
+}
+
+struct DiskWatch {
+    link: Link,
+    shown: Option<Shown>,
+    changed_at: Instant,
+    /// When the slots were last asked for, and whose connections were then open.
+    connected: Option<(Instant, Vec<Token>)>,
+}
+
+/// A member, or a node that asks to become one.
+struct Life {
+    node: NodeId,
+    link: Link,
+    report: Option<Arc<Report>>,
+    reported_at: Instant,
+    /// When its newest heartbeat reached a vote disk.
+    beat_at: Instant,
+}
+
+impl Knowledge {
+    pub fn new(config: &Config, node: NodeId, token: Token, now: Instant) -> Self {
+        Self {
+            settings: config.settings.clone(),
+            node,
+            token,
+            configured_nodes: config.nodes.clone(),
+            now,
+            awake_since: now,
+            steady_since: now,
+            record: None,
+            settled: None,
+            ousted: false,
+            leaving: false,
+            broken_links: Vec::new(),
+            alarmed: false,
+            rumoured: Epoch(0),
+            mostly_fenced_since: None,
+            stamp: Stamp::default(),
+            recorded: Stamp::default(),
+            timings: BTreeMap::new(),
+            reports_made: 0,
+            disks: BTreeMap::new(),
+            lives: BTreeMap::new(),
+        }
+    }
+
+    /// Moves time on. It comes before every other call, and at least once in each beat period.
+    pub fn advance(&mut self, now: Instant) {
+        if now - self.now >= self.settings.suspicion / 2 {
+            (self.awake_since, self.steady_since) = (now, now);
+        }
+        self.now = now;
+        let is_heard =
+            |disk| self.disks.get(&disk).is_some_and(|it| it.link.is_heard(now, &self.settings));
+        if !self.record.as_ref().is_some_and(|record| record.holds_on_vote_majority(is_heard)) {
+            self.steady_since = now;
+        }
+    }
+
+    /// Takes a record that is known to be decided.
+    pub fn learn(&mut self, record: Record) {
+        if self.record.as_ref().is_some_and(|known| known.epoch() >= record.epoch()) {
+            return;
+        }
+        let known = self.record.take();
+        for (&id, disk) in &record.view.disks {
+            let since = known.as_ref().and_then(|it| it.view.disks.get(&id)).map(|it| it.since);
+            if since != Some(disk.since) {
+                self.disk(id).changed_at = self.now;
+            }
+        }
+        for seat in record.seated() {
+            self.life(seat);
+        }
+        self.ousted |= self.settled.is_some() && record.member_with(self.token).is_none();
+        (self.record, self.mostly_fenced_since) = (Some(Arc::new(record)), None);
+        self.alarmed = true;
+        self.review_epoch();
+    }
+
+    /// Takes the answer to a heartbeat or a poll. Those go to a disk one at a time, so only they
+    /// can tell which of two boots is the later.
+    pub fn disk_answered(&mut self, header: &Header, exchange: Exchange) {
+        let settings = &self.settings;
+        let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
+        watch.link.answered(exchange, settings);
+        if watch.shown.is_none_or(|shown| shown.boot != header.boot) {
+            watch.shown = Some(Shown::from(header));
+            self.alarmed = true;
+        }
+        self.saw(header);
+    }
+
+    /// Takes a header that came with any answer.
+    pub fn saw(&mut self, header: &Header) {
+        self.stamp = self.stamp.max(header.stamp);
+        self.recorded = self.recorded.max(header.recorded);
+        let Some(shown) = &mut self.disk(header.disk).shown else { return };
+        if shown.boot == header.boot {
+            shown.epoch = shown.epoch.max(header.epoch.unwrap_or_default());
+            shown.stamp = shown.stamp.max(header.stamp);
+            shown.recorded = shown.recorded.max(header.recorded);
+            self.review_epoch();
+        }
+    }
+
+    pub fn disk_refused(&mut self, disk: DiskId, asked: Instant) {
+        self.disk(disk).link.refused(asked);
+    }
+
+    /// Takes the slots that `disk` returned for a heartbeat sent at `asked`.
+    pub fn read_slots(&mut self, disk: DiskId, slots: &[Slot], asked: Instant) {
+        let mut connected = Vec::new();
+        for slot in slots {
+            let Ok(report) = codec::decode::<Report>(&slot.payload) else { continue };
+            let token = report.seat.token;
+            connected.extend(slot.connected.then_some(token));
+            // The slot of a node that is long gone would otherwise keep introducing it.
+            let is_current = slot.connected && slot.age < self.settings.suspicion;
+            if token != self.token && (is_current || self.lives.contains_key(&token)) {
+                let age = u64::try_from(slot.age.as_nanos()).unwrap_or(u64::MAX);
+                let arrived = Instant::from_nanos(self.now.as_nanos().saturating_sub(age));
+                let life = self.hear(report);
+                life.beat_at = life.beat_at.max(arrived);
+            }
+        }
+        self.disk(disk).connected = Some((asked, connected));
+    }
+
+    /// Takes the report with which `node`'s address answered a heartbeat.
+    pub fn peer_answered(&mut self, node: NodeId, report: Option<Report>, exchange: Exchange) {
+        // Whoever else was known at that address has given it up.
+        let token = report.as_ref().map(|report| report.seat.token);
+        self.close_lives(node, exchange.asked, token);
+        if let (Some(report), Some(token)) = (report, token) {
+            self.hear(report);
+            let life = self.lives.get_mut(&token).expect("it was just heard");
+            life.link.answered(exchange, &self.settings);
+        }
+    }
+
+    pub fn peer_called(&mut self, report: Report) {
+        self.hear(report);
+    }
+
+    pub fn peer_refused(&mut self, node: NodeId, asked: Instant) {
+        self.close_lives(node, asked, None);
+    }
+
+    pub fn note_timing(&mut self, epoch: Epoch, timing: Timing) {
+        let known = self.timings.entry(epoch).or_default();
+        *known = known.merged(timing);
+    }
+
+    /// Drops what no decision or report can need any more.
+    pub fn forget(&mut self) {
+        let Some(record) = &self.record else { return };
+        let is_recent = |life: &Life| self.now - life.reported_at < self.settings.cut_timeout;
+        self.lives.retain(|&token, life| record.member_with(token).is_some() || is_recent(life));
+        self.disks.retain(|disk, _| record.view.disks.contains_key(disk));
+        self.timings.retain(|&epoch, &mut timing| {
+            let summary = record.history.iter().find(|summary| summary.epoch == epoch);
+            summary.map_or(epoch > record.epoch(), |it| it.timing.merged(timing) != it.timing)
+        });
+    }
+
+    fn close_lives(&mut self, node: NodeId, asked: Instant, except: Option<Token>) {
+        for (&token, life) in &mut self.lives {
+            if life.node == node && Some(token) != except {
+                self.alarmed |= life.link.refused(asked);
+            }
+        }
+    }
+
+    fn hear(&mut self, report: Report) -> &mut Life {
+        if let Some(settled) = &self.settled {
+            let me = settled.member_with(self.token).expect("only our own epochs are kept");
+            self.ousted |= report.published > settled.epoch() && !report.members.contains(&me);
+        }
+        self.alarmed |= report.published > self.rumoured;
+        self.rumoured = self.rumoured.max(report.published);
+        report.timings.iter().for_each(|(&epoch, &timing)| self.note_timing(epoch, timing));
+
+        let (now, token) = (self.now, report.seat.token);
+        let known = self.life(&report.seat).report.clone();
+        self.alarmed |= known.as_ref().is_none_or(|known| report.leaving && !known.leaving);
+        let life = self.lives.get_mut(&token).expect("it was just looked up");
+        if known.is_none_or(|known| known.sequence < report.sequence) {
+            (life.report, life.reported_at) = (Some(Arc::new(report)), now);
+        }
+        life
+    }
+
+    fn life(&mut self, seat: &Seat) -> &mut Life {
+        let now = self.now;
+        self.lives.entry(seat.token).or_insert_with(|| Life {
+            node: seat.member.node,
+            link: Link::new(now),
+            report: None,
+            reported_at: now,
+            beat_at: now,
+        })
+    }
+
+    fn disk(&mut self, disk: DiskId) -> &mut DiskWatch {
+        let now = self.now;
+        self.disks.entry(disk).or_insert_with(|| DiskWatch::new(now))
+    }
+
+    /// Notices how far the newest record has got.
+    fn review_epoch(&mut self) {
+        let Some(record) = &self.record else { return };
+        if self.settled.as_ref().is_some_and(|settled| settled.epoch() == record.epoch()) {
+            return;
+        }
+        let shown = |disk| self.disks.get(&disk).and_then(|watch| watch.shown).unwrap_or_default();
+        let fenced = record.view.group().filter(|&(disk, _)| shown(disk).epoch >= record.epoch());
+        if fenced.count() >= majority(record.view.group().count()) {
+            self.mostly_fenced_since.get_or_insert(self.now);
+        }
+        if record.member_with(self.token).is_some() && record.is_settled(|it| shown(it).recorded) {
+            (self.settled, self.mostly_fenced_since) = (Some(record.clone()), None);
+            self.alarmed = true;
+        }
+    }
+}
+
+impl DiskWatch {
+    fn new(now: Instant) -> Self {
+        Self { link: Link::new(now), shown: None, changed_at: now, connected: None }
+    }
+}
+
+impl From<&Header> for Shown {
+    fn from(header: &Header) -> Self {
+        Self {
+            boot: header.boot,
+            capacity: header.capacity,
+            epoch: header.epoch.unwrap_or_default(),
+            stamp: header.stamp,
+            recorded: header.recorded,
+        }
+    }
+}

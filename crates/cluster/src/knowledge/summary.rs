@@ -1,0 +1,173 @@
+//! What a node makes of all that it has heard.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use conclave_disk::Stamp;
+use conclave_types::{DiskId, NodeId};
+
+use super::{DiskWatch, Knowledge, Life};
+use crate::EpochSummary;
+use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
+use crate::record::{FORMATTER, Hindsight, Record, Seat, Token};
+use crate::report::{Contact, Report};
+
+impl Knowledge {
+    /// The next heartbeat. A node has nothing to say until it has read a record.
+    pub fn report(&mut self) -> Option<Report> {
+        self.reports_made += 1;
+        let record = self.record.as_deref()?;
+        let view = self.settled.as_ref().map(|settled| &settled.view);
+        let peers = self.lives.iter().filter(|(token, _)| **token != self.token);
+        let latency = |watch: &DiskWatch| watch.link.latency().unwrap_or_default();
+        Some(Report {
+            seat: self.seat(record),
+            sequence: self.reports_made,
+            published: view.map(|view| view.epoch).unwrap_or_default(),
+            members: view.map(|view| view.members.clone()).unwrap_or_default(),
+            leaving: self.leaving,
+            vote_silence: self.vote_silence(),
+            vote_latency: self.by_vote_majority(latency),
+            peers: peers
+                .map(|(&token, life)| (token, self.peer_contact(record, token, life)))
+                .collect(),
+            disks: self.disks.iter().map(|(&id, watch)| (id, self.disk_contact(watch))).collect(),
+            timings: self.timings.clone(),
+        })
+    }
+
+    /// The newest record, and what there is to judge it by.
+    pub fn evidence(&mut self) -> Option<(Arc<Record>, Evidence)> {
+        let own = Arc::new(self.report()?);
+        let record = self.record.clone()?;
+        let others = self.lives.iter().filter(|(token, _)| **token != self.token);
+        let mut nodes: Vec<_> =
+            others.filter_map(|(&token, life)| self.node_evidence(&record, token, life)).collect();
+        nodes.push(NodeEvidence {
+            seat: own.seat.clone(),
+            contact: Contact { prompt: true, ..Contact::default() },
+            vote_silence: own.vote_silence,
+            closed_on_disks: false,
+            report: Some(own),
+        });
+        nodes.sort_by_key(|node| node.seat.member);
+        let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
+        let disks = self.disk_evidence(&record);
+        Some((record, Evidence { me: self.token, nodes, disks, expected_nodes }))
+    }
+
+    pub fn hindsight(&self, wall_clock: SystemTime) -> Hindsight {
+        Hindsight { recorded: self.recorded, timings: self.timings.clone(), wall_clock }
+    }
+
+    pub fn history(&self) -> Vec<EpochSummary> {
+        let Some(mut record) = self.record.as_deref().cloned() else { return Vec::new() };
+        record.add_timings(&self.timings);
+        record.history
+    }
+
+    pub fn highest_stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// Since a majority of the vote disks last answered a heartbeat.
+    pub fn vote_silence(&self) -> Duration {
+        self.by_vote_majority(|watch| self.disk_contact(watch).silence)
+    }
+
+    /// Whether some members may be carrying on without this node, out of its hearing. A member that
+    /// has merely died is no sign of that, unless no other is left to compare it with.
+    pub fn may_be_outside(&self) -> bool {
+        let Some(record) = &self.record else { return false };
+        let others = record.seated().filter(|seat| seat.token != self.token);
+        let contacts: Vec<_> =
+            others.map(|it| self.peer_contact(record, it.token, &self.lives[&it.token])).collect();
+        let hears_some = contacts.iter().any(|contact| contact.prompt);
+        let is_lost = |contact: &&Contact| contact.silence >= self.settings.node_timeout;
+        contacts.iter().filter(is_lost).any(|contact| !contact.closed || !hears_some)
+    }
+
+    /// The heartbeat address of every other node that is configured, a member, or asking to be one.
+    pub fn peer_addresses(&self) -> BTreeMap<NodeId, String> {
+        let reported = self.lives.values().filter_map(|life| Some(&life.report.as_ref()?.seat));
+        let seats = reported.chain(self.record.iter().flat_map(|record| record.seated()));
+        let learnt = seats.filter_map(|seat| Some((&seat.member.node, seat.addresses.as_ref()?)));
+        let others = learnt.chain(&self.configured_nodes).filter(|(node, _)| **node != self.node);
+        others.map(|(&node, addresses)| (node, addresses.heartbeat.clone())).collect()
+    }
+
+    fn seat(&self, record: &Record) -> Seat {
+        let admitted = self.settled.as_deref().unwrap_or(record).member_with(self.token);
+        Seat {
+            member: admitted.unwrap_or_else(|| record.next_life(self.node)),
+            token: self.token,
+            addresses: self.configured_nodes.get(&self.node).cloned(),
+        }
+    }
+
+    /// The least bound on `measure` that a majority of the vote disks meet.
+    fn by_vote_majority(&self, measure: impl Fn(&DiskWatch) -> Duration) -> Duration {
+        let Some(view) = self.record.as_ref().map(|record| &record.view) else {
+            return Duration::ZERO;
+        };
+        let mut measures: Vec<_> = view.vote_disks().map(|it| measure(&self.disks[&it])).collect();
+        measures.sort();
+        measures[view.vote_majority() - 1]
+    }
+
+    fn disk_contact(&self, watch: &DiskWatch) -> Contact {
+        watch.link.contact(self.now, self.awake_since, &self.settings)
+    }
+
+    fn peer_contact(&self, record: &Record, token: Token, life: &Life) -> Contact {
+        let mut contact = life.link.contact(self.now, self.awake_since, &self.settings);
+        // The formatter has no address, and an earlier life of this node has given ours up.
+        contact.closed |= life.node == FORMATTER || life.node == self.node;
+        if record.member_with(token).is_some_and(|member| self.broken_links.contains(&member)) {
+            contact.silence = contact.silence.max(self.settings.node_timeout);
+        }
+        contact
+    }
+
+    /// `None` for a life that is neither a member nor heard asking to be one.
+    fn node_evidence(&self, record: &Record, token: Token, life: &Life) -> Option<NodeEvidence> {
+        let contact = self.peer_contact(record, token, life);
+        let asked_for = life.report.as_ref().map(|report| &report.seat).filter(|_| contact.prompt);
+        let seat = record.seated().find(|seat| seat.token == token).or(asked_for)?.clone();
+        let has_closed = |disk: DiskId| {
+            self.disks[&disk].connected.as_ref().is_some_and(|(asked, connected)| {
+                let is_recent = self.now - *asked < self.settings.suspicion;
+                is_recent && *asked >= life.link.watched_since && !connected.contains(&token)
+            })
+        };
+        let own_word = life.report.as_ref().map(|report| report.vote_silence).unwrap_or_default();
+        Some(NodeEvidence {
+            seat,
+            report: life.report.clone(),
+            contact,
+            vote_silence: own_word.max(self.now - life.beat_at),
+            closed_on_disks: record.holds_on_vote_majority(has_closed),
+        })
+    }
+
+    fn disk_evidence(&self, record: &Record) -> DiskEvidence {
+        let sighting = |watch: &DiskWatch| {
+            let lags = watch.shown.is_some_and(|shown| shown.epoch < record.epoch());
+            let lagging_since = self.mostly_fenced_since.filter(|_| lags).unwrap_or(self.now);
+            let reached_for = watch.link.reached_for(self.now, &self.settings);
+            Sighting {
+                contact: self.disk_contact(watch),
+                shown: watch.shown,
+                reached_for,
+                unchanged_for: self.now - watch.changed_at,
+                unfenced_for: (self.now - lagging_since).min(reached_for),
+            }
+        };
+        DiskEvidence {
+            sightings: self.disks.iter().map(|(&id, watch)| (id, sighting(watch))).collect(),
+            recorded: self.recorded,
+            steady_for: self.now - self.steady_since,
+        }
+    }
+}

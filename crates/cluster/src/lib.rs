@@ -1,0 +1,103 @@
+//! The cluster service: which nodes are members, and which disks are in the group.
+//!
+//! Every node beats to its peers and to the vote disks. When the heartbeats call for a change, a
+//! node drafts the next *epoch record*, has the vote disks decide it, fences the disks with it, and
+//! marks it settled. Only then do the members see it, as a [`View`]. There is no coordinator and no
+//! leader: any member can take any step, or finish one that another began.
+//!
+//! # Invariants
+//!
+//! None of these depends on a clock. Timeouts decide only when to act.
+//!
+//! 1. One epoch has one record. Each is decided by Paxos among the vote disks of the one before.
+//! 2. A member that is absent from a view never writes to a disk of the group again, and is never a
+//!    member again. A view is published only once every disk in its group has acknowledged its
+//!    fence, and an offline disk is fenced before it is taken back.
+//! 3. If [`Membership::confirm`] succeeds, no view without this member had been published anywhere
+//!    when it was called: that takes a fence on a majority of the vote disks, and a majority has
+//!    since denied having one.
+//! 4. Every mirror set has an online disk. If that disk is unreachable, no view is published.
+//! 5. A disk that restarts serves no data, and confirms no member, until a record names its new
+//!    boot. That record was decided after the restart, and has judged what the disk may have lost.
+//! 6. A disk that is blank, or older than the last settled epoch or raised stamp, is never online.
+//! 7. The control node changes only when the last one is no longer a member.
+//!
+//! A disk that returns blank or old has forgotten its votes. Invariants 1 and 6 survive that for as
+//! long as the vote disks that have forgotten and those that the proposer cannot reach are together
+//! a minority. Beyond that the service waits if any disk that it reaches shows that something is
+//! missing; but if every witness is unreachable, an old disk looks like one that merely restarted.
+//!
+//! # Layout
+//!
+//! `verdict`, `ballot`, `fence` and `change` make the decisions, from the `evidence` that
+//! `knowledge` gathers. None of them does I/O; the model check drives the same code. `agent` holds
+//! the tasks that do, on a thread of their own.
+
+mod agent;
+mod ballot;
+mod change;
+mod config;
+mod evidence;
+mod fence;
+mod format;
+mod history;
+mod knowledge;
+mod membership;
+mod observe;
+mod record;
+mod report;
+mod verdict;
+mod view;
+
+use std::io;
+
+use conclave_types::codec::Malformed;
+use conclave_types::{DiskId, NodeId};
+
+pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
+pub use conclave_disk::{BootId, Stamp};
+pub use config::{Config, DiskConfig, NodeAddresses, Settings};
+pub use format::format;
+pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Timing};
+pub use membership::{Membership, Published, join};
+pub use observe::{NodeState, NodeStatus, Observation, observe};
+pub use record::FORMATTER;
+pub use view::{Behind, Disk, DiskState, View};
+
+/// This incarnation is no longer a member, and never will be again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this instance is no longer a member of the cluster")]
+pub struct Evicted;
+
+/// Why a [`Change`] was not made.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The change may or may not have been made.
+    #[error(transparent)]
+    Evicted(#[from] Evicted),
+}
+
+/// Why a node cannot join, or the disks cannot be formatted.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no instance {0} in the configuration")]
+    UnknownNode(NodeId),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error(
+        "the epoch record has format version {0}, which this version of Conclave does not know"
+    )]
+    UnknownFormat(u8),
+    #[error("the epoch record is damaged: {0}")]
+    DamagedRecord(Malformed),
+    #[error("disk {disk} does not answer: {source}")]
+    DiskUnreachable { disk: DiskId, source: conclave_disk::Error },
+    #[error("disk {0} already belongs to a formatted cluster")]
+    AlreadyFormatted(DiskId),
+    #[error("the vote disks did not admit the formatter in time")]
+    NotAdmitted,
+    #[error(transparent)]
+    Change(#[from] ProposeError),
+}

@@ -1,0 +1,178 @@
+//! One incarnation's handle on the cluster.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use conclave_disk::{Endpoint, Stamp};
+use conclave_mesh::Mesh;
+use conclave_runtime::Runtime;
+use conclave_transport::Credentials;
+use conclave_types::{DiskId, Epoch, Member, NodeId};
+
+use crate::agent::Agent;
+use crate::record::Record;
+use crate::{Change, Config, EpochSummary, Error, Evicted, ProposeError, Settings, Timing, View};
+
+/// Becomes a member as a new incarnation of `node`, or founds the cluster anew if it has no living
+/// member. It waits for as long as that takes: for the disks to answer and be formatted, and for the
+/// node's last incarnation to be evicted. The service's tasks run in `runtime`'s scope.
+pub async fn join(runtime: &Runtime, config: &Config, node: NodeId) -> Result<Membership, Error> {
+    if !config.nodes.contains_key(&node) {
+        return Err(Error::UnknownNode(node));
+    }
+    Membership::obtain(runtime, config, node, None).await
+}
+
+/// Shown to the simulator's checkers each time that a member is given a view.
+#[derive(Clone, Debug)]
+pub struct Published {
+    pub member: Member,
+    pub view: Arc<View>,
+}
+
+/// A member's standing in the cluster. Cheap to clone. Once it is evicted every call that waits
+/// fails promptly; it never joins again. Dropping the last clone gives the membership up.
+#[derive(Clone)]
+pub struct Membership(Arc<Owner>);
+
+struct Owner(Arc<Agent>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.0.end("it was shut down");
+    }
+}
+
+impl Membership {
+    pub(crate) async fn obtain(
+        runtime: &Runtime,
+        config: &Config,
+        node: NodeId,
+        first_record: Option<Record>,
+    ) -> Result<Self, Error> {
+        loop {
+            let owner = Owner(Agent::start(runtime, config, node, first_record.clone()).await?);
+            if owner.0.view_where(|_| true).await.is_ok() {
+                return Ok(Self(Arc::new(owner)));
+            }
+            if let Some(error) = owner.0.failure.lock().take() {
+                return Err(error);
+            }
+            runtime.sleep(config.settings.hurried_period).await;
+        }
+    }
+
+    pub(crate) fn agent(&self) -> &Arc<Agent> {
+        &self.0.0
+    }
+
+    fn admission(&self) -> &(Member, Mesh) {
+        self.agent().admission.get().expect("a membership exists only once admitted")
+    }
+
+    pub fn me(&self) -> Member {
+        self.admission().0
+    }
+
+    /// It learns of each view just before the view is published, and closes on eviction.
+    pub fn mesh(&self) -> &Mesh {
+        &self.admission().1
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.agent().config.credentials
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.agent().config.settings
+    }
+
+    /// Where to reach `disk`, if it is in the current view.
+    pub fn endpoint(&self, disk: DiskId) -> Option<Endpoint> {
+        let view = self.view();
+        view.disks.contains_key(&disk).then(|| view.endpoint(disk))
+    }
+
+    /// The latest view that this member was given. It is always in it.
+    pub fn view(&self) -> Arc<View> {
+        let view = self.agent().standing.read(|standing| standing.view.clone());
+        view.expect("a membership exists only once admitted")
+    }
+
+    /// Waits for a view of a later epoch than `epoch`.
+    pub async fn view_after(&self, epoch: Epoch) -> Result<Arc<View>, Evicted> {
+        self.agent().view_where(|view| view.epoch > epoch).await
+    }
+
+    /// Whether this incarnation is known to be over. `false` proves nothing: see [`Self::confirm`].
+    pub fn is_evicted(&self) -> bool {
+        self.agent().standing.read(|standing| standing.ended)
+    }
+
+    /// Waits until this incarnation is over. Its writes may still land until others have fenced it.
+    pub async fn evicted(&self) {
+        self.agent().standing.wait_for(|standing| standing.ended.then_some(())).await;
+    }
+
+    /// Whether it is worth taking on new work: not if evicted, nor while a majority of the vote
+    /// disks has been silent for so long that [`Self::confirm`] would only wait.
+    pub fn in_contact(&self) -> bool {
+        self.agent().in_contact.load(Ordering::Relaxed) && !self.is_evicted()
+    }
+
+    /// Succeeds only if no view without this member had been published anywhere at the time of the
+    /// call, which is when the question is queued. It waits while no vote-disk majority answers.
+    pub fn confirm(&self) -> impl Future<Output = Result<(), Evicted>> + Send + '_ {
+        let rounds = &self.agent().rounds;
+        rounds.outcome(rounds.request())
+    }
+
+    /// Makes `change` in a new epoch, and returns a view in which it is in effect.
+    pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
+        if matches!(change, Change::Resynced { .. }) {
+            // A copy made during the resync must not pass for the disk once that is online.
+            self.raise_stamp().await?;
+        }
+        self.agent().amend(move |draft, evidence| change.apply(draft, evidence)).await
+    }
+
+    /// Once this returns, a copy of any disk of the group that was made before the call is
+    /// recognised as rolled back before it can be read, even after a stop of the whole cluster.
+    /// It takes three rounds to the disks, two of them durable, and no new epoch.
+    pub async fn raise_stamp(&self) -> Result<Stamp, Evicted> {
+        self.agent().raise_stamp().await
+    }
+
+    /// For the history: this member took `took` to recover what those evicted in `epoch` left.
+    pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
+        let timing = Timing { fencing: None, recovery: Some(took) };
+        self.agent().know(|knowledge| knowledge.note_timing(epoch, timing));
+    }
+
+    /// The recent epochs, oldest first.
+    pub fn history(&self) -> Vec<EpochSummary> {
+        self.agent().know(|knowledge| knowledge.history())
+    }
+
+    /// How long a majority of the vote disks took to answer the last heartbeat.
+    pub fn heartbeat_latency(&self) -> Duration {
+        let report = self.agent().know(|knowledge| knowledge.report());
+        report.map(|report| report.vote_latency).unwrap_or_default()
+    }
+
+    /// Gives up the membership. The others evict it at once, and record that it left.
+    pub async fn leave(&self) {
+        let agent = self.agent();
+        agent.know(|knowledge| (knowledge.leaving, knowledge.alarmed) = (true, true));
+        // Nobody may be left to evict it. This is time enough for its last words to get out.
+        let _ = agent.runtime.timeout(self.settings().beat_period, self.evicted()).await;
+        agent.end("it left");
+    }
+}
+
+impl std::fmt::Debug for Membership {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Membership").field(&self.me()).finish()
+    }
+}

@@ -1,0 +1,144 @@
+//! Looking at a cluster from outside, without joining it or changing anything.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_disk::{ControlClient, Endpoint, Header, Slot, Survey};
+use conclave_runtime::Runtime;
+use conclave_types::{DiskId, Incarnation, NodeId, codec};
+use futures::future::join_all;
+
+use crate::record::{FORMATTER, Record};
+use crate::report::Report;
+use crate::{Config, EpochSummary, Error, Settings, View};
+
+/// What the disks say of the cluster.
+#[derive(Clone, Debug)]
+pub struct Observation {
+    /// The newest epoch that is on any disk that answered. `None` if they are all blank.
+    pub view: Option<View>,
+    /// Whether nodes may join: `false` until a format has been finished.
+    pub formatted: bool,
+    /// Whether that epoch is in force. If not, it is being fenced, or is waiting for a disk.
+    pub settled: bool,
+    /// Whether a majority of the vote disks answered.
+    pub has_vote_majority: bool,
+    /// Oldest first.
+    pub history: Vec<EpochSummary>,
+    pub nodes: BTreeMap<NodeId, NodeStatus>,
+    pub disks: BTreeMap<DiskId, Result<Header, conclave_disk::Error>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeStatus {
+    pub state: NodeState,
+    /// The last one admitted, or zero.
+    pub incarnation: Incarnation,
+    /// How long a majority of the vote disks took to answer its last heartbeat.
+    pub heartbeat_latency: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeState {
+    /// In the view, and connected to a vote disk.
+    Member,
+    /// Asking to be admitted.
+    Joining,
+    /// Out of the view, though its process does not seem to have ended: paused or cut off.
+    Evicted,
+    Down,
+}
+
+/// Asks every disk once. One that does not answer costs [`Settings::suspicion`].
+pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, Error> {
+    let addresses = config.disks.iter().map(|(&id, disk)| (id, disk.address.clone())).collect();
+    let mut surveys = survey_all(runtime, config, addresses).await;
+    let mut record = newest_record(&surveys)?;
+    if let Some(disks) = record.as_ref().map(|record| &record.view.disks) {
+        let added = disks.iter().filter(|(id, _)| !surveys.contains_key(id));
+        let added = added.map(|(&id, disk)| (id, disk.address.clone())).collect();
+        surveys.extend(survey_all(runtime, config, added).await);
+    }
+
+    let answered = |disk| surveys.get(&disk).and_then(|survey| survey.as_ref().ok());
+    let beats = freshest_beats(surveys.values().flatten());
+    for (_, report) in beats.values() {
+        record.iter_mut().for_each(|record| record.add_timings(&report.timings));
+    }
+    let members = record.iter().flat_map(|record| &record.view.members).map(|member| &member.node);
+    let nodes = config.nodes.keys().chain(members).filter(|&&node| node != FORMATTER);
+    let status = |node| node_status(node, record.as_ref(), beats.get(&node), &config.settings);
+    let recorded = |disk| answered(disk).map(|it| it.header.recorded).unwrap_or_default();
+    let has_majority = |it: &Record| it.holds_on_vote_majority(|disk| answered(disk).is_some());
+    Ok(Observation {
+        nodes: nodes.map(|&node| (node, status(node))).collect(),
+        formatted: record.as_ref().is_some_and(|record| record.formatted),
+        settled: record.as_ref().is_some_and(|record| record.is_settled(recorded)),
+        has_vote_majority: record.as_ref().is_some_and(has_majority),
+        history: record.as_ref().map(|record| record.history.clone()).unwrap_or_default(),
+        view: record.map(|mut record| {
+            record.view.members.retain(|member| member.node != FORMATTER);
+            record.view
+        }),
+        disks: surveys.iter().map(|(&id, it)| (id, it.clone().map(|it| it.header))).collect(),
+    })
+}
+
+type Surveys = BTreeMap<DiskId, Result<Survey, conclave_disk::Error>>;
+
+pub(crate) async fn survey_all(
+    runtime: &Runtime,
+    config: &Config,
+    addresses: BTreeMap<DiskId, String>,
+) -> Surveys {
+    let survey = |(disk, address)| async move {
+        let (endpoint, settings) = (Endpoint { disk, address }, &config.settings);
+        let client = ControlClient::new(runtime, &config.credentials, endpoint, &settings.disk);
+        let answer = runtime.timeout(settings.suspicion, client.survey()).await;
+        (disk, answer.unwrap_or(Err(conclave_disk::Error::Silent)))
+    };
+    join_all(addresses.into_iter().map(survey)).await.into_iter().collect()
+}
+
+fn newest_record(surveys: &Surveys) -> Result<Option<Record>, Error> {
+    let fences = surveys.values().flatten().filter_map(|survey| survey.record.as_ref());
+    fences.max_by_key(|fence| fence.epoch).map(|fence| Record::decode(&fence.payload)).transpose()
+}
+
+/// The latest heartbeat of each node, preferring one whose connection is open.
+fn freshest_beats<'a>(
+    surveys: impl Iterator<Item = &'a Survey>,
+) -> BTreeMap<NodeId, (&'a Slot, Report)> {
+    let mut slots: Vec<&Slot> = surveys.flat_map(|survey| &survey.slots).collect();
+    slots.sort_by_key(|slot| (slot.member, slot.connected, std::cmp::Reverse(slot.age)));
+    let decoded =
+        |slot: &'a Slot| Some((slot.member.node, (slot, codec::decode(&slot.payload).ok()?)));
+    slots.into_iter().filter_map(decoded).collect()
+}
+
+fn node_status(
+    node: NodeId,
+    record: Option<&Record>,
+    beat: Option<&(&Slot, Report)>,
+    settings: &Settings,
+) -> NodeStatus {
+    let seat = record.and_then(|record| record.seats.get(&node));
+    let beat = beat.filter(|(slot, _)| slot.connected);
+    let state = beat.map_or(NodeState::Down, |(slot, report)| {
+        let is_seated = seat.is_some_and(|seat| seat.token == report.seat.token);
+        if record.is_some_and(|record| record.member_with(report.seat.token).is_some()) {
+            NodeState::Member
+        } else if is_seated {
+            NodeState::Evicted
+        } else if slot.age < settings.cut_timeout {
+            NodeState::Joining
+        } else {
+            NodeState::Down
+        }
+    });
+    NodeStatus {
+        state,
+        incarnation: seat.map(|seat| seat.member.incarnation).unwrap_or_default(),
+        heartbeat_latency: beat.map(|(_, report)| report.vote_latency),
+    }
+}

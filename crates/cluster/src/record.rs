@@ -1,0 +1,204 @@
+//! The epoch record: the one value that the vote disks decide, and that every disk enforces.
+//!
+//! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`] in the common encoding.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use conclave_disk::{FenceRecord, Stamp};
+use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId, codec, number_type};
+use serde::{Deserialize, Serialize};
+
+use crate::history::HISTORY_LENGTH;
+use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
+use crate::{Timing, View};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The node that formats the disks. It is a member only until that is done, and has no address.
+pub const FORMATTER: NodeId = NodeId(0);
+
+number_type! {
+    /// Drawn at random for each attempt to join. A record names the token that it admits, so two
+    /// processes that ask for the same incarnation cannot both believe that they got it.
+    Token(u64)
+}
+
+/// One life of a node, as admitted or as asking to be.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub member: Member,
+    pub token: Token,
+    pub addresses: Option<NodeAddresses>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub view: View,
+    /// The latest life that each node was ever admitted with, member or not.
+    pub seats: BTreeMap<NodeId, Seat>,
+    /// The vote disks before they last changed, until an epoch is known to have been fenced on a
+    /// majority of them. A member that has not heard of the change still asks those.
+    pub former_vote_disks: Vec<DiskId>,
+    /// Until this is set, only the formatter may be a member.
+    pub formatted: bool,
+    /// Oldest first. The last is this epoch's.
+    pub history: Vec<EpochSummary>,
+}
+
+/// What a proposer knows of an epoch that its record could not say, to be written into the next.
+#[derive(Clone, Debug)]
+pub(crate) struct Hindsight {
+    /// The highest stamp that any disk was seen to have recorded.
+    pub recorded: Stamp,
+    pub timings: BTreeMap<Epoch, Timing>,
+    pub wall_clock: SystemTime,
+}
+
+impl Record {
+    /// Epoch 0, which is never fenced: it only says who votes on epoch 1.
+    pub fn genesis(disks: BTreeMap<DiskId, Disk>) -> Self {
+        let view = View {
+            epoch: Epoch(0),
+            members: Vec::new(),
+            members_since: Epoch(0),
+            control: Member { node: FORMATTER, incarnation: Incarnation(0) },
+            disks,
+            mirror_sets: Vec::new(),
+            storage_root: Bytes::new(),
+        };
+        let (seats, former_vote_disks, history) = Default::default();
+        Self { view, seats, former_vote_disks, formatted: false, history }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.view.epoch
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = vec![FORMAT_VERSION];
+        codec::encode_into(self, &mut bytes);
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        match bytes.split_first() {
+            Some((&FORMAT_VERSION, rest)) => codec::decode(rest).map_err(Error::DamagedRecord),
+            other => Err(Error::UnknownFormat(other.map_or(0, |(&version, _)| version))),
+        }
+    }
+
+    pub fn to_fence(&self) -> FenceRecord {
+        let members = self.view.members.clone();
+        FenceRecord { epoch: self.epoch(), members, payload: self.encode() }
+    }
+
+    /// The seats of the members.
+    pub fn seated(&self) -> impl Iterator<Item = &Seat> {
+        self.view.members.iter().map(|member| &self.seats[&member.node])
+    }
+
+    pub fn member_with(&self, token: Token) -> Option<Member> {
+        self.seated().find(|seat| seat.token == token).map(|seat| seat.member)
+    }
+
+    /// The name that the next life of `node` will have.
+    pub fn next_life(&self, node: NodeId) -> Member {
+        let last = self.seats.get(&node).map(|seat| seat.member.incarnation);
+        Member { node, incarnation: last.unwrap_or_default().next() }
+    }
+
+    /// A draft of the next epoch, in which nothing has happened yet.
+    pub fn successor(&self, hindsight: &Hindsight) -> Self {
+        let mut next = self.clone();
+        next.view.epoch = self.epoch().next();
+        if hindsight.recorded.epoch >= self.epoch() {
+            next.former_vote_disks.clear();
+        }
+        for disk in next.view.disks.values_mut() {
+            disk.floor = disk.least_stamp(hindsight.recorded);
+        }
+        next.add_timings(&hindsight.timings);
+        let since_1970 = hindsight.wall_clock.duration_since(SystemTime::UNIX_EPOCH);
+        next.history.push(EpochSummary {
+            epoch: next.view.epoch,
+            proposed_at_millis: since_1970.unwrap_or_default().as_millis() as u64,
+            events: Vec::new(),
+            timing: Timing::default(),
+        });
+        next.history.drain(..next.history.len().saturating_sub(HISTORY_LENGTH));
+        next
+    }
+
+    pub fn add_timings(&mut self, timings: &BTreeMap<Epoch, Timing>) {
+        for summary in &mut self.history {
+            let reported = timings.get(&summary.epoch).copied().unwrap_or_default();
+            summary.timing = summary.timing.merged(reported);
+        }
+    }
+
+    /// What happened in this epoch.
+    pub fn events(&self) -> &[Event] {
+        self.history.last().map_or(&[], |summary| &summary.events)
+    }
+
+    pub fn note(&mut self, event: Event) {
+        self.history.last_mut().expect("only a successor is edited").events.push(event);
+    }
+
+    pub fn evict(&mut self, member: Member, reason: Reason, detection: Duration) {
+        self.view.members.retain(|&other| other != member);
+        self.note(Event::Evicted { member, reason, detection });
+        self.members_changed();
+    }
+
+    pub fn admit(&mut self, seat: Seat) {
+        assert_eq!(seat.member, self.next_life(seat.member.node));
+        self.view.members.push(seat.member);
+        self.view.members.sort();
+        self.note(Event::Admitted(seat.member));
+        self.seats.insert(seat.member.node, seat);
+        self.members_changed();
+    }
+
+    fn members_changed(&mut self) {
+        self.view.members_since = self.epoch();
+        // A control node chosen earlier in this draft has never acted, and may be replaced.
+        if !self.view.contains(self.view.control) {
+            self.view.control = self.view.members.first().copied().unwrap_or(self.view.control);
+        }
+    }
+
+    /// Moves `disk`, which must be in this record, to `state`.
+    pub fn move_disk(&mut self, disk: DiskId, state: DiskState, event: DiskEvent) -> &mut Disk {
+        self.note(Event::Disk(disk, event));
+        let entry = self.view.disks.get_mut(&disk).expect("a disk of this record");
+        entry.enter(state, self.view.epoch);
+        match event {
+            DiskEvent::Failed | DiskEvent::Unfenced => {
+                entry.failures = entry.failures.saturating_add(1);
+            }
+            DiskEvent::RolledBack => entry.mark_rolled_back(),
+            DiskEvent::Resynced => entry.failures = 0,
+            _ => {}
+        }
+        entry
+    }
+
+    /// Stops the process unless this record may follow `base`.
+    pub fn assert_follows(&self, base: &Self) {
+        let view = &self.view;
+        assert_eq!(view.epoch, base.epoch().next());
+        assert!(view.members.is_sorted_by(|a, b| a.node < b.node), "one life of each node");
+        assert!(view.contains(view.control), "the control node is a member");
+        assert!(view.control == base.view.control || !view.contains(base.view.control));
+        for &member in &view.members {
+            let is_new = member == base.next_life(member.node);
+            assert!(is_new || base.view.contains(member), "{member} was evicted before");
+        }
+        for set in &view.mirror_sets {
+            assert!(set.iter().any(|&disk| view.is_online(disk)), "{set:?} has no online disk");
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What a node tells the others with every heartbeat, over the network and through the vote disks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_types::{DiskId, Epoch, Member};
+use serde::{Deserialize, Serialize};
+
+use crate::Timing;
+use crate::record::{Seat, Token};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The life that the sender has, or asks for.
+    pub seat: Seat,
+    /// Rises with every report, so that the newest is known whichever way it came.
+    pub sequence: u64,
+    /// The epoch of the last view that the sender was given.
+    pub published: Epoch,
+    /// That view's members. A node that is cut from the disks learns of its eviction from these.
+    pub members: Vec<Member>,
+    pub leaving: bool,
+    /// Since a majority of the vote disks last answered.
+    pub vote_silence: Duration,
+    /// How long a majority of the vote disks took to answer the last heartbeat.
+    pub vote_latency: Duration,
+    pub peers: BTreeMap<Token, Contact>,
+    pub disks: BTreeMap<DiskId, Contact>,
+    /// Those that the record does not hold yet.
+    pub timings: BTreeMap<Epoch, Timing>,
+}
+
+/// How one end of a link finds the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Contact {
+    /// Since the last answer, not counting any time for which this end was itself paused.
+    pub silence: Duration,
+    /// The other end has hung up, and cannot be connected to.
+    pub closed: bool,
+    /// The last answer is recent, and came quickly.
+    pub prompt: bool,
+}
+
+impl Report {
+    pub fn peer(&self, token: Token) -> Contact {
+        self.peers.get(&token).copied().unwrap_or_default()
+    }
+
+    pub fn disk(&self, disk: DiskId) -> Contact {
+        self.disks.get(&disk).copied().unwrap_or_default()
+    }
+}

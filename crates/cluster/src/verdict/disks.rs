@@ -1,0 +1,150 @@
+//! Which disks leave the group, and how those that return or restart are taken back.
+
+use conclave_types::DiskId;
+
+use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown};
+use crate::record::Record;
+use crate::view::majority;
+use crate::{Disk, DiskEvent, DiskState, Settings, View};
+
+/// A failed disk's rest doubles at most this often.
+const REST_DOUBLINGS: u8 = 6;
+
+pub(super) struct Move {
+    disk: DiskId,
+    state: DiskState,
+    event: DiskEvent,
+    /// What the disk shows, if it is taken back.
+    shown: Option<Shown>,
+}
+
+impl Move {
+    pub fn apply(self, draft: &mut Record) {
+        let entry = draft.move_disk(self.disk, self.state, self.event);
+        let Some(shown) = self.shown else { return };
+        if entry.boot != shown.boot {
+            (entry.boot, entry.held, entry.failures) = (shown.boot, shown.stamp, 0);
+            entry.capacity = shown.capacity;
+        }
+    }
+}
+
+pub(super) fn review(
+    view: &View,
+    evidence: &DiskEvidence,
+    members: &[&NodeEvidence],
+    settings: &Settings,
+) -> Vec<Move> {
+    let mut review = Review { view, evidence, members, settings, moves: Vec::new() };
+    // What becomes of a restarted disk depends on its mirrors, so they are heard out first.
+    let all_heard = !view.group().any(|(id, _)| evidence.is_awaited(id, settings));
+    for (&id, disk) in &view.disks {
+        let outcome = match evidence.condition(id, disk) {
+            None => review.absent(id, disk),
+            Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
+            Some(Condition::Unchanged) => review.unfenced(id),
+            Some(condition) if all_heard => review.restarted(id, disk, condition),
+            Some(_) => None,
+        };
+        if let Some((state, event)) = outcome {
+            let shown = evidence.present(id).filter(|_| state != DiskState::Offline);
+            review.moves.push(Move { disk: id, state, event, shown });
+        }
+    }
+    review.moves
+}
+
+struct Review<'a> {
+    view: &'a View,
+    evidence: &'a DiskEvidence,
+    members: &'a [&'a NodeEvidence],
+    settings: &'a Settings,
+    moves: Vec<Move>,
+}
+
+type Outcome = Option<(DiskState, DiskEvent)>;
+
+impl Review<'_> {
+    fn absent(&self, id: DiskId, disk: &Disk) -> Outcome {
+        let contact = self.evidence.sighting(id).contact;
+        let silence = self.evidence.believed(contact.silence);
+        let may_go = if silence >= self.settings.disk_timeout {
+            self.has_sound_mirrors(id)
+        } else {
+            let died = contact.closed && silence >= self.settings.closed_disk_timeout;
+            died && self.has_unchanged_mirrors(id)
+        };
+        let event = if contact.closed { DiskEvent::Died } else { DiskEvent::Silent };
+        (disk.in_group() && may_go && self.is_lost_to_most(id))
+            .then_some((DiskState::Offline, event))
+    }
+
+    /// Members that are cut from the vote disks have no say: they are about to go themselves.
+    fn is_lost_to_most(&self, id: DiskId) -> bool {
+        let suspicion = self.settings.suspicion;
+        let witnesses = self.members.iter().filter(|node| node.vote_silence < suspicion);
+        let contacts = witnesses.clone().map(|node| node.disk(id));
+        let lost = contacts.filter(|contact| contact.closed || contact.silence >= suspicion);
+        lost.count() >= majority(witnesses.count())
+    }
+
+    /// A disk whose device hangs still answers from memory, and would hold up the epoch for ever.
+    fn unfenced(&self, id: DiskId) -> Outcome {
+        let waited = self.evidence.believed(self.evidence.sighting(id).unfenced_for);
+        (waited >= self.settings.disk_timeout && self.has_sound_mirrors(id))
+            .then_some((DiskState::Offline, DiskEvent::Unfenced))
+    }
+
+    fn returned(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
+        if condition == Condition::Unchanged && disk.failures > 0 {
+            let rest =
+                self.settings.failed_disk_rest * (1 << (disk.failures - 1).min(REST_DOUBLINGS));
+            if self.evidence.sighting(id).unchanged_for < rest {
+                return None;
+            }
+        }
+        let rolled_back = condition == Condition::RolledBack;
+        let event = if rolled_back { DiskEvent::RolledBack } else { DiskEvent::Returned };
+        let all_reach_it = self.members.iter().all(|node| node.disk(id).prompt);
+        all_reach_it.then_some((DiskState::Resyncing, event))
+    }
+
+    fn restarted(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
+        if condition == Condition::RolledBack {
+            // Without a sound mirror it is left untouched: its right contents may yet be put back.
+            return self
+                .has_sound_mirrors(id)
+                .then_some((DiskState::Resyncing, DiskEvent::RolledBack));
+        }
+        if disk.state == DiskState::Resyncing
+            || self.has_unchanged_mirrors(id) && self.is_mirrored(id)
+        {
+            Some((DiskState::Resyncing, DiskEvent::Restarted))
+        } else {
+            Some((DiskState::Online, DiskEvent::Reopened))
+        }
+    }
+
+    fn is_mirrored(&self, id: DiskId) -> bool {
+        self.view.mirror_sets.iter().any(|set| set.contains(&id))
+    }
+
+    fn has_unchanged_mirrors(&self, id: DiskId) -> bool {
+        self.is_covered(id, |condition| condition == Condition::Unchanged)
+    }
+
+    fn has_sound_mirrors(&self, id: DiskId) -> bool {
+        self.is_covered(id, |condition| condition != Condition::RolledBack)
+    }
+
+    /// Whether the data of `id` stays readable without it. Only a mirror that is answering counts:
+    /// trading one silent disk for another gains nothing, and may throw away the one that returns.
+    fn is_covered(&self, id: DiskId, is_good: impl Fn(Condition) -> bool) -> bool {
+        let covers = |mirror| {
+            let leaves = |it: &Move| it.disk == mirror && it.state != DiskState::Online;
+            let condition = self.evidence.condition(mirror, &self.view.disks[&mirror]);
+            condition.is_some_and(&is_good) && !self.moves.iter().any(leaves)
+        };
+        !self.view.is_online(id) || self.view.is_covered(id, covers)
+    }
+}

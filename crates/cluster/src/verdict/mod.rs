@@ -1,0 +1,57 @@
+//! What the next epoch should change, given the evidence. Nothing here does I/O or reads a clock.
+//!
+//! A wrong verdict costs time and never data: it becomes an epoch only through a ballot on the very
+//! record that it judged, and takes effect only through the fence.
+
+mod disks;
+mod nodes;
+#[cfg(test)]
+mod tests;
+
+use conclave_types::Member;
+
+use crate::evidence::{Evidence, NodeEvidence};
+use crate::record::{Hindsight, Record};
+use crate::{Event, Settings};
+use nodes::Roll;
+
+/// A record to propose.
+#[derive(Debug)]
+pub(crate) struct Verdict {
+    pub record: Record,
+    /// How many of the nodes that should come to the same verdict go before this one.
+    pub rank: usize,
+}
+
+/// The successor to `base` that the judge should propose, if any. Only a node that would be a
+/// member of it proposes one: the others wait to be evicted or admitted.
+pub(crate) fn judge(
+    base: &Record,
+    evidence: &Evidence,
+    settings: &Settings,
+    hindsight: impl FnOnce() -> Hindsight,
+) -> Option<Verdict> {
+    let Roll { evicted, staying, admitted } = nodes::call_roll(base, evidence, settings);
+    // Members speak for the cluster. Newcomers do only when no member is left.
+    let judges: &[&NodeEvidence] = if staying.is_empty() { &admitted } else { &staying };
+    let rank = judges.iter().position(|node| node.seat.token == evidence.me)?;
+    let moves = disks::review(&base.view, &evidence.disks, judges, settings);
+    if evicted.is_empty() && admitted.is_empty() && moves.is_empty() {
+        return None;
+    }
+
+    let mut record = base.successor(&hindsight());
+    if staying.is_empty() {
+        record.note(Event::ColdStart);
+    }
+    // The control node goes last, so that its role passes straight to a member that stays.
+    let is_control = |member: Member| member == base.view.control;
+    let (control, others): (Vec<_>, Vec<_>) =
+        evicted.into_iter().partition(|eviction| is_control(eviction.member));
+    for eviction in others.into_iter().chain(control) {
+        record.evict(eviction.member, eviction.reason, eviction.detection);
+    }
+    admitted.into_iter().for_each(|node| record.admit(node.seat.clone()));
+    moves.into_iter().for_each(|disk_move| disk_move.apply(&mut record));
+    Some(Verdict { record, rank })
+}

@@ -1,0 +1,184 @@
+//! Who stays, who goes and who comes in.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use conclave_types::Member;
+
+use crate::evidence::{Evidence, NodeEvidence};
+use crate::record::{FORMATTER, Record};
+use crate::{Reason, Settings};
+
+#[derive(Default)]
+pub(super) struct Roll<'a> {
+    pub evicted: Vec<Eviction>,
+    pub staying: Vec<&'a NodeEvidence>,
+    pub admitted: Vec<&'a NodeEvidence>,
+}
+
+pub(super) struct Eviction {
+    pub member: Member,
+    pub reason: Reason,
+    pub detection: Duration,
+}
+
+pub(super) fn call_roll<'a>(
+    base: &Record,
+    evidence: &'a Evidence,
+    settings: &Settings,
+) -> Roll<'a> {
+    let court = Court { base, evidence, settings };
+    let (members, newcomers): (Vec<_>, Vec<_>) =
+        evidence.nodes.iter().partition(|node| base.member_with(node.seat.token).is_some());
+    let mut roll = Roll { staying: members, ..Roll::default() };
+    roll.evict_where(|node| court.plain_case(node));
+    court.settle_split(&mut roll);
+    roll.evict_where(|node| court.cut_from_disk(node));
+    roll.admitted = court.admit(&roll.staying, newcomers);
+    roll
+}
+
+impl Roll<'_> {
+    fn evict_where(&mut self, case: impl Fn(&NodeEvidence) -> Option<(Reason, Duration)>) {
+        self.staying.retain(|node| {
+            let Some((reason, detection)) = case(node) else { return true };
+            self.evicted.push(Eviction { member: node.seat.member, reason, detection });
+            false
+        });
+    }
+}
+
+struct Court<'a> {
+    base: &'a Record,
+    evidence: &'a Evidence,
+    settings: &'a Settings,
+}
+
+impl Court<'_> {
+    fn believed(&self, silence: Duration) -> Duration {
+        self.evidence.disks.believed(silence)
+    }
+
+    /// A member that must go whatever becomes of the others.
+    fn plain_case(&self, node: &NodeEvidence) -> Option<(Reason, Duration)> {
+        let vote_silence = self.believed(node.vote_silence);
+        let silence = node.contact.silence.min(vote_silence);
+        if node.report.as_ref().is_some_and(|report| report.leaving) {
+            Some((Reason::Left, Duration::ZERO))
+        } else if node.contact.closed && node.closed_on_disks {
+            let is_formatter = node.seat.member.node == FORMATTER;
+            Some((if is_formatter { Reason::Left } else { Reason::Died }, node.contact.silence))
+        } else if silence >= self.settings.node_timeout {
+            Some((Reason::Silent, silence))
+        } else if vote_silence >= self.settings.cut_timeout {
+            Some((Reason::CutFromVoteDisks, vote_silence))
+        } else {
+            None
+        }
+    }
+
+    /// The longer of the silences that the two ends of a link report.
+    fn silence_between(&self, a: &NodeEvidence, b: &NodeEvidence) -> Duration {
+        self.believed(a.peer(b).silence.max(b.peer(a).silence))
+    }
+
+    fn has_votes(&self, node: &NodeEvidence) -> bool {
+        self.believed(node.vote_silence) < self.settings.suspicion
+    }
+
+    /// If some link between members has timed out, keeps only the best group that is whole.
+    fn settle_split(&self, roll: &mut Roll<'_>) {
+        let members = roll.staying.clone();
+        let worst_link = |node: &NodeEvidence| {
+            let silences = members.iter().map(|other| self.silence_between(node, other));
+            silences.max().unwrap_or_default()
+        };
+        if members.iter().all(|node| worst_link(node) < self.settings.node_timeout) {
+            return;
+        }
+        let linked = |a: &_, b: &_| self.silence_between(a, b) < self.settings.suspicion;
+        let survivors = self.best_group(members.clone(), &linked);
+        roll.evict_where(|node| {
+            let survives = survivors.iter().any(|other| other.seat.token == node.seat.token);
+            let reason = if self.has_votes(node) { Reason::Partitioned } else { Reason::Silent };
+            (!survives).then(|| (reason, worst_link(node)))
+        });
+    }
+
+    /// The best of the groups in which every pair is `linked`: the one with the most nodes that
+    /// reach the vote disks, and of those the one with the lowest such node.
+    fn best_group<'n>(
+        &self,
+        nodes: Vec<&'n NodeEvidence>,
+        linked: &impl Fn(&NodeEvidence, &NodeEvidence) -> bool,
+    ) -> Vec<&'n NodeEvidence> {
+        let agree = |a: &NodeEvidence, b: &NodeEvidence| std::ptr::eq(a, b) || linked(a, b);
+        let conflicts = |node: &NodeEvidence| nodes.iter().filter(|it| !agree(node, it)).count();
+        let pivot = nodes.iter().copied().max_by_key(|node| conflicts(node));
+        let Some(pivot) = pivot.filter(|node| conflicts(node) > 0) else { return nodes };
+        // The best group either lacks the pivot, or lacks all that are cut from it.
+        let without = nodes.iter().copied().filter(|&it| !std::ptr::eq(it, pivot)).collect();
+        let with = nodes.iter().copied().filter(|it| agree(pivot, it)).collect();
+        let groups = [self.best_group(without, linked), self.best_group(with, linked)];
+        groups.into_iter().max_by_key(|group| self.merit(group)).expect("there are two")
+    }
+
+    fn merit(&self, group: &[&NodeEvidence]) -> impl Ord + use<> {
+        let all: Vec<_> = group.iter().map(|node| node.seat.member).collect();
+        let voting = group.iter().filter(|node| self.has_votes(node));
+        let voting: Vec<_> = voting.map(|node| node.seat.member).collect();
+        (voting.len(), Reverse(voting), all.len(), Reverse(all))
+    }
+
+    /// A member that cannot reach a disk which the judge reaches. Had most members lost the disk,
+    /// it would have gone offline long before, unless its data is nowhere else.
+    fn cut_from_disk(&self, node: &NodeEvidence) -> Option<(Reason, Duration)> {
+        self.base.view.group().find_map(|(disk, _)| {
+            // When a disk returns, the judge may merely be the first to notice.
+            let reached_for = self.evidence.disks.sighting(disk).reached_for;
+            let silence = self.believed(node.disk(disk).silence).min(reached_for);
+            (silence >= self.settings.cut_timeout).then_some((Reason::CutFromDisk(disk), silence))
+        })
+    }
+
+    fn admit<'n>(
+        &self,
+        members: &[&NodeEvidence],
+        mut newcomers: Vec<&'n NodeEvidence>,
+    ) -> Vec<&'n NodeEvidence> {
+        let in_touch = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).prompt && b.peer(a).prompt;
+        newcomers.retain(|node| {
+            let is_other = |member: &NodeEvidence| member.seat.member.node != node.seat.member.node;
+            self.is_fit(node) && members.iter().all(|it| is_other(it) && in_touch(node, it))
+        });
+        let go_together = |a: &NodeEvidence, b: &NodeEvidence| {
+            a.seat.member.node != b.seat.member.node && in_touch(a, b)
+        };
+        let group = self.best_group(newcomers, &go_together);
+        if members.is_empty() && !self.may_found(group.len()) { Vec::new() } else { group }
+    }
+
+    /// Whether a newcomer asks for the right life, and could work if it were let in.
+    fn is_fit(&self, node: &NodeEvidence) -> bool {
+        let Some(report) = &node.report else { return false };
+        let member = node.seat.member;
+        let sees_what_we_see = |(disk, _)| {
+            report.disk(disk).prompt || !self.evidence.disks.sighting(disk).contact.prompt
+        };
+        let votes = self.base.view.vote_disks().filter(|&disk| report.disk(disk).prompt);
+        member == self.base.next_life(member.node)
+            && (member.node == FORMATTER) != self.base.formatted
+            && !report.leaving
+            && node.contact.prompt
+            && votes.count() >= self.base.view.vote_majority()
+            && self.base.view.group().all(sees_what_we_see)
+    }
+
+    /// A cold start waits for nodes and disks that may be on their way, to need only one epoch.
+    fn may_found(&self, founders: usize) -> bool {
+        let is_awaited = |(disk, _)| self.evidence.disks.is_awaited(disk, self.settings);
+        let gathered = founders >= self.evidence.expected_nodes
+            || self.evidence.disks.steady_for >= self.settings.gathering;
+        gathered && !self.base.view.group().any(is_awaited)
+    }
+}

@@ -1,0 +1,165 @@
+//! What the layers above see of an epoch.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use conclave_disk::{BootId, Endpoint, Stamp};
+use conclave_types::{DiskId, Epoch, Member, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Who and what belongs to the cluster in one epoch.
+///
+/// A member is given a view only once every disk in the group enforces it, so whoever is absent
+/// from it can never write again. A member may skip views: compare whole ones.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct View {
+    pub epoch: Epoch,
+    /// In order of node, with at most one life of each.
+    pub members: Vec<Member>,
+    /// The epoch in which `members` last changed.
+    pub members_since: Epoch,
+    /// It keeps this role for as long as it is a member.
+    pub control: Member,
+    pub disks: BTreeMap<DiskId, Disk>,
+    /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.
+    pub mirror_sets: Vec<Vec<DiskId>>,
+    /// Belongs to the storage manager. Empty until it has formatted the disks.
+    pub storage_root: Bytes,
+}
+
+impl View {
+    pub fn contains(&self, member: Member) -> bool {
+        self.members.contains(&member)
+    }
+
+    /// The life of `node` that is a member, if any.
+    pub fn member_on(&self, node: NodeId) -> Option<Member> {
+        self.members.iter().copied().find(|member| member.node == node)
+    }
+
+    pub fn vote_disks(&self) -> impl Iterator<Item = DiskId> + '_ {
+        self.disks.iter().filter(|(_, disk)| disk.vote).map(|(&id, _)| id)
+    }
+
+    /// The disks that are written to: all but the offline ones.
+    pub fn group(&self) -> impl Iterator<Item = (DiskId, &Disk)> {
+        self.disks.iter().filter(|(_, disk)| disk.in_group()).map(|(&id, disk)| (id, disk))
+    }
+
+    /// Where to reach `disk`, which must be in this view.
+    pub fn endpoint(&self, disk: DiskId) -> Endpoint {
+        Endpoint { disk, address: self.disks[&disk].address.clone() }
+    }
+
+    /// How many vote disks make a majority.
+    pub(crate) fn vote_majority(&self) -> usize {
+        majority(self.vote_disks().count())
+    }
+
+    /// Whether each mirror set of `disk` has another online disk for which `sound` holds.
+    pub(crate) fn is_covered(&self, disk: DiskId, sound: impl Fn(DiskId) -> bool) -> bool {
+        let covers = |&other: &DiskId| other != disk && self.is_online(other) && sound(other);
+        self.mirror_sets.iter().filter(|set| set.contains(&disk)).all(|set| set.iter().any(covers))
+    }
+
+    pub(crate) fn is_online(&self, disk: DiskId) -> bool {
+        self.disks.get(&disk).is_some_and(|disk| disk.state == DiskState::Online)
+    }
+}
+
+pub(crate) const fn majority(of: usize) -> usize {
+    of / 2 + 1
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskState {
+    /// Read and written.
+    Online,
+    /// Written, but not read: it may lack writes, and may hold stray ones of an evicted node.
+    Resyncing,
+    /// Outside the group. Nothing is promised about what lands on it.
+    Offline,
+}
+
+/// One disk's place in an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Disk {
+    pub address: String,
+    pub failure_group: u16,
+    /// In bytes. Zero until the disk has first answered.
+    pub capacity: u64,
+    pub vote: bool,
+    pub state: DiskState,
+    /// The run of the disk server that this epoch trusts. If it changes while the disk stays
+    /// online, all its mirrors restarted too, and writes that were not flushed may be lost.
+    pub boot: BootId,
+    /// The epoch in which `state` or `boot` last changed.
+    pub since: Epoch,
+    /// Present unless the disk is online.
+    pub behind: Option<Behind>,
+    /// The stamp that the disk showed when it last returned. It may lack anything written after
+    /// that stamp was raised. Zero for a blank disk.
+    pub held: Stamp,
+    /// The epoch since which it has been in the group without a break.
+    pub(crate) joined: Epoch,
+    /// A stamp that it is known to have held. If it ever shows a lower one, it was rolled back.
+    pub(crate) floor: Stamp,
+    /// How often this boot has been given up although it answered.
+    pub(crate) failures: u8,
+}
+
+/// How far a disk is from being readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Behind {
+    /// The first epoch in which the disk was not online.
+    pub since: Epoch,
+    /// It came back blank or old, so nothing on it can be trusted.
+    pub rolled_back: bool,
+}
+
+impl Disk {
+    /// A disk that has not answered yet.
+    pub(crate) fn unseen(address: String, failure_group: u16, epoch: Epoch) -> Self {
+        Self {
+            address,
+            failure_group,
+            capacity: 0,
+            vote: false,
+            state: DiskState::Offline,
+            boot: BootId::default(),
+            since: epoch,
+            behind: Some(Behind { since: epoch, rolled_back: true }),
+            held: Stamp::default(),
+            joined: epoch,
+            floor: Stamp::default(),
+            failures: 0,
+        }
+    }
+
+    pub fn in_group(&self) -> bool {
+        self.state != DiskState::Offline
+    }
+
+    /// The least stamp that this disk must show, given that some disk has recorded `recorded`. A
+    /// stamp is recorded only once every disk in the group of its epoch holds it.
+    pub(crate) fn least_stamp(&self, recorded: Stamp) -> Stamp {
+        let covered = self.in_group() && self.joined <= recorded.epoch;
+        if covered { self.floor.max(recorded) } else { self.floor }
+    }
+
+    pub(crate) fn enter(&mut self, state: DiskState, epoch: Epoch) {
+        if !self.in_group() {
+            self.joined = epoch;
+        }
+        self.state = state;
+        self.since = epoch;
+        self.behind = match state {
+            DiskState::Online => None,
+            _ => self.behind.or(Some(Behind { since: epoch, rolled_back: false })),
+        };
+    }
+
+    pub(crate) fn mark_rolled_back(&mut self) {
+        self.behind.as_mut().expect("an online disk is never rolled back").rolled_back = true;
+    }
+}
