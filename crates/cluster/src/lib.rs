@@ -46,6 +46,8 @@ mod membership;
 mod observe;
 mod record;
 mod report;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod verdict;
 mod view;
 
