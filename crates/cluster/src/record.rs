@@ -63,6 +63,7 @@ impl Record {
             epoch: Epoch(0),
             members: Vec::new(),
             members_since: Epoch(0),
+            latest_lives: BTreeMap::new(),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
             mirror_sets: Vec::new(),
@@ -158,6 +159,7 @@ impl Record {
         self.view.members.push(seat.member);
         self.view.members.sort();
         self.note(Event::Admitted(seat.member));
+        self.view.latest_lives.insert(seat.member.node, seat.member.incarnation);
         self.seats.insert(seat.member.node, seat);
         self.members_changed();
     }

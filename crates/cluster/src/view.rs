@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use conclave_disk::{BootId, Endpoint, Stamp};
-use conclave_types::{DiskId, Epoch, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Who and what belongs to the cluster in one epoch.
@@ -18,6 +18,8 @@ pub struct View {
     pub members: Vec<Member>,
     /// The epoch in which `members` last changed.
     pub members_since: Epoch,
+    /// The latest life of each node that was ever admitted, member or not.
+    pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// It keeps this role for as long as it is a member.
     pub control: Member,
     pub disks: BTreeMap<DiskId, Disk>,
@@ -30,6 +32,12 @@ pub struct View {
 impl View {
     pub fn contains(&self, member: Member) -> bool {
         self.members.contains(&member)
+    }
+
+    /// Whether `member` has been and gone. One that joined after this view has not.
+    pub fn has_evicted(&self, member: Member) -> bool {
+        let admitted = self.latest_lives.get(&member.node) >= Some(&member.incarnation);
+        admitted && !self.contains(member)
     }
 
     /// The life of `node` that is a member, if any.

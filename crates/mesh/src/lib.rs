@@ -55,6 +55,7 @@ pub enum Channel {
     Tree,
     Transaction,
     Forward,
+    Placement,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

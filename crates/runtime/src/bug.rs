@@ -40,6 +40,8 @@ bugs! {
     // Trees.
 
     // Transactions.
+    /// A read is answered from the cache without asking whether the instance is still a member.
+    NoMembershipCheckOnReads,
 }
 
 impl Bug {

@@ -1,0 +1,199 @@
+//! The instant at which a transaction happens, and the wait before anyone is told of it.
+
+use conclave_pages::{LogPosition, Mode};
+use conclave_runtime::Bug;
+use conclave_tree::{Latched, Needs, Side, Supplies, Want, Write};
+use smallvec::SmallVec;
+
+use crate::forward::Ticket;
+use crate::reads::Verdict;
+use crate::snapshot::Stamp;
+use crate::transaction::Attempt;
+use crate::turns::Blocker;
+use crate::{Error, KeyBuffer, Result, Transaction};
+
+type Wants<'a> = SmallVec<[Want<'a>; 16]>;
+
+/// Whether the buffered writes are to be applied, and with what note in their redo record.
+#[derive(Clone, Copy)]
+enum Goal<'a> {
+    Check,
+    Apply { note: &'a [u8] },
+}
+
+/// What an answer must wait for.
+struct Happened {
+    logged_at: LogPosition,
+    stamp: Stamp,
+}
+
+/// Why a transaction could not happen just now. None of these has changed anything.
+enum Obstacle {
+    Changed,
+    MissingLeaves,
+    Split(Vec<(usize, KeyBuffer)>),
+    Turn(Blocker),
+    Supplies(Needs),
+}
+
+impl Transaction {
+    /// Checks that all reads so far fit one instant and are durable, and that this instance is still
+    /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
+    /// is free if nothing was read since it last did.
+    pub async fn confirm(&mut self) -> Result<()> {
+        if !self.attempt.unconfirmed {
+            self.let_go();
+            return Ok(());
+        }
+        // A snapshot reads durable copies only, and is checked batch by batch.
+        if !self.is_on_snapshot() {
+            let Happened { logged_at, stamp } = self.happen(Goal::Check).await?;
+            self.database.0.pages.durable(logged_at).await?;
+            self.database.0.snapshots.may_answer(stamp).await;
+        }
+        if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
+            self.database.0.pages.confirm().await?;
+        }
+        self.attempt.unconfirmed = false;
+        self.forget_conflicts();
+        Ok(())
+    }
+
+    /// Commits, and returns when that is durable. Without writes it is [`Self::confirm`]. Whoever
+    /// drops this future midway cannot know the outcome.
+    pub async fn commit(&mut self) -> Result<()> {
+        self.commit_noting(&[]).await
+    }
+
+    /// Commits forwarded work. `reply` goes into the redo record, so that the origin gets it even if
+    /// this instance dies. Keep it short.
+    pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
+        self.commit_noting(&ticket.note(reply)).await
+    }
+
+    async fn commit_noting(&mut self, note: &[u8]) -> Result<()> {
+        if !self.has_writes() {
+            self.confirm().await?;
+            self.places.clear();
+            return Ok(());
+        }
+        let Happened { logged_at, stamp } = self.happen(Goal::Apply { note }).await?;
+        // The next in a row's queue can start at once: its own record will follow this one.
+        self.places.clear();
+        // The handles of attached trees stay alive until the outcome is known.
+        let Attempt { attached: _attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
+        let shared = &self.database.0;
+        shared.pages.durable(logged_at).await.map_err(|_| Error::Unknown)?;
+        shared.snapshots.may_answer(stamp).await;
+        shared.counters.note_commit();
+        if dropped_a_tree {
+            shared.fresh.reclaim_soon();
+        }
+        Ok(())
+    }
+
+    fn let_go(&mut self) {
+        self.claim.release();
+        self.turn = None;
+    }
+
+    async fn happen(&mut self, goal: Goal<'_>) -> Result<Happened> {
+        let mut supplies = Supplies::default();
+        let mut patience = self.database.patience();
+        loop {
+            match self.try_to_happen(goal, &mut supplies) {
+                Ok(happened) => {
+                    self.let_go();
+                    return Ok(happened);
+                }
+                Err(Obstacle::Changed) => return Err(Error::Conflict),
+                Err(obstacle) => {
+                    patience.check(&self.database.0.runtime)?;
+                    Box::pin(self.overcome(obstacle, goal, &mut supplies)).await?;
+                }
+            }
+        }
+    }
+
+    async fn overcome(
+        &mut self,
+        obstacle: Obstacle,
+        goal: Goal<'_>,
+        supplies: &mut Supplies,
+    ) -> Result<()> {
+        let shared = &self.database.0;
+        match obstacle {
+            Obstacle::Changed => return Err(Error::Conflict),
+            Obstacle::MissingLeaves => {
+                shared.forest.acquire(&mut self.claim, &mut wants(&self.attempt, goal)).await?;
+            }
+            Obstacle::Split(cuts) => {
+                shared.runtime.probe("transaction: a scanned leaf was split");
+                self.attempt.reads.cut_segments(cuts);
+            }
+            Obstacle::Turn(blocker) => shared.turns.wait_for(blocker).await,
+            Obstacle::Supplies(needs) => {
+                // Making room may need the very pages that are claimed.
+                self.claim.release();
+                shared.forest.provide(needs, supplies).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Everything that is done under latches.
+    fn try_to_happen(&self, goal: Goal, supplies: &mut Supplies) -> Result<Happened, Obstacle> {
+        let shared = &self.database.0;
+        let wants = wants(&self.attempt, goal);
+        let latched = shared.forest.latch(&wants).ok_or(Obstacle::MissingLeaves)?;
+        let seen_at = match self.attempt.reads.check(&latched) {
+            Verdict::Stand(logged_at) => logged_at,
+            Verdict::Changed => return Err(Obstacle::Changed),
+            Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
+        };
+        let stamp = Stamp(shared.pages.clock().tick());
+        shared.placement.sample(stamp, self.origin, &wants, &latched);
+        let logged_at = match goal {
+            Goal::Check => seen_at,
+            // This record follows all that the transaction saw, in the same log.
+            Goal::Apply { note } => self.apply(latched, stamp, note, supplies)?,
+        };
+        Ok(Happened { logged_at, stamp })
+    }
+
+    fn apply(
+        &self,
+        latched: Latched,
+        stamp: Stamp,
+        note: &[u8],
+        supplies: &mut Supplies,
+    ) -> Result<LogPosition, Obstacle> {
+        let shared = &self.database.0;
+        let indexed = || (self.attempt.reads.len()..).zip(self.attempt.writes.iter());
+        let pages = indexed().map(|(index, _)| latched.leaf(index).page());
+        if let Some(blocker) = shared.turns.blocker(self.age, pages) {
+            return Err(Obstacle::Turn(blocker));
+        }
+        // If `apply` then lacks supplies, these rows are still what they were at the cut.
+        if let Some(mut keeper) = shared.snapshots.keeper(stamp) {
+            for (index, write) in indexed() {
+                keeper.keep(write.tree, write.key, &latched.leaf(index));
+            }
+        }
+        let writes: SmallVec<[Write; 8]> = indexed()
+            .map(|(want, write)| Write { want, key: write.key, value: write.value })
+            .collect();
+        latched.apply(&writes, note, supplies).map_err(Obstacle::Supplies)
+    }
+}
+
+/// The leaves of the reads, and after them those of the writes.
+fn wants<'a>(attempt: &'a Attempt, goal: Goal) -> Wants<'a> {
+    let mut wants: Wants = attempt.reads.wants().collect();
+    if let Goal::Apply { .. } = goal {
+        wants.extend(attempt.writes.iter().map(|write| {
+            Want::new(write.tree, write.key, Side::At, Mode::Exclusive).near(write.near)
+        }));
+    }
+    wants
+}

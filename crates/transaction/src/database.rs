@@ -1,0 +1,192 @@
+//! One incarnation's handle on the database, and what its transactions share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_cluster::Membership;
+use conclave_pages::Pages;
+use conclave_runtime::{Instant, Runtime};
+use conclave_tree::Forest;
+use conclave_types::Member;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::forward::Forwarder;
+use crate::fresh::FreshTrees;
+use crate::memory::Budget;
+use crate::placement::Placement;
+use crate::queue::Queues;
+use crate::snapshot::Snapshots;
+use crate::turns::Turns;
+use crate::{
+    BulkLoad, Error, Footprint, Forwarded, KeyBuffer, Result, Settings, Ticket, Transaction,
+};
+
+/// A cheap handle.
+#[derive(Clone)]
+pub struct Database(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub runtime: Runtime,
+    pub membership: Membership,
+    pub pages: Pages,
+    pub forest: Forest,
+    pub settings: Settings,
+    pub memory: Budget,
+    pub turns: Turns,
+    pub snapshots: Snapshots,
+    pub queues: Arc<Queues>,
+    pub forwarder: Arc<Forwarder>,
+    pub placement: Arc<Placement>,
+    pub fresh: FreshTrees,
+    pub counters: Counters,
+    unique_keys: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    commits: AtomicU64,
+    conflicts: AtomicU64,
+    forwarded: AtomicU64,
+}
+
+impl Counters {
+    pub fn note_commit(&self) {
+        self.commits.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn note_conflict(&self) {
+        self.conflicts.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// Counts since this incarnation began, and the present placement.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    /// Transactions that wrote here, for this instance's clients or for another's.
+    pub commits: u64,
+    /// Runs that were thrown away.
+    pub conflicts: u64,
+    /// Transactions sent to the hub.
+    pub forwarded: u64,
+    pub hub: Option<Member>,
+    pub busy_ranges: usize,
+}
+
+impl Database {
+    /// Its tasks run in `runtime`'s scope, which should end with the incarnation.
+    pub fn open(
+        runtime: &Runtime,
+        membership: &Membership,
+        pages: &Pages,
+        forest: &Forest,
+        settings: Settings,
+    ) -> Self {
+        let forwarder = Forwarder::start(runtime, membership, pages, settings.blocked_limit);
+        let database = Self(Arc::new(Shared {
+            runtime: runtime.clone(),
+            membership: membership.clone(),
+            pages: pages.clone(),
+            forest: forest.clone(),
+            memory: Budget::new(settings.transaction_memory_bytes),
+            turns: Turns::new(runtime.clone(), settings.turn_limit),
+            snapshots: Snapshots::start(runtime, membership, pages, &settings),
+            queues: Queues::start(runtime, membership, &settings),
+            placement: Placement::start(runtime, membership, pages, &forwarder, &settings),
+            forwarder,
+            fresh: FreshTrees::default(),
+            counters: Counters::default(),
+            unique_keys: AtomicU64::new(0),
+            settings,
+        }));
+        runtime.spawn(database.clone().reclaim_trees());
+        database
+    }
+
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(self.clone(), self.0.pages.age_now(), self.me().node)
+    }
+
+    pub fn bulk_load(&self) -> BulkLoad {
+        BulkLoad::new(self.clone())
+    }
+
+    pub fn me(&self) -> Member {
+        self.0.membership.me()
+    }
+
+    /// For a member that is named in committed data, false is final.
+    pub async fn is_member(&self, member: Member) -> Result<bool> {
+        Ok(!self.0.membership.view().has_evicted(member))
+    }
+
+    /// A key for a row without one: never repeated in the cluster, and ascending on each instance.
+    pub fn unique_key(&self) -> KeyBuffer {
+        let Member { node, incarnation } = self.me();
+        let count = self.0.unique_keys.fetch_add(1, Ordering::Relaxed);
+        let mut key = KeyBuffer::new();
+        for number in [u64::from(node.0), incarnation.0, count] {
+            let zeros = number.leading_zeros() as usize / 8;
+            key.push((8 - zeros) as u8);
+            key.extend_from_slice(&number.to_be_bytes()[zeros..]);
+        }
+        key
+    }
+
+    /// Another instance that had better run a whole transaction with this footprint.
+    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
+        self.0.placement.route(footprint)
+    }
+
+    /// Has `hub` run `request`, and returns its handler's reply. `Conflict` means that the hub died
+    /// and the request surely had no effect.
+    pub async fn forward(&self, hub: Member, request: &[u8]) -> Result<Bytes> {
+        self.0.counters.forwarded.fetch_add(1, Ordering::Relaxed);
+        self.0.forwarder.forward(hub, request).await
+    }
+
+    /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
+    /// commits at most once and by [`Transaction::commit_forwarded`], and does not route again.
+    /// Until it is set, this instance gets no replies to its own requests either.
+    pub fn serve_forwarded(
+        &self,
+        handler: impl Fn(Forwarded) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
+    ) {
+        self.0.forwarder.serve(handler);
+    }
+
+    pub fn begin_forwarded(&self, ticket: Ticket) -> Transaction {
+        Transaction::new(self.clone(), ticket.age, ticket.origin.node)
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let Counters { commits, conflicts, forwarded } = &self.0.counters;
+        Statistics {
+            commits: commits.load(Ordering::Relaxed),
+            conflicts: conflicts.load(Ordering::Relaxed),
+            forwarded: forwarded.load(Ordering::Relaxed),
+            hub: self.0.placement.hub(),
+            busy_ranges: self.0.placement.busy_range_count(),
+        }
+    }
+
+    pub(crate) fn patience(&self) -> Patience {
+        Patience { limit: self.0.settings.blocked_limit, deadline: None }
+    }
+}
+
+/// Bounds a loop that fetches leaves and may lose them again before it can use them.
+pub(crate) struct Patience {
+    limit: Duration,
+    deadline: Option<Instant>,
+}
+
+impl Patience {
+    pub fn check(&mut self, runtime: &Runtime) -> Result<()> {
+        let now = runtime.now();
+        let in_time = now <= *self.deadline.get_or_insert(now + self.limit);
+        if in_time { Ok(()) } else { Err(Error::Unavailable) }
+    }
+}

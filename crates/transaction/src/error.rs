@@ -1,0 +1,58 @@
+//! How a transaction can fail.
+
+use crate::MAX_KEY_LENGTH;
+
+/// Every error but [`Error::Unknown`] means that the transaction had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Call `restart` and run again. From `forward`: route again and run again.
+    #[error("what the transaction read has changed")]
+    Conflict,
+    #[error("the transaction met conflicts for too long")]
+    Starved,
+    #[error("this instance is not serving, or the data is being recovered")]
+    Unavailable,
+    #[error("the outcome of the transaction is unknown")]
+    Unknown,
+    #[error("the transaction is too large for this instance's memory")]
+    TooLarge,
+    #[error("a key of {0} bytes is longer than the limit of {MAX_KEY_LENGTH}")]
+    KeyTooLong(usize),
+    #[error("a key was loaded twice")]
+    DuplicateKey(Vec<u8>),
+    #[error("the disk group is full")]
+    NoSpace,
+    #[error("{0}")]
+    Corrupt(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl From<conclave_pages::Error> for Error {
+    fn from(error: conclave_pages::Error) -> Self {
+        use conclave_pages::Error as Pages;
+        match error {
+            Pages::Evicted | Pages::Unavailable => Self::Unavailable,
+            Pages::NoSpace => Self::NoSpace,
+            Pages::TooLarge => Self::TooLarge,
+            Pages::Corrupt(_) => Self::Corrupt(error.to_string()),
+        }
+    }
+}
+
+impl From<conclave_tree::Error> for Error {
+    fn from(error: conclave_tree::Error) -> Self {
+        match error {
+            conclave_tree::Error::Pages(error) => error.into(),
+            // Whatever told the transaction of this tree has changed since.
+            conclave_tree::Error::Destroyed(_) => Self::Conflict,
+            damage => Self::Corrupt(damage.to_string()),
+        }
+    }
+}
+
+impl From<conclave_cluster::Evicted> for Error {
+    fn from(_: conclave_cluster::Evicted) -> Self {
+        Self::Unavailable
+    }
+}

@@ -1,0 +1,236 @@
+//! Sending a whole transaction to the hub, and learning its outcome even if the hub dies.
+//!
+//! The hub writes the request's ticket and its reply into the commit's own redo record. If the hub
+//! is evicted before it answers, the origin looks in its sealed log: the ticket is there exactly if
+//! the transaction committed. Only if that part of the log is gone, or no verdict comes in time, is
+//! the outcome unknown.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_cluster::{Membership, View};
+use conclave_mesh::Channel;
+use conclave_pages::{Age, LogPosition, Pages};
+use conclave_runtime::{Instant, Runtime};
+use conclave_types::{HashMap, Member, codec};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+
+use crate::{Error, Result};
+
+/// Names one piece of forwarded work.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    pub(crate) origin: Member,
+    number: u64,
+    pub(crate) age: Age,
+}
+
+impl Ticket {
+    /// What the commit's redo record says of it.
+    pub(crate) fn note(self, reply: &[u8]) -> SmallVec<[u8; 64]> {
+        let mut name = [0; 32];
+        let name = postcard::to_slice(&(self.origin, self.number), &mut name).expect("it fits");
+        let mut note = SmallVec::from_slice(name);
+        note.extend_from_slice(reply);
+        note
+    }
+}
+
+/// A transaction that another instance has sent here.
+pub struct Forwarded {
+    pub origin: Member,
+    pub ticket: Ticket,
+    pub request: Bytes,
+}
+
+/// Followed by the bytes of the request or the reply.
+#[derive(Serialize, Deserialize)]
+enum Header {
+    Request { number: u64 },
+    Reply { number: u64, durable: LogPosition },
+}
+
+pub(crate) struct Forwarder {
+    runtime: Runtime,
+    membership: Membership,
+    pages: Pages,
+    blocked_limit: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    last_number: u64,
+    /// At most one for each client connection.
+    unanswered: HashMap<u64, Unanswered>,
+    /// A position that each hub's log is known to have reached.
+    log_reached: HashMap<Member, LogPosition>,
+}
+
+struct Unanswered {
+    hub: Member,
+    /// Its record, if any, lies after this in the hub's log.
+    logged_after: LogPosition,
+    sent_at: Instant,
+    being_looked_up: bool,
+    /// Dropped if the outcome is unknown.
+    outcome: oneshot::Sender<Result<Bytes>>,
+}
+
+impl Forwarder {
+    pub fn start(
+        runtime: &Runtime,
+        membership: &Membership,
+        pages: &Pages,
+        blocked_limit: Duration,
+    ) -> Arc<Self> {
+        let forwarder = Arc::new(Self {
+            runtime: runtime.clone(),
+            membership: membership.clone(),
+            pages: pages.clone(),
+            blocked_limit,
+            state: Mutex::default(),
+        });
+        runtime.spawn(forwarder.clone().watch_hubs());
+        forwarder
+    }
+
+    pub async fn forward(&self, hub: Member, request: &[u8]) -> Result<Bytes> {
+        let (outcome, answered) = oneshot::channel();
+        let sent_at = self.runtime.now();
+        let number = {
+            let mut state = self.state.lock();
+            // Under the lock, so that `watch_hubs` sees every request to a hub that it saw die.
+            if self.membership.is_evicted() {
+                return Err(Error::Unavailable);
+            } else if !self.membership.view().contains(hub) {
+                return Err(Error::Conflict);
+            }
+            state.last_number += 1;
+            let number = state.last_number;
+            let logged_after = state.log_reached.get(&hub).copied().unwrap_or_default();
+            let entry = Unanswered { hub, logged_after, sent_at, being_looked_up: false, outcome };
+            state.unanswered.insert(number, entry);
+            number
+        };
+        self.membership.mesh().send(hub, Channel::Forward, |buffer| {
+            codec::encode_into(&Header::Request { number }, buffer);
+            buffer.extend_from_slice(request);
+        });
+        answered.await.unwrap_or(Err(Error::Unknown))
+    }
+
+    fn receive_reply(&self, hub: Member, number: u64, durable: LogPosition, reply: &[u8]) {
+        let entry = {
+            let mut state = self.state.lock();
+            state.log_reached.insert(hub, durable);
+            state.unanswered.remove(&number)
+        };
+        if let Some(entry) = entry {
+            // The client may have gone.
+            let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
+        }
+    }
+
+    /// Takes note that `hub`'s log has reached `position`, which shortens a later search of it.
+    pub fn note_log_position(&self, hub: Member, position: LogPosition) {
+        self.state.lock().log_reached.insert(hub, position);
+    }
+
+    pub fn serve(
+        self: &Arc<Self>,
+        handler: impl Fn(Forwarded) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
+    ) {
+        let weak = Arc::downgrade(self);
+        self.membership.mesh().serve(Channel::Forward, move |from, message| {
+            let Some(forwarder) = weak.upgrade() else { return };
+            match codec::decode_prefix(message).expect("a member sends only these") {
+                (Header::Reply { number, durable }, reply) => {
+                    forwarder.receive_reply(from, number, durable, reply);
+                }
+                (Header::Request { number }, request) => {
+                    let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
+                    let request = Bytes::copy_from_slice(request);
+                    let work = handler(Forwarded { origin: from, ticket, request });
+                    let replier = forwarder.clone();
+                    forwarder.runtime.spawn(async move { replier.send_reply(ticket, &work.await) });
+                }
+            }
+        });
+    }
+
+    fn send_reply(&self, ticket: Ticket, reply: &[u8]) {
+        // An evicted hub could only say "unknown". Its log will say more.
+        if self.membership.is_evicted() {
+            return;
+        }
+        let header =
+            Header::Reply { number: ticket.number, durable: self.pages.durable_position() };
+        self.membership.mesh().send(ticket.origin, Channel::Forward, |buffer| {
+            codec::encode_into(&header, buffer);
+            buffer.extend_from_slice(reply);
+        });
+    }
+
+    /// Ends every wait: by the log of a hub that has died, or else after `blocked_limit`.
+    async fn watch_hubs(self: Arc<Self>) {
+        let mut view = self.membership.view();
+        loop {
+            let next = self.membership.view_after(view.epoch);
+            match self.runtime.timeout(self.blocked_limit / 20, next).await {
+                Ok(Ok(next)) => view = next,
+                Ok(Err(_evicted)) => return self.state.lock().unanswered.clear(),
+                Err(_quiet) => {}
+            }
+            self.sweep();
+        }
+    }
+
+    fn sweep(self: &Arc<Self>) {
+        let now = self.runtime.now();
+        let mut state = self.state.lock();
+        let view: Arc<View> = self.membership.view();
+        state.log_reached.retain(|&hub, _| view.contains(hub));
+        state.unanswered.retain(|_, entry| now.duration_since(entry.sent_at) < self.blocked_limit);
+        let mut dead_hubs = HashMap::<Member, LogPosition>::default();
+        for entry in state.unanswered.values_mut() {
+            if !view.contains(entry.hub) && !std::mem::replace(&mut entry.being_looked_up, true) {
+                let since = dead_hubs.entry(entry.hub).or_insert(entry.logged_after);
+                *since = entry.logged_after.min(*since);
+            }
+        }
+        for (hub, since) in dead_hubs {
+            self.runtime.spawn(self.clone().look_up_outcomes(hub, since));
+        }
+    }
+
+    async fn look_up_outcomes(self: Arc<Self>, hub: Member, since: LogPosition) {
+        let notes = self.pages.notes_of(hub, since).await.ok().flatten();
+        let mut state = self.state.lock();
+        let mut orphans: HashMap<u64, Unanswered> =
+            state.unanswered.extract_if(|_, entry| entry.hub == hub).collect();
+        drop(state);
+        let Some(notes) = notes else {
+            return self.runtime.probe("forward: the dead hub's log could not tell");
+        };
+        for note in notes {
+            let ((origin, number), reply): ((Member, u64), _) =
+                codec::decode_prefix(&note).expect("every note is a ticket and a reply");
+            if origin == self.membership.me()
+                && let Some(entry) = orphans.remove(&number)
+            {
+                self.runtime.probe("forward: a commit was found in the dead hub's log");
+                let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
+            }
+        }
+        for entry in orphans.into_values() {
+            self.runtime.probe("forward: the dead hub's log showed no effect");
+            let _ = entry.outcome.send(Err(Error::Conflict));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Values that do not fit in a leaf.
+//!
+//! Such a value is cut into pieces, which are ordinary rows under reserved keys of the same tree.
+//! They are thereby committed, recovered, seen by snapshots and dropped like all other rows. The
+//! value's own row holds a header instead: `MARK`, the length, and a checksum. A short value is
+//! stored as it is, unless it begins with `MARK` and so might be taken for a header.
+
+use conclave_tree::{MAX_ENTRY_SIZE, TreeId};
+
+use crate::rows::{Cursor, Direction, KeyRange};
+use crate::{Error, Intent, KeyBuffer, RESERVED, Result};
+
+/// Rare as the first byte of a row.
+const MARK: u8 = 0xF7;
+const HEADER_BYTES: usize = 9;
+
+/// Four of these fill a leaf.
+const PIECE_BYTES: usize = 976;
+
+/// What a piece's key adds to the row's key: two marks, the key's length and the piece's number.
+pub(crate) const PIECE_KEY_OVERHEAD: usize = 8;
+
+const _: () = assert!(conclave_tree::MAX_KEY_SIZE + PIECE_BYTES <= MAX_ENTRY_SIZE);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    length: u32,
+    checksum: u32,
+}
+
+impl Header {
+    /// The header that stands for `value`, if it needs one.
+    pub fn for_value(key: &[u8], value: &[u8]) -> Result<Option<Self>> {
+        if key.len() + value.len() <= MAX_ENTRY_SIZE && !Self::is_one(value) {
+            return Ok(None);
+        }
+        let length = u32::try_from(value.len()).map_err(|_| Error::TooLarge)?;
+        Ok(Some(Self { length, checksum: crc32c::crc32c(value) }))
+    }
+
+    pub fn is_one(stored: &[u8]) -> bool {
+        stored.len() == HEADER_BYTES && stored[0] == MARK
+    }
+
+    pub fn parse(stored: &[u8]) -> Option<Self> {
+        let word = |at: usize| u32::from_le_bytes(stored[at..at + 4].try_into().expect("4 bytes"));
+        Self::is_one(stored).then(|| Self { length: word(1), checksum: word(5) })
+    }
+
+    pub fn to_bytes(self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [MARK; HEADER_BYTES];
+        bytes[1..5].copy_from_slice(&self.length.to_le_bytes());
+        bytes[5..].copy_from_slice(&self.checksum.to_le_bytes());
+        bytes
+    }
+
+    pub fn piece_count(self) -> u32 {
+        self.length.div_ceil(PIECE_BYTES as u32)
+    }
+
+    /// A scan of the pieces of the row `key`.
+    pub fn pieces(self, tree: TreeId, key: &[u8], intent: Intent) -> Cursor {
+        let range = KeyRange { low: piece_key(key, 0), high: piece_key(key, self.piece_count()) };
+        Cursor::over(tree, range, Direction::Forward, intent)
+    }
+
+    /// Pieces that were read while the row was being changed would fail the check at commit, but
+    /// the caller must never be handed bytes that nobody wrote.
+    pub fn verify(self, value: &[u8]) -> Result<()> {
+        let sound = value.len() == self.length as usize && crc32c::crc32c(value) == self.checksum;
+        if sound { Ok(()) } else { Err(Error::Conflict) }
+    }
+}
+
+/// The rows that hold `value`.
+pub(crate) fn cut<'a>(
+    key: &'a [u8],
+    value: &'a [u8],
+) -> impl Iterator<Item = (KeyBuffer, &'a [u8])> {
+    (0..).zip(value.chunks(PIECE_BYTES)).map(|(number, piece)| (piece_key(key, number), piece))
+}
+
+/// The key's length comes first, so that no other row's pieces sort between those of one row.
+pub(crate) fn piece_key(key: &[u8], number: u32) -> KeyBuffer {
+    let mut piece_key = KeyBuffer::from_slice(&[RESERVED, b'v']);
+    piece_key.extend_from_slice(&(key.len() as u16).to_be_bytes());
+    piece_key.extend_from_slice(key);
+    piece_key.extend_from_slice(&number.to_be_bytes());
+    piece_key
+}

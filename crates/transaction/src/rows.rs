@@ -1,0 +1,260 @@
+//! Batches of rows, ranges of keys, and the cursor that walks one to fill the other.
+
+use std::collections::VecDeque;
+
+use conclave_pages::Mode;
+pub use conclave_tree::Direction;
+use conclave_tree::{Leaf, LeafCopy, Side, TreeId, Want};
+use serde::{Deserialize, Serialize};
+
+use crate::{Intent, KeyBuffer, RESERVED};
+
+/// The first key above all keys that begin with `prefix`; `None` if there is none.
+pub fn prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
+    successor(prefix).map(|end| end.to_vec())
+}
+
+/// Like [`prefix_end`], but the keys of callers end where the reserved ones begin.
+pub(crate) fn end_of_prefix(prefix: &[u8]) -> KeyBuffer {
+    successor(prefix).unwrap_or_else(|| KeyBuffer::from_slice(&[RESERVED]))
+}
+
+fn successor(prefix: &[u8]) -> Option<KeyBuffer> {
+    let last = prefix.iter().rposition(|&byte| byte != u8::MAX)?;
+    let mut end = KeyBuffer::from_slice(&prefix[..=last]);
+    end[last] += 1;
+    Some(end)
+}
+
+/// The smallest key above `key`.
+pub(crate) fn key_after(key: &[u8]) -> KeyBuffer {
+    let mut next = KeyBuffer::from_slice(key);
+    next.push(0);
+    next
+}
+
+/// The keys from `low`, included, to `high`, excluded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyRange {
+    pub low: KeyBuffer,
+    pub high: KeyBuffer,
+}
+
+impl KeyRange {
+    /// Above every key, reserved ones included.
+    pub const END: &[u8] = &[RESERVED, u8::MAX];
+
+    pub fn new(low: &[u8], high: &[u8]) -> Self {
+        Self { low: KeyBuffer::from_slice(low), high: KeyBuffer::from_slice(high) }
+    }
+
+    pub fn of_leaf(leaf: &Leaf) -> Self {
+        Self::new(leaf.low(), leaf.high().unwrap_or(Self::END))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.low >= self.high
+    }
+
+    pub fn bounds(&self) -> (std::ops::Bound<&[u8]>, std::ops::Bound<&[u8]>) {
+        (std::ops::Bound::Included(&self.low), std::ops::Bound::Excluded(&self.high))
+    }
+}
+
+/// A batch of rows in scan order, in one allocation.
+#[derive(Clone, Debug, Default)]
+pub struct Rows {
+    bytes: Vec<u8>,
+    /// Where each row's key and value end. Its key begins where the row before it ends.
+    ends: Vec<(u32, u32)>,
+}
+
+impl Rows {
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    pub fn get(&self, index: usize) -> Option<(&[u8], &[u8])> {
+        (index < self.len()).then(|| self.row(index))
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> {
+        (0..self.len()).map(|index| self.row(index))
+    }
+
+    pub(crate) fn row(&self, index: usize) -> (&[u8], &[u8]) {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before].1);
+        let (middle, end) = self.ends[index];
+        self.bytes[start as usize..end as usize].split_at((middle - start) as usize)
+    }
+
+    pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
+        self.push_parts(&[], key, value);
+    }
+
+    fn push_parts(&mut self, key_prefix: &[u8], key_suffix: &[u8], value: &[u8]) {
+        self.bytes.extend_from_slice(key_prefix);
+        self.bytes.extend_from_slice(key_suffix);
+        let middle = self.bytes.len();
+        self.bytes.extend_from_slice(value);
+        let end = u32::try_from(self.bytes.len()).expect("a batch is far smaller than 4 GiB");
+        self.ends.push((middle as u32, end));
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.bytes.len() + self.ends.len() * size_of::<(u32, u32)>()
+    }
+
+    /// These rows with `changes` made to them. Both are in the order of `direction`.
+    pub(crate) fn overlaid<'a>(
+        self,
+        direction: Direction,
+        changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Self {
+        let mut changes = changes.peekable();
+        if changes.peek().is_none() {
+            return self;
+        }
+        let comes_before = |left: &[u8], right: &[u8]| match direction {
+            Direction::Forward => left < right,
+            Direction::Backward => left > right,
+        };
+        let mut merged = Self::default();
+        let mut rows = self.iter().peekable();
+        for (key, change) in changes {
+            while let Some(row) = rows.next_if(|row| comes_before(row.0, key)) {
+                merged.push(row.0, row.1);
+            }
+            rows.next_if(|row| row.0 == key);
+            if let Some(value) = change {
+                merged.push(key, value);
+            }
+        }
+        rows.for_each(|(key, value)| merged.push(key, value));
+        merged
+    }
+}
+
+/// What is left of a scan. It does not borrow the transaction, but dies with a `restart`.
+pub struct Cursor {
+    pub(crate) tree: TreeId,
+    pub(crate) direction: Direction,
+    pub(crate) intent: Intent,
+    /// The keys that have not been looked at yet.
+    pub(crate) rest: KeyRange,
+    /// Leaves that were fetched ahead of need.
+    pub(crate) copies: VecDeque<LeafCopy>,
+    /// How many leaves to fetch next time. It doubles, so that short scans fetch little.
+    pub(crate) read_ahead: usize,
+    /// Rows that were looked at, of which the first `delivered` have been returned.
+    pub(crate) ready: Rows,
+    pub(crate) delivered: usize,
+}
+
+impl Cursor {
+    /// The keys from `low` (included) to `high` (excluded; `None` is the end of the tree).
+    pub fn new(
+        tree: TreeId,
+        low: &[u8],
+        high: Option<&[u8]>,
+        direction: Direction,
+        intent: Intent,
+    ) -> Self {
+        let end: &[u8] = &[RESERVED];
+        let rest = KeyRange::new(low, high.map_or(end, |high| high.min(end)));
+        Self::over(tree, rest, direction, intent)
+    }
+
+    /// The keys that begin with `prefix`.
+    pub fn prefix(tree: TreeId, prefix: &[u8], direction: Direction, intent: Intent) -> Self {
+        Self::new(tree, prefix, Some(&end_of_prefix(prefix)), direction, intent)
+    }
+
+    /// Any keys, reserved ones included.
+    pub(crate) fn over(tree: TreeId, rest: KeyRange, direction: Direction, intent: Intent) -> Self {
+        let (copies, ready) = Default::default();
+        Self { tree, direction, intent, rest, copies, read_ahead: 1, ready, delivered: 0 }
+    }
+
+    /// The leaf that the scan needs next.
+    pub(crate) fn want(&self, mode: Mode) -> Want<'_> {
+        let (key, side) = match self.direction {
+            Direction::Forward => (&self.rest.low, Side::At),
+            Direction::Backward => (&self.rest.high, Side::Below),
+        };
+        Want::new(self.tree, key, side, mode)
+    }
+
+    /// Whether `leaf` holds the keys that the scan needs next.
+    pub(crate) fn is_at(&self, leaf: &Leaf) -> bool {
+        let want = self.want(Mode::Shared);
+        leaf.covers(want.key, want.side)
+    }
+
+    /// Cuts off what `rest` has lost since it was `before`.
+    pub(crate) fn covered_since(&self, before: KeyRange) -> KeyRange {
+        match self.direction {
+            Direction::Forward => KeyRange { high: self.rest.low.clone(), ..before },
+            Direction::Backward => KeyRange { low: self.rest.high.clone(), ..before },
+        }
+    }
+
+    /// Copies the next rows of `leaf`, at which the scan must be, until `rows` holds `limit`.
+    pub(crate) fn take_from(&mut self, leaf: &Leaf, limit: usize, rows: &mut Rows) {
+        let KeyRange { low, high } = &self.rest;
+        let room = limit - rows.len();
+        let push = |(key, value): (conclave_tree::Key, &[u8])| {
+            rows.push_parts(key.prefix, key.suffix, value);
+        };
+        let inside = leaf.range(low, Some(high));
+        match self.direction {
+            Direction::Forward => inside.take(room).for_each(push),
+            Direction::Backward => inside.rev().take(room).for_each(push),
+        }
+        // A full batch vouches for nothing beyond its last row.
+        let last = (rows.len() == limit).then(|| rows.row(limit - 1).0);
+        match (self.direction, last) {
+            (Direction::Forward, Some(last)) => self.rest.low = key_after(last),
+            (Direction::Backward, Some(last)) => self.rest.high = KeyBuffer::from_slice(last),
+            (Direction::Forward, None) => {
+                let edge = leaf.high().map_or(&high[..], |edge| edge.min(high));
+                self.rest.low = KeyBuffer::from_slice(edge);
+            }
+            (Direction::Backward, None) => {
+                self.rest.high = KeyBuffer::from_slice(leaf.low().max(low));
+            }
+        }
+    }
+
+    pub(crate) fn has_ready(&self) -> bool {
+        self.delivered < self.ready.len()
+    }
+
+    pub(crate) fn set_ready(&mut self, rows: Rows) {
+        self.ready = rows;
+        self.delivered = 0;
+    }
+
+    /// Hands out at most `limit` of the rows that are ready.
+    pub(crate) fn deliver(&mut self, limit: usize) -> Rows {
+        if self.delivered == 0 && self.ready.len() <= limit {
+            return std::mem::take(&mut self.ready);
+        }
+        let end = self.ready.len().min(self.delivered.saturating_add(limit));
+        let mut rows = Rows::default();
+        for index in std::mem::replace(&mut self.delivered, end)..end {
+            let (key, value) = self.ready.row(index);
+            rows.push(key, value);
+        }
+        rows
+    }
+}

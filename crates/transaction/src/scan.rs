@@ -1,0 +1,216 @@
+//! Scans: leaf by leaf with a record of what was read, or in large batches on a snapshot.
+
+use conclave_pages::Mode;
+use conclave_tree::{Forest, Leaf, TreeId};
+
+use crate::long_value::Header;
+use crate::reads::Source;
+use crate::rows::{Cursor, Direction, KeyRange, Rows};
+use crate::snapshot::Coverage;
+use crate::{Database, Error, Intent, Result, Transaction};
+
+/// The most leaves that a scan fetches at once: 1 MiB.
+const MAX_READ_AHEAD: usize = 256;
+
+/// The first few leaves that a scan misses are brought here with their locks, as the commit will
+/// need them. Beyond that, waiting for one after another would take too long.
+const LEAVES_FETCHED_SINGLY: usize = 4;
+
+/// Long values make a batch end early, at about this size.
+const BATCH_BYTES: usize = 1 << 20;
+
+impl Transaction {
+    /// The next rows: at most `limit` and perhaps fewer, and none only at the end. Pass the
+    /// smallest limit you know, since everything looked at counts as read. The scan may see writes
+    /// that the transaction makes meanwhile, so collect rows before you change their keys.
+    ///
+    /// A read-only transaction that turns out long gets one `Conflict` early on, and runs on a
+    /// snapshot after `restart`. So stream nothing until then, or until the scan has ended.
+    pub async fn scan(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
+        let stored = self.scan_stored(cursor, limit).await?;
+        if !stored.iter().any(|(_, value)| Header::is_one(value)) {
+            return Ok(stored);
+        }
+        let mut rows = Rows::default();
+        for (index, (key, value)) in stored.iter().enumerate() {
+            if rows.memory_bytes() > BATCH_BYTES {
+                cursor.put_back(&stored, index);
+                break;
+            }
+            match Header::parse(value) {
+                None => rows.push(key, value),
+                Some(header) => {
+                    let value = self.read_pieces(cursor.tree, key, header, cursor.intent).await?;
+                    rows.push(key, &value);
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    pub(crate) async fn read_pieces(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        header: Header,
+        intent: Intent,
+    ) -> Result<Vec<u8>> {
+        if !self.is_on_snapshot() {
+            self.note_pieces(tree, key, header);
+        }
+        let mut cursor = header.pieces(tree, key, intent);
+        let mut value = Vec::new();
+        while cursor.has_ready() || !cursor.rest.is_empty() {
+            let pieces = self.scan_stored(&mut cursor, usize::MAX).await?;
+            pieces.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
+        }
+        header.verify(&value).map(|()| value)
+    }
+
+    /// Like `scan`, but long values come as their headers.
+    pub(crate) async fn scan_stored(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
+        assert!(limit > 0, "a scan for no rows could not be told from its end");
+        while !cursor.has_ready() && !cursor.rest.is_empty() {
+            self.attempt.unconfirmed = true;
+            let rows = match self.attempt.snapshot.clone() {
+                Some(snapshot) if snapshot.covers(cursor.tree) => {
+                    let (range, rows) = copy_batch(&self.database.0.forest, cursor).await?;
+                    snapshot.as_of_cut(cursor, range, rows).await?
+                }
+                Some(_) => {
+                    self.coverage = Coverage::All;
+                    return Err(Error::Conflict);
+                }
+                None => self.scan_leaf(cursor, limit).await?,
+            };
+            cursor.set_ready(rows);
+        }
+        Ok(cursor.deliver(limit))
+    }
+
+    async fn scan_leaf(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
+        self.attempt.leaves_scanned += 1;
+        self.will_write |= cursor.intent == Intent::Write;
+        if !self.will_write && self.is_long(&self.attempt) {
+            return Err(Error::Conflict);
+        }
+        let before = cursor.rest.clone();
+        let mut rows = Rows::default();
+        let mut patience = self.database.patience();
+        let source = loop {
+            if let Some(source) = self.take_from_leaf_at_hand(cursor, limit, &mut rows) {
+                break source;
+            }
+            patience.check(&self.database.0.runtime)?;
+            self.fetch_leaves(cursor).await?;
+        };
+        let (tree, direction) = (cursor.tree, cursor.direction);
+        let range = cursor.covered_since(before);
+        self.attempt.reads.add_segment(tree, range.clone(), (&rows, direction), source);
+        self.account_for_memory()?;
+        let written = self.attempt.writes.within(tree, &range);
+        Ok(match direction {
+            Direction::Forward => rows.overlaid(direction, written),
+            Direction::Backward => rows.overlaid(direction, written.rev()),
+        })
+    }
+
+    fn take_from_leaf_at_hand(
+        &self,
+        cursor: &mut Cursor,
+        limit: usize,
+        rows: &mut Rows,
+    ) -> Option<Source> {
+        let mut take = |cursor: &mut Cursor, leaf: &Leaf| {
+            cursor.take_from(leaf, limit, rows);
+            Source::of(leaf)
+        };
+        while let Some(copy) = cursor.copies.pop_front() {
+            if cursor.is_at(&copy.leaf()) {
+                let source = take(cursor, &copy.leaf());
+                cursor.copies.push_front(copy);
+                return Some(source);
+            }
+        }
+        let here = Cursor::over(cursor.tree, cursor.rest.clone(), cursor.direction, cursor.intent);
+        self.database.0.forest.read(here.want(Mode::Shared), |leaf| take(cursor, leaf))
+    }
+
+    async fn fetch_leaves(&mut self, cursor: &mut Cursor) -> Result<()> {
+        let forest = &self.database.0.forest;
+        if cursor.read_ahead > LEAVES_FETCHED_SINGLY {
+            return borrow_leaves(forest, cursor).await;
+        }
+        cursor.read_ahead += 1;
+        Ok(forest.acquire(&mut self.claim, &mut [cursor.want(cursor.intent.mode())]).await?)
+    }
+}
+
+impl Database {
+    /// Reads a tree that nobody is writing (a fresh one, or one whose writers are kept out), at any
+    /// size, with no transaction and no snapshot. No rows means the end.
+    pub async fn scan_still(&self, cursor: &mut Cursor) -> Result<Rows> {
+        let stored = self.scan_still_stored(cursor).await?;
+        let mut rows = Rows::default();
+        for (index, (key, value)) in stored.iter().enumerate() {
+            if rows.memory_bytes() > BATCH_BYTES {
+                cursor.put_back(&stored, index);
+                break;
+            }
+            let Some(header) = Header::parse(value) else {
+                rows.push(key, value);
+                continue;
+            };
+            let mut pieces = header.pieces(cursor.tree, key, Intent::Read);
+            let mut value = Vec::new();
+            while !pieces.rest.is_empty() {
+                let batch = self.scan_still_stored(&mut pieces).await?;
+                batch.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
+            }
+            header.verify(&value)?;
+            rows.push(key, &value);
+        }
+        Ok(rows)
+    }
+
+    pub(crate) async fn scan_still_stored(&self, cursor: &mut Cursor) -> Result<Rows> {
+        while !cursor.has_ready() && !cursor.rest.is_empty() {
+            let (_, rows) = copy_batch(&self.0.forest, cursor).await?;
+            cursor.set_ready(rows);
+        }
+        Ok(cursor.deliver(usize::MAX))
+    }
+}
+
+impl Cursor {
+    /// Takes back the rows of the batch just delivered, from `index` on.
+    fn put_back(&mut self, batch: &Rows, index: usize) {
+        let mut ready = Rows::default();
+        let undelivered = self.ready.iter().skip(self.delivered);
+        batch.iter().skip(index).chain(undelivered).for_each(|(key, value)| ready.push(key, value));
+        self.set_ready(ready);
+    }
+}
+
+async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {
+    let KeyRange { low, high } = &cursor.rest;
+    let copies =
+        forest.borrow_leaves(cursor.tree, low, Some(high), cursor.direction, cursor.read_ahead);
+    cursor.copies = copies.await?.into();
+    cursor.read_ahead = (cursor.read_ahead * 2).min(MAX_READ_AHEAD);
+    Ok(())
+}
+
+/// The next range of keys and its rows, each as it was at some instant during the call.
+async fn copy_batch(forest: &Forest, cursor: &mut Cursor) -> Result<(KeyRange, Rows)> {
+    let before = cursor.rest.clone();
+    borrow_leaves(forest, cursor).await?;
+    let mut rows = Rows::default();
+    for copy in std::mem::take(&mut cursor.copies) {
+        if !cursor.rest.is_empty() && cursor.is_at(&copy.leaf()) {
+            cursor.take_from(&copy.leaf(), usize::MAX, &mut rows);
+        }
+    }
+    assert!(cursor.rest != before, "the first leaf borrowed holds the first key asked for");
+    Ok((cursor.covered_since(before), rows))
+}

@@ -1,0 +1,53 @@
+//! The sizes and times of this layer.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// For the reads and writes of all large transactions together.
+    pub transaction_memory_bytes: usize,
+    /// For the old rows that open snapshots need. Beyond it the oldest snapshot is given up.
+    pub snapshot_memory_bytes: usize,
+    /// How much a bulk load sorts at a time.
+    pub sort_memory_bytes: usize,
+    /// A read-only transaction that scans more leaves than this moves to a snapshot.
+    pub long_read_leaves: usize,
+    /// How long answers may be held back while a snapshot is being opened, at the first attempt.
+    pub snapshot_patience: Duration,
+    /// How long a request may be blocked by a failure, or go on meeting conflicts.
+    pub blocked_limit: Duration,
+    /// How long others wait for a transaction that has taken a turn.
+    pub turn_limit: Duration,
+    /// How long a row may be held before its queue moves on.
+    pub queue_lease: Duration,
+    /// How long a row may be held before a waiter that might be in a deadlock stops waiting.
+    pub deadlock_wait: Duration,
+    /// Whether transactions on busy rows are sent to the hub, rather than their pages fetched.
+    pub forwarding: bool,
+    /// How often traffic is reported to the hub, and the busy ranges announced.
+    pub placement_interval: Duration,
+    /// A leaf that several instances touch this often, and that is written, is busy.
+    pub busy_touches_per_second: u32,
+    /// How often trees that nobody keeps are looked for.
+    pub reclaim_interval: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            transaction_memory_bytes: 128 << 20,
+            snapshot_memory_bytes: 128 << 20,
+            sort_memory_bytes: 16 << 20,
+            long_read_leaves: 32,
+            snapshot_patience: Duration::from_millis(50),
+            blocked_limit: Duration::from_secs(10),
+            turn_limit: Duration::from_secs(1),
+            queue_lease: Duration::from_secs(10),
+            deadlock_wait: Duration::from_secs(1),
+            forwarding: true,
+            placement_interval: Duration::from_millis(400),
+            busy_touches_per_second: 25,
+            reclaim_interval: Duration::from_secs(10),
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! Snapshots: long reads that neither block writers nor starve.
+//!
+//! Every transaction takes a stamp from the logical clock under its latches, so of two that
+//! conflict, the later has the larger stamp. The high bits of a stamp are its *era*. A snapshot is
+//! the state after all transactions of the eras before its *cut*. It is opened in three rounds:
+//!
+//! 1. **Prepare.** Each member reports its era. From the next era on it keeps the old value of each
+//!    row that it changes, and holds back its answers.
+//! 2. **Cut.** Each member moves its clock to an era above all that were reported.
+//! 3. **Release.** The answers go.
+//!
+//! The reader then copies leaves as they are now, and afterwards asks every member for the old rows
+//! of the same range. The earliest old value from the cut on is the row's value at the cut.
+//!
+//! Whatever was acknowledged before the snapshot was asked for lies before the cut, since the cut is
+//! above every reported era. And no answer from beyond the cut leaves until every member is beyond
+//! it, so nothing that follows such an answer can fall before the cut.
+//!
+//! Old rows live in memory only. A member that runs out of room for them, or of patience with the
+//! held answers, or sees the membership change, gives the snapshot up, and says so when next asked.
+//! With no snapshot open, all this costs a commit two atomic loads.
+
+mod keeping;
+mod old_rows;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::{Membership, View};
+use conclave_mesh::Channel;
+use conclave_pages::Pages;
+use conclave_runtime::Runtime;
+use conclave_tree::TreeId;
+use conclave_types::{Epoch, Member, codec, number_type};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use self::keeping::{Keeper, Keeping};
+use self::old_rows::OldRow;
+use crate::rows::{Cursor, Direction, KeyRange, Rows};
+use crate::{Error, Result, Settings};
+
+/// More than there are connections.
+const MAX_WAITING_READERS: usize = 1 << 16;
+
+const OPENING_PAUSE: Duration = Duration::from_millis(10);
+
+number_type! {
+    /// A transaction's reading of the logical clock.
+    Stamp(u64)
+}
+
+number_type! {
+    /// A run of stamps. One that fills up passes into the next by itself, which does no harm.
+    Era(u64)
+}
+
+const ERA_BITS: u32 = 24;
+
+impl Stamp {
+    fn era(self) -> Era {
+        Era(self.0 >> ERA_BITS)
+    }
+}
+
+impl Era {
+    fn start(self) -> Stamp {
+        Stamp(self.0 << ERA_BITS)
+    }
+}
+
+/// The trees whose old rows a snapshot needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Coverage {
+    All,
+    Trees(Vec<TreeId>),
+}
+
+impl Coverage {
+    pub fn of(trees: &[TreeId]) -> Self {
+        Self::Trees(trees.to_vec())
+    }
+
+    fn includes(&self, tree: TreeId) -> bool {
+        match self {
+            Self::All => true,
+            Self::Trees(trees) => tree == TreeId::ROOT || trees.contains(&tree),
+        }
+    }
+
+    fn widen(&mut self, other: &Self) {
+        match (&mut *self, other) {
+            (Self::Trees(trees), Self::Trees(more)) => {
+                trees.extend(more);
+                trees.sort_unstable();
+                trees.dedup();
+            }
+            _ => *self = Self::All,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct SnapshotId {
+    opener: Member,
+    number: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Prepare { members_since: Epoch, coverage: Coverage, patience: Duration },
+    Cut(Era),
+    Release,
+    OldRows { cut: Era, tree: TreeId, range: KeyRange },
+    Close,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    GivenUp,
+    Done,
+    Prepared(Era),
+    /// In ascending order. If `more`, the range goes on after the last of them.
+    OldRows {
+        rows: Vec<OldRow>,
+        more: bool,
+    },
+}
+
+type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
+
+/// This instance's part in snapshots: its own, and those of the others.
+pub(crate) struct Snapshots {
+    keeping: Arc<Keeping>,
+    waiters: mpsc::Sender<Waiter>,
+}
+
+impl Snapshots {
+    pub fn start(
+        runtime: &Runtime,
+        membership: &Membership,
+        pages: &Pages,
+        settings: &Settings,
+    ) -> Self {
+        let keeping = Keeping::start(runtime, membership, pages, settings);
+        let (waiters, waiting) = mpsc::channel(MAX_WAITING_READERS);
+        let opener = Opener {
+            runtime: runtime.clone(),
+            membership: membership.clone(),
+            settings: settings.clone(),
+            opened: 0,
+        };
+        runtime.spawn(opener.serve(waiting));
+        Self { keeping, waiters }
+    }
+
+    /// A snapshot of some instant during the call.
+    pub async fn open(&self, coverage: Coverage) -> Result<Arc<Snapshot>> {
+        let (sender, opened) = oneshot::channel();
+        self.waiters.try_send((coverage, sender)).map_err(|_| Error::Unavailable)?;
+        opened.await.map_err(|_| Error::Unavailable)?
+    }
+
+    /// Where a commit with this stamp must leave the rows that it replaces, if anywhere.
+    pub fn keeper(&self, stamp: Stamp) -> Option<Keeper<'_>> {
+        self.keeping.keeper(stamp)
+    }
+
+    /// Waits until an answer with this stamp cannot spoil a snapshot that is being opened.
+    pub async fn may_answer(&self, stamp: Stamp) {
+        if self.keeping.holds_back(stamp) {
+            Box::pin(self.keeping.wait_for_release(stamp)).await;
+        }
+    }
+}
+
+/// Opens one snapshot at a time, which all readers that were waiting for one then share.
+struct Opener {
+    runtime: Runtime,
+    membership: Membership,
+    settings: Settings,
+    opened: u64,
+}
+
+impl Opener {
+    async fn serve(mut self, mut waiting: mpsc::Receiver<Waiter>) {
+        let mut waiters = Vec::new();
+        while waiting.recv_many(&mut waiters, MAX_WAITING_READERS).await > 0 {
+            let mut coverage = Coverage::of(&[]);
+            waiters.iter().for_each(|(wanted, _)| coverage.widen(wanted));
+            let snapshot = self.open(coverage).await.map(Arc::new);
+            for (_, waiter) in waiters.drain(..) {
+                // A reader that has gone needs no answer.
+                let _ = waiter.send(snapshot.clone());
+            }
+        }
+    }
+
+    async fn open(&mut self, coverage: Coverage) -> Result<Snapshot> {
+        let deadline = self.runtime.now() + self.settings.blocked_limit;
+        let mut patience = self.settings.snapshot_patience;
+        while self.runtime.now() < deadline && !self.membership.is_evicted() {
+            self.opened += 1;
+            let mut snapshot = Snapshot {
+                runtime: self.runtime.clone(),
+                membership: self.membership.clone(),
+                view: self.membership.view(),
+                id: SnapshotId { opener: self.membership.me(), number: self.opened },
+                coverage: coverage.clone(),
+                cut: Era::default(),
+                blocked_limit: self.settings.blocked_limit,
+            };
+            if snapshot.establish(patience).await.is_ok() {
+                return Ok(snapshot);
+            }
+            drop(snapshot);
+            self.runtime.probe("snapshot: an opening was given up");
+            // On a slow network the rounds must get through in the end.
+            patience = (patience * 2).min(self.settings.turn_limit);
+            self.runtime.sleep(OPENING_PAUSE).await;
+        }
+        Err(Error::Unavailable)
+    }
+}
+
+/// An open snapshot. Dropping it lets every member forget its old rows.
+pub(crate) struct Snapshot {
+    runtime: Runtime,
+    membership: Membership,
+    view: Arc<View>,
+    id: SnapshotId,
+    coverage: Coverage,
+    cut: Era,
+    blocked_limit: Duration,
+}
+
+impl Snapshot {
+    async fn establish(&mut self, patience: Duration) -> Result<()> {
+        let (members_since, coverage) = (self.view.members_since, self.coverage.clone());
+        for reply in self.ask_all(&Request::Prepare { members_since, coverage, patience }).await? {
+            let Reply::Prepared(era) = reply else { panic!("Prepare got another's reply") };
+            self.cut = self.cut.max(era.next());
+        }
+        self.ask_all(&Request::Cut(self.cut)).await?;
+        self.ask_all(&Request::Release).await.map(drop)
+    }
+
+    /// Waits for every reply even if one is bad, so that no request is overtaken by the next.
+    async fn ask_all(&self, request: &Request) -> Result<Vec<Reply>> {
+        let replies = self.view.members.iter().map(|&member| self.ask(member, request));
+        join_all(replies).await.into_iter().collect()
+    }
+
+    async fn ask(&self, member: Member, request: &Request) -> Result<Reply> {
+        let message = codec::encode(&(self.id, request));
+        let call = self.membership.mesh().call(member, Channel::Transaction, &message);
+        let reply = self.runtime.timeout(self.blocked_limit, call).await;
+        let reply = reply.map_err(|_| Error::Unavailable)?.map_err(|_| Error::Conflict)?;
+        match codec::decode(&reply).expect("a member sends only replies") {
+            Reply::GivenUp => Err(Error::Conflict),
+            reply => Ok(reply),
+        }
+    }
+
+    pub fn covers(&self, tree: TreeId) -> bool {
+        self.coverage.includes(tree)
+    }
+
+    /// Takes `rows`, which are all of `range` and were copied since the snapshot was opened, back
+    /// to the cut. `Conflict` means that the snapshot has been given up.
+    pub async fn as_of_cut(&self, cursor: &Cursor, range: KeyRange, rows: Rows) -> Result<Rows> {
+        let members = self.view.members.iter();
+        let lists = members.map(|&member| self.old_rows_of(member, cursor.tree, range.clone()));
+        let lists = join_all(lists).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let mut earliest = BTreeMap::<&[u8], &OldRow>::new();
+        for row in lists.iter().flatten() {
+            let known = earliest.entry(&row.key).or_insert(row);
+            if row.replaced_at < known.replaced_at {
+                *known = row;
+            }
+        }
+        let changes = earliest.iter().map(|(&key, row)| (key, row.value.as_deref()));
+        Ok(match cursor.direction {
+            Direction::Forward => rows.overlaid(Direction::Forward, changes),
+            Direction::Backward => rows.overlaid(Direction::Backward, changes.rev()),
+        })
+    }
+
+    async fn old_rows_of(
+        &self,
+        member: Member,
+        tree: TreeId,
+        mut range: KeyRange,
+    ) -> Result<Vec<OldRow>> {
+        let mut all: Vec<OldRow> = Vec::new();
+        loop {
+            let request = Request::OldRows { cut: self.cut, tree, range: range.clone() };
+            let Reply::OldRows { rows, more } = self.ask(member, &request).await? else {
+                panic!("OldRows got another's reply")
+            };
+            all.extend(rows);
+            match all.last() {
+                Some(last) if more => range.low = crate::rows::key_after(&last.key),
+                _ => return Ok(all),
+            }
+        }
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        let (mesh, view) = (self.membership.mesh().clone(), self.view.clone());
+        let message = codec::encode(&(self.id, Request::Close));
+        self.runtime.spawn(async move {
+            let members = view.members.iter();
+            join_all(members.map(|&member| mesh.call(member, Channel::Transaction, &message)))
+                .await;
+        });
+    }
+}

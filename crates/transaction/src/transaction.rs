@@ -1,0 +1,342 @@
+//! One transaction: its lookups, its writes, and what it learns from a conflict.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_pages::{Age, Claim, Mode};
+use conclave_runtime::Instant;
+use conclave_tree::{Side, TreeId, Want};
+use conclave_types::{HashMap, NodeId};
+use smallvec::SmallVec;
+
+use crate::long_value::{self, Header};
+use crate::memory::Share;
+use crate::queue::Place;
+use crate::reads::ReadSet;
+use crate::rows::{Cursor, Direction, KeyRange, key_after};
+use crate::snapshot::{Coverage, Snapshot};
+use crate::turns::Turn;
+use crate::writes::{Savepoint, WriteSet};
+use crate::{Database, Error, Footprint, FreshTree, Intent, KeyBuffer, MAX_KEY_LENGTH, RESERVED};
+use crate::{Result, fresh};
+
+/// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
+const WIDE_READS: usize = 12;
+
+/// A narrow transaction on a busy row soon gets through by chance, which is far cheaper than making
+/// the others wait for it.
+const CONFLICTS_BEFORE_TURN: u32 = 6;
+
+/// A strictly serializable transaction. Dropping it rolls it back.
+pub struct Transaction {
+    pub(crate) database: Database,
+    pub(crate) age: Age,
+    /// The instance that the client is connected to.
+    pub(crate) origin: NodeId,
+    pub(crate) claim: Claim,
+    pub(crate) attempt: Attempt,
+    pub(crate) memory: Share,
+    pub(crate) turn: Option<Turn>,
+    pub(crate) places: Vec<Place>,
+    pub(crate) will_write: bool,
+    pub(crate) coverage: Coverage,
+    conflicts: u32,
+    /// When the present run of conflicts began.
+    pub(crate) conflicting_since: Option<Instant>,
+}
+
+/// All that a restart forgets.
+#[derive(Default)]
+pub(crate) struct Attempt {
+    pub reads: ReadSet,
+    pub writes: WriteSet,
+    pub snapshot: Option<Arc<Snapshot>>,
+    /// Whether anything was read since the last `confirm`.
+    pub unconfirmed: bool,
+    pub leaves_scanned: usize,
+    /// The most pieces that each long value has been seen to have.
+    pub piece_counts: HashMap<(TreeId, KeyBuffer), u32>,
+    /// Holds a value that `get` returns, if nothing else does.
+    value: Vec<u8>,
+    pub attached: Vec<FreshTree>,
+    pub dropped_a_tree: bool,
+}
+
+/// Where `look_up` left the stored value.
+#[derive(Clone, Copy)]
+enum Found {
+    Written,
+    Read,
+    Copied,
+    Nowhere,
+}
+
+impl Transaction {
+    pub(crate) fn new(database: Database, age: Age, origin: NodeId) -> Self {
+        Self {
+            claim: database.0.pages.claim(age),
+            database,
+            age,
+            origin,
+            attempt: Attempt::default(),
+            memory: Share::default(),
+            turn: None,
+            places: Vec::new(),
+            will_write: false,
+            coverage: Coverage::All,
+            conflicts: 0,
+            conflicting_since: None,
+        }
+    }
+
+    /// Fetches the footprint's leaves in one wave, and keeps them until `confirm` or `commit`.
+    pub async fn prefetch(&mut self, footprint: &Footprint) -> Result<()> {
+        if self.is_on_snapshot() {
+            return Ok(());
+        }
+        let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
+        match self.database.0.forest.acquire(&mut self.claim, &mut wants).await {
+            // The footprint came from an old catalog, which the transaction is about to find out.
+            Err(conclave_tree::Error::Destroyed(_)) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// The value of `key`, which may be of any length. Sees the transaction's own writes.
+    pub async fn get(&mut self, tree: TreeId, key: &[u8], intent: Intent) -> Result<Option<&[u8]>> {
+        let mut found = match self.look_up_here(tree, key) {
+            Some(found) => found,
+            None => Box::pin(self.look_up(tree, key, intent)).await?,
+        };
+        self.account_for_memory()?;
+        if let Some(header) = self.stored(found, tree, key).and_then(Header::parse) {
+            self.attempt.value = Box::pin(self.read_pieces(tree, key, header, intent)).await?;
+            found = Found::Copied;
+        }
+        Ok(self.stored(found, tree, key))
+    }
+
+    fn look_up_here(&mut self, tree: TreeId, key: &[u8]) -> Option<Found> {
+        if self.attempt.writes.get(tree, key).is_some() {
+            return Some(Found::Written);
+        }
+        if self.is_on_snapshot() {
+            return None;
+        }
+        self.attempt.unconfirmed = true;
+        let want = Want::new(tree, key, Side::At, Mode::Shared);
+        self.database.0.forest.read(want, |leaf| self.attempt.reads.add_point(tree, key, leaf))?;
+        Some(Found::Read)
+    }
+
+    async fn look_up(&mut self, tree: TreeId, key: &[u8], intent: Intent) -> Result<Found> {
+        if self.is_on_snapshot() {
+            let range = KeyRange::new(key, &key_after(key));
+            let mut cursor = Cursor::over(tree, range, Direction::Forward, intent);
+            let rows = self.scan_stored(&mut cursor, 1).await?;
+            let Some((_, value)) = rows.get(0) else { return Ok(Found::Nowhere) };
+            self.attempt.value = value.to_vec();
+            return Ok(Found::Copied);
+        }
+        let mut wants = [Want::new(tree, key, Side::At, intent.mode())];
+        let mut patience = self.database.patience();
+        loop {
+            patience.check(&self.database.0.runtime)?;
+            self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
+            if let Some(found) = self.look_up_here(tree, key) {
+                return Ok(found);
+            }
+        }
+    }
+
+    fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
+        match found {
+            Found::Written => self.attempt.writes.get(tree, key).flatten(),
+            Found::Read => self.attempt.reads.last_value(),
+            Found::Copied => Some(&self.attempt.value),
+            Found::Nowhere => None,
+        }
+    }
+
+    /// Sets the value of `key`. The key must have been read by this transaction, or be known to be
+    /// absent or to hold under 256 bytes: a long value's pieces are found through that read.
+    pub fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
+        check_key(key)?;
+        let Some(header) = Header::for_value(key, value)? else {
+            self.drop_pieces(tree, key, 0)?;
+            return self.write(tree, key, Some(value));
+        };
+        for (piece_key, piece) in long_value::cut(key, value) {
+            self.write(tree, &piece_key, Some(piece))?;
+        }
+        self.drop_pieces(tree, key, header.piece_count())?;
+        self.note_pieces(tree, key, header);
+        self.write(tree, key, Some(&header.to_bytes()))
+    }
+
+    /// Deletes the row `key`, on the same condition as [`Self::put`].
+    pub fn delete(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        check_key(key)?;
+        self.drop_pieces(tree, key, 0)?;
+        self.write(tree, key, None)
+    }
+
+    pub(crate) fn note_pieces(&mut self, tree: TreeId, key: &[u8], header: Header) {
+        let most = self.attempt.piece_counts.entry((tree, KeyBuffer::from_slice(key))).or_default();
+        *most = header.piece_count().max(*most);
+    }
+
+    fn drop_pieces(&mut self, tree: TreeId, key: &[u8], keep: u32) -> Result<()> {
+        if self.attempt.piece_counts.is_empty() {
+            return Ok(());
+        }
+        let count = self.attempt.piece_counts.get(&(tree, KeyBuffer::from_slice(key))).copied();
+        (keep..count.unwrap_or(0))
+            .try_for_each(|number| self.write(tree, &long_value::piece_key(key, number), None))
+    }
+
+    fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.will_write = true;
+        if self.is_on_snapshot() {
+            // A snapshot's reads cannot be checked at commit.
+            return Err(Error::Conflict);
+        }
+        let near = self.attempt.reads.recent_page(tree, key);
+        self.attempt.writes.set(tree, key, value, near);
+        self.account_for_memory()
+    }
+
+    pub(crate) fn account_for_memory(&mut self) -> Result<()> {
+        let used = self.attempt.reads.memory_bytes() + self.attempt.writes.memory_bytes();
+        self.database.0.memory.cover(&mut self.memory, used)
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.attempt.writes.is_empty()
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        self.attempt.writes.savepoint()
+    }
+
+    /// Undoes the writes made since `savepoint`. The reads still count.
+    pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.attempt.writes.rollback_to(savepoint);
+    }
+
+    /// Keeps a fresh tree if the transaction commits.
+    pub fn attach_tree(&mut self, tree: &FreshTree) -> Result<()> {
+        self.attempt.attached.push(tree.clone());
+        self.write(TreeId::ROOT, &fresh::keeper_key(tree.id()), Some(&[]))
+    }
+
+    /// Reclaims the tree after the transaction has committed.
+    pub fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
+        self.attempt.dropped_a_tree = true;
+        self.write(TreeId::ROOT, &fresh::keeper_key(tree), None)
+    }
+
+    /// Says that the transaction will write, so that a long read does not try a snapshot first.
+    pub fn expect_writes(&mut self) {
+        self.will_write = true;
+    }
+
+    /// Says that only these trees and the root will be read, which makes a snapshot much cheaper
+    /// for writers. Reading another then costs a `Conflict`.
+    pub fn expect_trees(&mut self, trees: &[TreeId]) {
+        if self.conflicts == 0 {
+            self.coverage = Coverage::of(trees);
+        }
+    }
+
+    /// Moves a transaction that has read nothing yet onto a snapshot.
+    pub async fn use_snapshot(&mut self) -> Result<()> {
+        assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
+        self.claim.release();
+        self.attempt.snapshot = Some(self.database.0.snapshots.open(self.coverage.clone()).await?);
+        Ok(())
+    }
+
+    pub fn is_on_snapshot(&self) -> bool {
+        self.attempt.snapshot.is_some()
+    }
+
+    /// Waits for this row's cluster-wide queue, and keeps the place until the transaction ends. For
+    /// interactive transactions only. Call it before reading the row, or read the row again.
+    pub async fn queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        self.will_write = true;
+        self.claim.release();
+        self.database.0.queues.join(tree, key, &mut self.places).await
+    }
+
+    /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
+    /// again. The transaction keeps its age, and its places in queues.
+    pub async fn restart(&mut self) -> Result<()> {
+        let failed = std::mem::take(&mut self.attempt);
+        let shared = &self.database.0;
+        shared.memory.give_back(&mut self.memory);
+        shared.counters.note_conflict();
+        self.conflicts += 1;
+        let long = failed.snapshot.is_some() || self.is_long(&failed);
+        let wide = failed.reads.len() > WIDE_READS;
+        if self.conflicts == 1 && !long {
+            return Ok(());
+        }
+        Box::pin(self.escalate(failed, long, wide)).await
+    }
+
+    pub(crate) fn is_long(&self, attempt: &Attempt) -> bool {
+        attempt.leaves_scanned > self.database.0.settings.long_read_leaves
+    }
+
+    async fn escalate(&mut self, mut failed: Attempt, long: bool, wide: bool) -> Result<()> {
+        failed.snapshot = None;
+        self.turn = None;
+        self.back_off().await?;
+        if !self.will_write && (long || wide) {
+            return self.use_snapshot().await;
+        }
+        if wide || self.conflicts >= CONFLICTS_BEFORE_TURN {
+            let read = failed.reads.pages().map(|page| (page, Mode::Shared));
+            let written = failed.writes.iter().filter_map(|write| write.near);
+            let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
+            // The claim keeps other instances' writers off the leaves, and the turn this one's.
+            self.claim.acquire(&wanted).await?;
+            self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
+        }
+        Ok(())
+    }
+
+    /// Gives up in the end, and before that keeps a hopeless loop from occupying a thread.
+    async fn back_off(&mut self) -> Result<()> {
+        let shared = &self.database.0;
+        let now = shared.runtime.now();
+        let elapsed = now.duration_since(*self.conflicting_since.get_or_insert(now));
+        if self.conflicts > 2 * CONFLICTS_BEFORE_TURN {
+            if elapsed > shared.settings.blocked_limit {
+                return Err(Error::Starved);
+            }
+            self.claim.release();
+            let micros = shared.runtime.random_in(0..100 * u64::from(self.conflicts));
+            shared.runtime.sleep(Duration::from_micros(micros)).await;
+        }
+        Ok(())
+    }
+
+    /// An interactive transaction that has got through starts afresh with its next statement.
+    pub(crate) fn forget_conflicts(&mut self) {
+        self.conflicts = self.conflicts.min(1);
+        self.conflicting_since = None;
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.database.0.memory.give_back(&mut self.memory);
+    }
+}
+
+pub(crate) fn check_key(key: &[u8]) -> Result<()> {
+    assert!(key.first() != Some(&RESERVED), "keys that begin with {RESERVED:#x} are reserved");
+    if key.len() > MAX_KEY_LENGTH { Err(Error::KeyTooLong(key.len())) } else { Ok(()) }
+}

@@ -1,0 +1,90 @@
+//! Turns: how a transaction that keeps losing gets to win.
+//!
+//! An optimistic transaction that is slow, or reads many rows, may never find a gap between the
+//! writers of those rows. So it takes a turn on the leaves that it read last time, and younger
+//! transactions on this instance wait before they change them. Only the younger wait, so turns
+//! cannot deadlock; and they wait for a bounded time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use conclave_pages::{Age, PageId};
+use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_types::HashSet;
+use parking_lot::Mutex;
+
+pub(crate) struct Turns {
+    runtime: Runtime,
+    limit: Duration,
+    taken: Arc<Taken>,
+}
+
+#[derive(Default)]
+struct Taken {
+    /// The length of `all`, which every commit looks at, and which is nearly always zero.
+    count: AtomicUsize,
+    all: Mutex<Vec<Blocker>>,
+}
+
+/// Someone else's turn.
+#[derive(Clone)]
+pub(crate) struct Blocker(Arc<State>);
+
+struct State {
+    age: Age,
+    pages: HashSet<PageId>,
+    deadline: Instant,
+    over: Watched<bool>,
+}
+
+/// One's own turn. It ends when dropped.
+pub(crate) struct Turn {
+    taken: Arc<Taken>,
+    state: Arc<State>,
+}
+
+impl Turns {
+    pub fn new(runtime: Runtime, limit: Duration) -> Self {
+        Self { runtime, limit, taken: Arc::default() }
+    }
+
+    pub fn take(&self, age: Age, pages: impl Iterator<Item = PageId>) -> Turn {
+        self.runtime.probe("transaction: took a turn");
+        let deadline = self.runtime.now() + self.limit;
+        let over = Watched::new(false);
+        let state = Arc::new(State { age, pages: pages.collect(), deadline, over });
+        let mut all = self.taken.all.lock();
+        all.push(Blocker(state.clone()));
+        self.taken.count.store(all.len(), Ordering::Relaxed);
+        Turn { taken: self.taken.clone(), state }
+    }
+
+    /// An older transaction's turn on one of `pages`.
+    pub fn blocker(&self, age: Age, mut pages: impl Iterator<Item = PageId>) -> Option<Blocker> {
+        if self.taken.count.load(Ordering::Relaxed) == 0 {
+            return None;
+        }
+        let now = self.runtime.now();
+        let all = self.taken.all.lock();
+        let blocks = |turn: &State, page| {
+            turn.age < age && now < turn.deadline && turn.pages.contains(&page)
+        };
+        pages.find_map(|page| all.iter().find(|turn| blocks(&turn.0, page)).cloned())
+    }
+
+    pub async fn wait_for(&self, Blocker(turn): Blocker) {
+        // Either way the turn no longer blocks.
+        let _ = self.runtime.timeout_at(turn.deadline, turn.over.wait_until(|&over| over)).await;
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut all = self.taken.all.lock();
+        all.retain(|turn| !Arc::ptr_eq(&turn.0, &self.state));
+        self.taken.count.store(all.len(), Ordering::Relaxed);
+        drop(all);
+        self.state.over.set(true);
+    }
+}

@@ -1,0 +1,123 @@
+//! A transaction's buffered writes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use conclave_pages::PageId;
+use conclave_tree::TreeId;
+use smallvec::SmallVec;
+
+use crate::KeyBuffer;
+use crate::rows::KeyRange;
+
+/// A point to which a transaction's writes can be rolled back.
+#[derive(Clone, Copy, Debug)]
+pub struct Savepoint(usize);
+
+#[derive(Clone)]
+struct Change {
+    /// The new value's place in `WriteSet::values`, or `None` to delete the row.
+    value: Option<Range<usize>>,
+    near: Option<PageId>,
+}
+
+/// One buffered write, as the commit sees it.
+pub(crate) struct Pending<'a> {
+    pub tree: TreeId,
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+    /// The leaf that probably holds the key.
+    pub near: Option<PageId>,
+}
+
+#[derive(Default)]
+pub(crate) struct WriteSet {
+    trees: SmallVec<[(TreeId, BTreeMap<KeyBuffer, Change>); 4]>,
+    /// Only ever appended to, so that an overwritten value can be brought back.
+    values: Vec<u8>,
+    /// What each write replaced. Kept from the first savepoint on.
+    undo: Option<Vec<(TreeId, KeyBuffer, Option<Change>)>>,
+    entry_bytes: usize,
+}
+
+impl WriteSet {
+    pub fn is_empty(&self) -> bool {
+        self.trees.iter().all(|(_, changes)| changes.is_empty())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.values.len() + self.entry_bytes
+    }
+
+    /// `None` if the row has not been written; `Some(None)` if it has been deleted.
+    pub fn get(&self, tree: TreeId, key: &[u8]) -> Option<Option<&[u8]>> {
+        Some(self.value(self.changes(tree)?.get(key)?))
+    }
+
+    pub fn set(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>, near: Option<PageId>) {
+        let value = value.map(|value| {
+            self.values.extend_from_slice(value);
+            self.values.len() - value.len()..self.values.len()
+        });
+        self.entry_bytes += size_of::<(KeyBuffer, Change)>() + key.len();
+        let key = KeyBuffer::from_slice(key);
+        let undo_key = self.undo.is_some().then(|| key.clone());
+        let replaced = self.changes_mut(tree).insert(key, Change { value, near });
+        if let (Some(undo), Some(key)) = (&mut self.undo, undo_key) {
+            undo.push((tree, key, replaced));
+        }
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        Savepoint(self.undo.get_or_insert_default().len())
+    }
+
+    pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        while let Some(undo) = self.undo.as_mut().filter(|undo| undo.len() > savepoint.0) {
+            let (tree, key, replaced) = undo.pop().expect("it is longer than something");
+            match replaced {
+                Some(change) => self.changes_mut(tree).insert(key, change),
+                None => self.changes_mut(tree).remove(&key),
+            };
+        }
+    }
+
+    /// The writes within `range`, in ascending order.
+    pub fn within<'a>(
+        &'a self,
+        tree: TreeId,
+        range: &'a KeyRange,
+    ) -> impl DoubleEndedIterator<Item = (&'a [u8], Option<&'a [u8]>)> {
+        let changes = self.changes(tree).into_iter();
+        let within = changes.flat_map(|changes| changes.range::<[u8], _>(range.bounds()));
+        within.map(|(key, change)| (&key[..], self.value(change)))
+    }
+
+    /// All writes, tree by tree, in ascending order within each.
+    pub fn iter(&self) -> impl Iterator<Item = Pending<'_>> {
+        self.trees.iter().flat_map(move |&(tree, ref changes)| {
+            changes.iter().map(move |(key, change)| Pending {
+                tree,
+                key,
+                value: self.value(change),
+                near: change.near,
+            })
+        })
+    }
+
+    fn value(&self, change: &Change) -> Option<&[u8]> {
+        change.value.clone().map(|place| &self.values[place])
+    }
+
+    fn changes(&self, tree: TreeId) -> Option<&BTreeMap<KeyBuffer, Change>> {
+        self.trees.iter().find(|entry| entry.0 == tree).map(|entry| &entry.1)
+    }
+
+    fn changes_mut(&mut self, tree: TreeId) -> &mut BTreeMap<KeyBuffer, Change> {
+        let index = self.trees.iter().position(|entry| entry.0 == tree).unwrap_or_else(|| {
+            self.trees.push((tree, BTreeMap::new()));
+            self.trees.len() - 1
+        });
+        &mut self.trees[index].1
+    }
+}
