@@ -43,6 +43,8 @@ mod rows;
 mod scan;
 mod settings;
 mod snapshot;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod transaction;
 mod turns;
 mod writes;
