@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The catalog stores these by their place in this list, so new ones go at the end.
+/// The catalog stores these by their place in this list, so new ones go at the end. Numbers and
+/// moments are listed from the narrowest to the widest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Type {
     /// A string literal, `NULL` or a parameter, until its use says what it is.

@@ -1,0 +1,199 @@
+//! Aggregate functions.
+
+use crate::functions::{checked_float, checked_size, mismatch};
+use crate::{
+    Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Aggregate {
+    kind: Kind,
+    result: Type,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Count,
+    Sum,
+    Average,
+    Minimum,
+    Maximum,
+    Concatenation,
+    Spread { sample: bool, root: bool },
+}
+
+fn kind_of(name: &str) -> Option<Kind> {
+    Some(match name {
+        "count" => Kind::Count,
+        "sum" => Kind::Sum,
+        "avg" => Kind::Average,
+        "min" | "bool_and" | "every" => Kind::Minimum,
+        "max" | "bool_or" => Kind::Maximum,
+        "string_agg" => Kind::Concatenation,
+        "variance" | "var_samp" => Kind::Spread { sample: true, root: false },
+        "var_pop" => Kind::Spread { sample: false, root: false },
+        "stddev" | "stddev_samp" => Kind::Spread { sample: true, root: true },
+        "stddev_pop" => Kind::Spread { sample: false, root: true },
+        _ => return None,
+    })
+}
+
+pub fn is_aggregate(name: &str) -> bool {
+    kind_of(name).is_some()
+}
+
+/// `count(*)` is `count` without arguments.
+pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggregate>> {
+    use Type::*;
+    let explain = |reason: NoChoice| reason.explain("function", name, arguments);
+    let kind = kind_of(name).ok_or_else(|| explain(NoChoice::NoneFits))?;
+    let anything = [arguments.first().copied().filter(|&given| given != Unknown).unwrap_or(Text)];
+    let overloads: &[&[Type]] = match kind {
+        Kind::Count => &[&[], &anything],
+        Kind::Sum | Kind::Average => {
+            &[&[Int2], &[Int4], &[Int8], &[Numeric], &[Float8], &[Interval]]
+        }
+        Kind::Spread { .. } => &[&[Int2], &[Int4], &[Int8], &[Numeric], &[Float8]],
+        Kind::Concatenation => &[&[Text, Text], &[Bytea, Bytea]],
+        Kind::Minimum | Kind::Maximum if name == "min" || name == "max" => &[
+            &[Int2],
+            &[Int4],
+            &[Int8],
+            &[Numeric],
+            &[Float8],
+            &[Text],
+            &[Char],
+            &[Date],
+            &[Timestamp],
+            &[TimestampTz],
+            &[Interval],
+        ],
+        Kind::Minimum | Kind::Maximum => &[&[Bool]],
+    };
+    let parameters = overloads[choose_overload(overloads, arguments).map_err(explain)?];
+    let result = match (kind, parameters) {
+        (Kind::Count, _) | (Kind::Sum, [Int2 | Int4]) => Int8,
+        (Kind::Spread { .. }, [Float8]) | (Kind::Concatenation, [Bytea, _]) => {
+            return Err(SqlError::unsupported(format_args!("{name} of {}", parameters[0])));
+        }
+        (Kind::Sum | Kind::Average | Kind::Spread { .. }, [Int2 | Int4 | Int8]) => Numeric,
+        _ => parameters[0],
+    };
+    Ok(Resolved { function: Aggregate { kind, result }, arguments: parameters.to_vec(), result })
+}
+
+/// The state of one aggregate over one group.
+#[derive(Clone, Debug)]
+pub struct Accumulator {
+    aggregate: Aggregate,
+    count: i64,
+    /// The sum of integers, which fewer than 2^63 of them cannot overflow.
+    integer_sum: i128,
+    /// Any other sum, the extreme, or the concatenation so far.
+    running: Value,
+    sum_of_squares: Numeric,
+}
+
+impl Accumulator {
+    pub fn new(aggregate: Aggregate) -> Self {
+        Self { aggregate, count: 0, integer_sum: 0, running: Value::Null, sum_of_squares: 0.into() }
+    }
+
+    /// Skips nulls itself.
+    #[inline]
+    pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
+        match (self.aggregate.kind, arguments) {
+            (_, [Value::Null, ..]) => return Ok(()),
+            (Kind::Count, _) => {}
+            (Kind::Sum | Kind::Average, [Value::Int(integer)]) => {
+                self.integer_sum += i128::from(*integer)
+            }
+            (Kind::Spread { .. }, [value]) => self.add_with_square(value)?,
+            (_, [value, ..]) if self.count == 0 => self.running = value.clone(),
+            (Kind::Sum | Kind::Average, [value]) => self.running = sum(&self.running, value)?,
+            (kind @ (Kind::Minimum | Kind::Maximum), [value]) => {
+                // Of equal values PostgreSQL keeps the later one, except among padded strings.
+                let ordering = if kind == Kind::Minimum {
+                    self.running.cmp(value)
+                } else {
+                    value.cmp(&self.running)
+                };
+                if ordering.is_gt() || (ordering.is_eq() && !matches!(value, Value::Char(_))) {
+                    self.running = value.clone();
+                }
+            }
+            (Kind::Concatenation, [Value::Text(next), separator]) => {
+                let Value::Text(text) = &mut self.running else { return Err(mismatch()) };
+                text.push_str(separator.as_str().unwrap_or(""));
+                text.push_str(next);
+                checked_size(text.len())?;
+            }
+            _ => return Err(mismatch()),
+        }
+        self.count += 1;
+        Ok(())
+    }
+
+    fn add_with_square(&mut self, value: &Value) -> Result<()> {
+        let number = match value {
+            Value::Int(integer) => Numeric::from(*integer),
+            Value::Numeric(number) => number.clone(),
+            _ => return Err(mismatch()),
+        };
+        self.sum_of_squares = self.sum_of_squares.add(&number.multiply(&number)?)?;
+        self.running = Value::Numeric(self.exact_sum().add(&number)?);
+        Ok(())
+    }
+
+    fn exact_sum(&self) -> Numeric {
+        if let Value::Numeric(sum) = &self.running {
+            sum.clone()
+        } else {
+            Numeric::new(self.integer_sum, 0)
+        }
+    }
+
+    /// The result so far; more may be added afterwards, for a running total.
+    pub fn result(&self) -> Result<Value> {
+        Ok(match (self.aggregate.kind, &self.running) {
+            (Kind::Count, _) => Value::Int(self.count),
+            _ if self.count == 0 => Value::Null,
+            (Kind::Sum, Value::Null) if self.aggregate.result == Type::Int8 => {
+                crate::cast::checked_integer(Type::Int8, self.integer_sum.try_into().ok())?
+            }
+            (Kind::Sum, Value::Null) => Value::Numeric(self.exact_sum()),
+            (Kind::Average, Value::Float(sum)) => Value::Float((sum + 0.0) / self.count as f64),
+            (Kind::Average, Value::Interval(sum)) => {
+                Value::Interval(sum.divide(self.count as f64)?)
+            }
+            (Kind::Average, _) => Value::Numeric(self.exact_sum().divide(&self.count.into())?),
+            (Kind::Spread { sample: true, .. }, _) if self.count == 1 => Value::Null,
+            (Kind::Spread { sample, root }, _) => Value::Numeric(self.spread(sample, root)?),
+            (_, running) => running.clone(),
+        })
+    }
+
+    fn spread(&self, sample: bool, root: bool) -> Result<Numeric> {
+        let (count, sum) = (Numeric::from(self.count), self.exact_sum());
+        let numerator = count.multiply(&self.sum_of_squares)?.subtract(&sum.multiply(&sum)?)?;
+        if numerator.is_zero() {
+            return Ok(0.into());
+        }
+        let variance =
+            numerator.divide(&count.multiply(&(self.count - i64::from(sample)).into())?)?;
+        if root { variance.square_root_at(variance.scale()) } else { Ok(variance) }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        size_of::<Self>() + self.running.memory_size()
+    }
+}
+
+fn sum(a: &Value, b: &Value) -> Result<Value> {
+    Ok(match (a, b) {
+        (Value::Numeric(a), Value::Numeric(b)) => Value::Numeric(a.add(b)?),
+        (Value::Float(a), Value::Float(b)) => Value::Float(checked_float(a + b, &[*a, *b])?),
+        (Value::Interval(a), Value::Interval(b)) => Value::Interval(Interval::add(*a, *b, 1)?),
+        _ => return Err(mismatch()),
+    })
+}

@@ -1,0 +1,186 @@
+//! Conversions between types.
+
+use crate::format::fits;
+use crate::types::Category;
+use crate::value::unpadded;
+use crate::{
+    Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value, time,
+};
+
+/// Where a cast takes place. Each allows all that those before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    Assignment,
+    /// An assignment in PL/pgSQL, which goes through text if there is no other way.
+    Procedural,
+    Explicit,
+}
+
+/// A conversion, with the rounding, padding or length check of the target's modifier.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cast {
+    from: Type,
+    to: DeclaredType,
+    through_text: bool,
+    /// An explicit cast cuts a string that is too long, where any other fails.
+    truncates: bool,
+}
+
+/// The least [`Coercion`] that converts between the two, if any does.
+fn required(from: Type, to: Type) -> Option<Coercion> {
+    match (from.category(), to.category()) {
+        _ if from == to => Some(Coercion::Implicit),
+        (Category::Unknown, _) | (Category::String, Category::String) => Some(Coercion::Implicit),
+        // The types of these two categories are declared from the narrowest to the widest.
+        (Category::Number, Category::Number) | (Category::Moment, Category::Moment) => {
+            Some(if from < to { Coercion::Implicit } else { Coercion::Assignment })
+        }
+        (_, Category::String) => Some(Coercion::Assignment),
+        (Category::String, _) => Some(Coercion::Explicit),
+        _ => matches!((from, to), (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4))
+            .then_some(Coercion::Explicit),
+    }
+}
+
+pub(crate) fn is_implicit(from: Type, to: Type) -> bool {
+    required(from, to) == Some(Coercion::Implicit)
+}
+
+impl Cast {
+    /// From [`Type::Unknown`] there is always one: it parses the text.
+    pub fn find(from: Type, to: impl Into<DeclaredType>, coercion: Coercion) -> Option<Self> {
+        let to = to.into();
+        let direct = required(from, to.base).is_some_and(|required| required <= coercion);
+        let cast =
+            Self { from, to, through_text: !direct, truncates: coercion == Coercion::Explicit };
+        (direct || coercion == Coercion::Procedural).then_some(cast)
+    }
+
+    /// If so (int4 to int8, varchar to text), leave it out: order and key encoding are the same too.
+    pub fn is_noop(&self) -> bool {
+        let is_text = |base| matches!(base, Type::Text | Type::Varchar);
+        let (from, to) = (self.from, self.to.base);
+        self.to.modifier.is_none()
+            && (from == to
+                || (from.is_integer() && to.is_integer() && from < to)
+                || (is_text(from) && is_text(to)))
+    }
+
+    /// False if the result may depend on the [`Context`], and so must not be kept in a plan.
+    pub fn is_immutable(&self) -> bool {
+        let (from, to) = (self.from, self.to.base);
+        let reads_moment = to.category() == Category::Moment && from.category() != Category::Moment;
+        from == to || !(reads_moment || from == Type::TimestampTz || to == Type::TimestampTz)
+    }
+
+    /// Null stays null.
+    #[inline]
+    pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
+        let converted = match value {
+            Value::Null => return Ok(value),
+            _ if self.from == self.to.base => value,
+            Value::Int(integer) if self.to.base.is_integer() => {
+                checked_integer(self.to.base, Some(integer))?
+            }
+            _ if self.through_text => {
+                Value::from_text(self.to.base, &value.to_text(context), context)?
+            }
+            _ => convert(value, self.to.base, context)?,
+        };
+        match self.to.modifier {
+            None => Ok(converted),
+            Some(modifier) => self.fit(converted, modifier),
+        }
+    }
+
+    fn fit(&self, value: Value, modifier: Modifier) -> Result<Value> {
+        Ok(match (value, modifier) {
+            (Value::Numeric(number), Modifier::Numeric { precision, scale }) => {
+                Value::Numeric(number.fit(precision, scale)?)
+            }
+            (Value::Timestamp(at), Modifier::Fraction(digits)) => {
+                Value::Timestamp(time::round_timestamp(at, digits))
+            }
+            (Value::TimestampTz(at), Modifier::Fraction(digits)) => {
+                Value::TimestampTz(time::round_timestamp(at, digits))
+            }
+            (Value::Text(text), Modifier::Length(length)) => {
+                Value::Text(self.shorten(text, length as usize)?)
+            }
+            (Value::Char(text), Modifier::Length(length)) => {
+                let mut text = self.shorten(text, length as usize)?;
+                let missing = length as usize - text.chars().count();
+                if missing > 0 {
+                    text.push_str(&" ".repeat(missing));
+                }
+                Value::Char(text)
+            }
+            (value, _) => value,
+        })
+    }
+
+    fn shorten(&self, text: Text, length: usize) -> Result<Text> {
+        if text.len() <= length {
+            return Ok(text);
+        }
+        let end = text.char_indices().nth(length).map_or(text.len(), |(offset, _)| offset);
+        if self.truncates || unpadded(&text).len() <= end {
+            return Ok(text[..end].into());
+        }
+        Err(SqlError::new(
+            SqlState::STRING_DATA_RIGHT_TRUNCATION,
+            format!("value too long for type {}", self.to),
+        ))
+    }
+}
+
+#[inline]
+pub(crate) fn checked_integer(target: Type, integer: Option<i64>) -> Result<Value> {
+    match integer {
+        Some(integer) if fits(target, integer) => Ok(Value::Int(integer)),
+        _ => Err(SqlError::out_of_range(format!("{target} out of range"))),
+    }
+}
+
+fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
+    let zone = &context.zone;
+    Ok(match (value, to) {
+        (Value::Text(text), Type::Text | Type::Varchar) => Value::Text(text),
+        (Value::Char(text), Type::Text | Type::Varchar) => Value::text(unpadded(&text)),
+        (Value::Text(text) | Value::Char(text), _) => Value::from_text(to, &text, context)?,
+        (Value::Bool(truth), Type::Int4) => Value::Int(truth.into()),
+        (Value::Bool(truth), _) => {
+            Value::from_text(to, if truth { "true" } else { "false" }, context)?
+        }
+        (Value::Int(integer), Type::Bool) => Value::Bool(integer != 0),
+        (Value::Int(integer), Type::Numeric) => Value::Numeric(integer.into()),
+        (Value::Int(integer), Type::Float8) => Value::Float(integer as f64),
+        (Value::Numeric(number), Type::Float8) => Value::Float(number.to_float()?),
+        (Value::Numeric(number), _) if to.is_integer() && number.is_nan() => {
+            return Err(SqlError::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                format!("cannot convert NaN to {to}"),
+            ));
+        }
+        (Value::Numeric(number), _) if to.is_integer() => checked_integer(to, number.to_i64())?,
+        (Value::Float(float), Type::Numeric) => Value::Numeric(Numeric::from_float(float)?),
+        (Value::Float(float), _) if to.is_integer() => checked_integer(
+            to,
+            i64::try_from(float.round_ties_even() as i128).ok().filter(|_| !float.is_nan()),
+        )?,
+        (Value::Date(date), Type::Timestamp) => Value::Timestamp(time::midnight_of(date)?),
+        (Value::Date(date), Type::TimestampTz) => {
+            Value::TimestampTz(zone.instant_of(time::midnight_of(date)?)?)
+        }
+        (Value::Timestamp(at), Type::Date) => Value::Date(time::date_of(at)),
+        (Value::Timestamp(at), Type::TimestampTz) => Value::TimestampTz(zone.instant_of(at)?),
+        (Value::TimestampTz(at), Type::Date) => {
+            Value::Date(time::add_days(time::date_of(zone.to_local(at)), 0)?)
+        }
+        (Value::TimestampTz(at), Type::Timestamp) => {
+            Value::Timestamp(crate::TimeZone::UTC.instant_of(zone.to_local(at))?)
+        }
+        (value, _) => Value::from_text(to, &value.to_text(context), context)?,
+    })
+}

@@ -1,0 +1,315 @@
+//! From the data of `COPY FROM` to rows.
+
+use std::ops::Range;
+
+use super::{CopyFormat, CopyOptions, ESCAPES, SIGNATURE};
+use crate::{
+    Cast, Coercion, Context, DeclaredType, Result, SqlError, SqlState, Type, VALUE_SIZE_MAX, Value,
+    client_text,
+};
+
+/// Turns the client's data, cut anywhere, into rows.
+pub struct CopyDecoder {
+    options: CopyOptions,
+    table: String,
+    columns: Vec<Column>,
+    buffer: Vec<u8>,
+    /// Where the next row begins in `buffer`.
+    start: usize,
+    /// How far past `start` the line is known not to end, and whether a quote is open there. A
+    /// long line is thus searched once, however many messages it comes in.
+    searched: usize,
+    quoted: bool,
+    line_number: u64,
+    awaits_header: bool,
+    input_ended: bool,
+    saw_end_marker: bool,
+    /// A field with its quotes and escapes undone.
+    scratch: Vec<u8>,
+}
+
+struct Column {
+    name: String,
+    base: Type,
+    modifier: Cast,
+}
+
+fn malformed(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+}
+
+impl CopyDecoder {
+    pub fn new(options: CopyOptions, table: &str, columns: Vec<(String, DeclaredType)>) -> Self {
+        let column = |(name, declared): (String, DeclaredType)| {
+            let modifier = Cast::find(declared.base, declared, Coercion::Assignment)
+                .expect("a type can be cast to itself");
+            Column { name, base: declared.base, modifier }
+        };
+        Self {
+            awaits_header: options.header || options.format == CopyFormat::Binary,
+            options,
+            table: table.into(),
+            columns: columns.into_iter().map(column).collect(),
+            buffer: Vec::new(),
+            start: 0,
+            searched: 0,
+            quoted: false,
+            line_number: 0,
+            input_ended: false,
+            saw_end_marker: false,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// To be called only when [`Self::next_row`] has asked for more.
+    pub fn push(&mut self, data: &[u8]) -> Result<()> {
+        self.buffer.drain(..std::mem::take(&mut self.start));
+        if self.buffer.len() > 2 * VALUE_SIZE_MAX {
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "a row of COPY data is too long",
+            ));
+        }
+        if !self.saw_end_marker {
+            self.buffer.extend_from_slice(data);
+        }
+        Ok(())
+    }
+
+    /// No more data will come. Call `next_row` again: the last line may lack its newline.
+    pub fn finish(&mut self) {
+        self.input_ended = true;
+    }
+
+    /// Replaces `row` with the next one, cast to the columns' types. False if more data is needed.
+    pub fn next_row(&mut self, row: &mut Vec<Value>, context: &Context) -> Result<bool> {
+        row.clear();
+        let found = match self.options.format {
+            _ if self.saw_end_marker => Ok(false),
+            CopyFormat::Binary => self.next_binary_row(row, context),
+            _ => self.next_text_row(row, context),
+        };
+        found.map_err(|error| {
+            let column = self
+                .columns
+                .get(row.len())
+                .filter(|_| error.state != SqlState::BAD_COPY_FILE_FORMAT);
+            let column =
+                column.map(|column| format!(", column {}", column.name)).unwrap_or_default();
+            error.with_context(format_args!(
+                "COPY {}, line {}{column}",
+                self.table, self.line_number
+            ))
+        })
+    }
+
+    fn next_text_row(&mut self, row: &mut Vec<Value>, context: &Context) -> Result<bool> {
+        while let Some(line) = self.next_line()? {
+            if &self.buffer[line.clone()] == b"\\." {
+                self.saw_end_marker = true;
+                break;
+            }
+            if !std::mem::take(&mut self.awaits_header) {
+                return self.read_fields(line, row, context).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn next_line(&mut self) -> Result<Option<Range<usize>>> {
+        let start = self.start;
+        let (mut end, next) = match self.find_newline() {
+            Some(offset) => (start + offset, start + offset + 1),
+            None if self.input_ended && start < self.buffer.len() => {
+                (self.buffer.len(), self.buffer.len())
+            }
+            None => return Ok(None),
+        };
+        (self.start, self.searched) = (next, 0);
+        self.line_number += 1;
+        if self.quoted {
+            return Err(malformed("unterminated CSV quoted field"));
+        }
+        end -= usize::from(self.buffer[start..end].ends_with(b"\r"));
+        Ok(Some(start..end))
+    }
+
+    fn find_newline(&mut self) -> Option<usize> {
+        let is_csv = self.options.format == CopyFormat::Csv;
+        let (quote, escape) =
+            if is_csv { (self.options.quote, self.options.escape) } else { (b'\\', b'\\') };
+        let data = &self.buffer[self.start..];
+        while let Some(offset) = memchr::memchr3(b'\n', quote, escape, &data[self.searched..]) {
+            self.searched += offset;
+            let byte = data[self.searched];
+            if byte == b'\n' && !self.quoted {
+                return Some(self.searched);
+            }
+            if byte == escape && (!is_csv || (self.quoted && escape != quote)) {
+                // What an escape protects has to be here before it can be passed over.
+                data.get(self.searched + 1)?;
+                self.searched += 1;
+            } else if byte == quote {
+                self.quoted = !self.quoted;
+            }
+            self.searched += 1;
+        }
+        self.searched = data.len();
+        None
+    }
+
+    fn read_fields(
+        &mut self,
+        line: Range<usize>,
+        row: &mut Vec<Value>,
+        context: &Context,
+    ) -> Result<()> {
+        let mut rest =
+            Some(&self.buffer[line]).filter(|line| !line.is_empty() || !self.columns.is_empty());
+        for column in &self.columns {
+            let line = rest
+                .ok_or_else(|| malformed(format!("missing data for column \"{}\"", column.name)))?;
+            self.scratch.clear();
+            let length = match self.options.format {
+                CopyFormat::Csv => unquote(line, &self.options, &mut self.scratch)?,
+                _ => unescape(line, self.options.delimiter, &mut self.scratch)?,
+            };
+            rest = line.get(length + 1..);
+            row.push(if &line[..length] == self.options.null.as_bytes() {
+                Value::Null
+            } else {
+                column.modifier.apply(
+                    Value::from_text(column.base, client_text(&self.scratch)?, context)?,
+                    context,
+                )?
+            });
+        }
+        if rest.is_some() {
+            Err(malformed("extra data after last expected column"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn next_binary_row(&mut self, row: &mut Vec<Value>, context: &Context) -> Result<bool> {
+        let mut data = &self.buffer[self.start..];
+        if self.awaits_header {
+            let Some(header) = data.split_off(..SIGNATURE.len() + 8) else {
+                return self.await_data();
+            };
+            if header.strip_prefix(SIGNATURE) != Some(&[0; 8]) {
+                return Err(malformed("COPY file signature not recognized"));
+            }
+            self.start += header.len();
+            self.awaits_header = false;
+        }
+        match take(&mut data).map(i16::from_be_bytes) {
+            None if data.is_empty() => return Ok(false),
+            None => return self.await_data(),
+            Some(-1) => self.saw_end_marker = true,
+            Some(count) if usize::try_from(count) == Ok(self.columns.len()) => {}
+            Some(count) => {
+                return Err(malformed(format!(
+                    "row field count is {count}, expected {}",
+                    self.columns.len()
+                )));
+            }
+        }
+        if self.saw_end_marker {
+            return if data.is_empty() {
+                Ok(false)
+            } else {
+                Err(malformed("received copy data after EOF marker"))
+            };
+        }
+        for column in &self.columns {
+            let Some(length) = take(&mut data).map(i32::from_be_bytes) else {
+                return self.await_data();
+            };
+            row.push(match usize::try_from(length) {
+                Ok(length) => match data.split_off(..length) {
+                    Some(bytes) => {
+                        column.modifier.apply(Value::from_binary(column.base, bytes)?, context)?
+                    }
+                    None => return self.await_data(),
+                },
+                Err(_) if length == -1 => Value::Null,
+                Err(_) => return Err(malformed("invalid field size")),
+            });
+        }
+        self.start = self.buffer.len() - data.len();
+        self.line_number += 1;
+        Ok(true)
+    }
+
+    fn await_data(&self) -> Result<bool> {
+        if self.input_ended { Err(malformed("unexpected EOF in COPY data")) } else { Ok(false) }
+    }
+}
+
+fn take<const N: usize>(data: &mut &[u8]) -> Option<[u8; N]> {
+    data.split_off(..N)?.try_into().ok()
+}
+
+/// Reads the first field of a line of the text format, and returns its length there.
+fn unescape(line: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
+    let mut rest = line;
+    loop {
+        let plain = rest
+            .iter()
+            .position(|&byte| byte == delimiter || byte == b'\\' || byte == b'\r')
+            .unwrap_or(rest.len());
+        field.extend_from_slice(&rest[..plain]);
+        rest = &rest[plain..];
+        let (byte, length) = match rest {
+            [b'\r', ..] => return Err(malformed("literal carriage return found in data")),
+            [b'\\'] => return Ok(line.len()),
+            [b'\\', b'.', ..] => return Err(malformed("end-of-copy marker corrupt")),
+            [b'\\', b'0'..=b'7', ..] => escaped_number(rest, 1, 8),
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => escaped_number(rest, 2, 16),
+            [b'\\', next, ..] => (
+                ESCAPES
+                    .iter()
+                    .find(|(_, letter)| letter == next)
+                    .map_or(*next, |(control, _)| *control),
+                2,
+            ),
+            _ => return Ok(line.len() - rest.len()),
+        };
+        field.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+/// The byte that `\123` or `\x7F` stands for, and the length of that escape.
+fn escaped_number(escape: &[u8], prefix: usize, radix: u32) -> (u8, usize) {
+    let digits =
+        escape.iter().take(4).skip(prefix).map_while(|&digit| char::from(digit).to_digit(radix));
+    let (value, length) =
+        digits.fold((0, prefix), |(value, length), digit| (value * radix + digit, length + 1));
+    (value as u8, length)
+}
+
+/// The same for CSV.
+fn unquote(line: &[u8], options: &CopyOptions, field: &mut Vec<u8>) -> Result<usize> {
+    let CopyOptions { delimiter, quote, escape, .. } = *options;
+    let mut quoted = false;
+    let mut offset = 0;
+    loop {
+        match line[offset..] {
+            [] if quoted => return Err(malformed("unterminated CSV quoted field")),
+            [] => return Ok(offset),
+            [byte, next, ..] if quoted && byte == escape && (next == quote || next == escape) => {
+                field.push(next);
+                offset += 1;
+            }
+            [byte, ..] if byte == quote => quoted = !quoted,
+            [byte, ..] if byte == delimiter && !quoted => return Ok(offset),
+            [b'\r', ..] if !quoted => {
+                return Err(malformed("unquoted carriage return found in data"));
+            }
+            [byte, ..] => field.push(byte),
+        }
+        offset += 1;
+    }
+}

@@ -1,0 +1,291 @@
+//! Values as clients send and receive them: as text, and in PostgreSQL's binary formats.
+
+use std::io::Write;
+use std::num::IntErrorKind;
+
+use crate::{Blob, Context, Interval, Numeric, Result, SqlError, SqlState, Type, Value, time};
+
+/// Checks text from a client: UTF-8 without zero bytes.
+pub fn client_text(bytes: &[u8]) -> Result<&str> {
+    let offender = match str::from_utf8(bytes) {
+        Ok(text) if !bytes.contains(&0) => return Ok(text),
+        Ok(_) => 0,
+        Err(error) => bytes[error.valid_up_to()],
+    };
+    let message = format!("invalid byte sequence for encoding \"UTF8\": {offender:#04x}");
+    Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+}
+
+impl Value {
+    pub fn from_text(target: Type, text: &str, context: &Context) -> Result<Self> {
+        Ok(match target {
+            Type::Int2 | Type::Int4 | Type::Int8 => Self::Int(parse_integer(target, text)?),
+            Type::Unknown | Type::Text | Type::Varchar => Self::text(text),
+            Type::Void => Self::text(""),
+            Type::Char => Self::Char(text.into()),
+            Type::Bool => {
+                Self::Bool(parse_bool(text).ok_or_else(|| SqlError::invalid_input(target, text))?)
+            }
+            Type::Numeric => Self::Numeric(Numeric::parse(text)?),
+            Type::Float8 => Self::Float(parse_float(text)?),
+            Type::Bytea => Self::Bytes(parse_bytea(text)?),
+            Type::Uuid => {
+                Self::Uuid(parse_uuid(text).ok_or_else(|| SqlError::invalid_input(target, text))?)
+            }
+            Type::Date => Self::Date(time::parse_date(text, context)?),
+            Type::Timestamp => Self::Timestamp(time::parse_timestamp(text, target, context)?),
+            Type::TimestampTz => Self::TimestampTz(time::parse_timestamp(text, target, context)?),
+            Type::Interval => Self::Interval(Interval::parse(text)?),
+        })
+    }
+
+    /// Writes nothing for a null.
+    pub fn write_text(&self, context: &Context, output: &mut Vec<u8>) {
+        match self {
+            Self::Null => {}
+            Self::Bool(truth) => output.push(if *truth { b't' } else { b'f' }),
+            Self::Int(integer) => {
+                output.extend_from_slice(itoa::Buffer::new().format(*integer).as_bytes())
+            }
+            Self::Numeric(number) => _ = write!(output, "{number}"),
+            Self::Float(float) => write_float(*float, output),
+            Self::Text(text) | Self::Char(text) => output.extend_from_slice(text.as_bytes()),
+            Self::Bytes(bytes) => {
+                output.extend_from_slice(b"\\x");
+                write_hex(bytes, output);
+            }
+            Self::Uuid(bytes) => {
+                for group in [&bytes[..4], &bytes[4..6], &bytes[6..8], &bytes[8..10]] {
+                    write_hex(group, output);
+                    output.push(b'-');
+                }
+                write_hex(&bytes[10..], output);
+            }
+            Self::Date(date) => time::write_date(*date, output),
+            Self::Timestamp(at) => time::write_timestamp(*at, None, output),
+            Self::TimestampTz(at) => time::write_timestamp(*at, Some(&context.zone), output),
+            Self::Interval(interval) => interval.write_text(output),
+        }
+    }
+
+    /// Gives "null" for a null, as in the detail of an error.
+    pub fn to_text(&self, context: &Context) -> String {
+        if self.is_null() {
+            return "null".into();
+        }
+        let mut output = Vec::new();
+        self.write_text(context, &mut output);
+        String::from_utf8(output).expect("every text format is UTF-8")
+    }
+
+    pub fn from_binary(target: Type, bytes: &[u8]) -> Result<Self> {
+        let timestamp = || match i64::from_be_bytes(exactly(bytes)?) {
+            at if time::is_finite(at) => time::checked_timestamp(at.into()),
+            infinite => Ok(infinite),
+        };
+        Ok(match target {
+            Type::Int2 => Self::Int(i16::from_be_bytes(exactly(bytes)?).into()),
+            Type::Int4 => Self::Int(i32::from_be_bytes(exactly(bytes)?).into()),
+            Type::Int8 => Self::Int(i64::from_be_bytes(exactly(bytes)?)),
+            Type::Unknown | Type::Void | Type::Text | Type::Varchar => {
+                Self::text(client_text(bytes)?)
+            }
+            Type::Char => Self::Char(client_text(bytes)?.into()),
+            Type::Bool => Self::Bool(exactly(bytes)? != [0]),
+            Type::Numeric => Self::Numeric(Numeric::from_binary(bytes)?),
+            Type::Float8 => Self::Float(f64::from_be_bytes(exactly(bytes)?)),
+            Type::Bytea => Self::Bytes(bytes.into()),
+            Type::Uuid => Self::Uuid(exactly(bytes)?),
+            Type::Date => Self::Date(time::add_days(i32::from_be_bytes(exactly(bytes)?), 0)?),
+            Type::Timestamp => Self::Timestamp(timestamp()?),
+            Type::TimestampTz => Self::TimestampTz(timestamp()?),
+            Type::Interval => {
+                let packed = i128::from_be_bytes(exactly(bytes)?);
+                Self::Interval(Interval {
+                    microseconds: (packed >> 64) as i64,
+                    days: (packed >> 32) as i32,
+                    months: packed as i32,
+                })
+            }
+        })
+    }
+
+    /// `base` gives an integer its width. Writes nothing for a null.
+    pub fn write_binary(&self, base: Type, output: &mut Vec<u8>) {
+        match self {
+            Self::Null => {}
+            Self::Bool(truth) => output.push((*truth).into()),
+            Self::Int(integer) if base == Type::Int2 => {
+                output.extend((*integer as i16).to_be_bytes())
+            }
+            Self::Int(integer) if base == Type::Int4 => {
+                output.extend((*integer as i32).to_be_bytes())
+            }
+            Self::Int(integer) | Self::Timestamp(integer) | Self::TimestampTz(integer) => {
+                output.extend(integer.to_be_bytes())
+            }
+            Self::Numeric(number) => number.write_binary(output),
+            Self::Float(float) => output.extend(float.to_be_bytes()),
+            Self::Text(text) | Self::Char(text) => output.extend_from_slice(text.as_bytes()),
+            Self::Bytes(bytes) => output.extend_from_slice(bytes),
+            Self::Uuid(bytes) => output.extend_from_slice(bytes),
+            Self::Date(date) => output.extend(date.to_be_bytes()),
+            Self::Interval(interval) => {
+                output.extend(interval.microseconds.to_be_bytes());
+                output.extend(interval.days.to_be_bytes());
+                output.extend(interval.months.to_be_bytes());
+            }
+        }
+    }
+}
+
+pub(crate) fn invalid_binary() -> SqlError {
+    SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
+}
+
+fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
+    match bytes.try_into() {
+        Ok(array) => Ok(array),
+        Err(_) if bytes.len() > N => Err(invalid_binary()),
+        Err(_) => {
+            Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, "insufficient data left in message"))
+        }
+    }
+}
+
+pub(crate) fn trim_space(text: &str) -> &str {
+    text.trim_matches(|next| matches!(next, ' ' | '\t'..='\r'))
+}
+
+/// Whether an integer type can hold the value.
+#[inline]
+pub(crate) fn fits(target: Type, integer: i64) -> bool {
+    match target {
+        Type::Int2 => i16::try_from(integer).is_ok(),
+        Type::Int4 => i32::try_from(integer).is_ok(),
+        _ => true,
+    }
+}
+
+fn parse_integer(target: Type, text: &str) -> Result<i64> {
+    match trim_space(text).parse::<i64>() {
+        Ok(integer) if fits(target, integer) => Ok(integer),
+        Err(error)
+            if !matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) =>
+        {
+            Err(SqlError::invalid_input(target, text))
+        }
+        _ => Err(SqlError::out_of_range(format!(
+            "value \"{text}\" is out of range for type {target}"
+        ))),
+    }
+}
+
+/// Takes `true`, `yes`, `on`, `1`, their opposites, and any beginning of them that is unambiguous.
+pub fn parse_bool(text: &str) -> Option<bool> {
+    let word = trim_space(text).to_ascii_lowercase();
+    let begins =
+        |candidates: [&str; 4]| candidates.iter().any(|candidate| candidate.starts_with(&word));
+    let (truth, falsehood) =
+        (begins(["true", "yes", "on", "1"]), begins(["false", "no", "off", "0"]));
+    (truth != falsehood).then_some(truth)
+}
+
+pub(crate) fn parse_float(text: &str) -> Result<f64> {
+    let number = trim_space(text);
+    let float = number.parse::<f64>().map_err(|_| SqlError::invalid_input(Type::Float8, text))?;
+    let mantissa = number.split(['e', 'E']).next().unwrap_or(number);
+    if (float.is_infinite() || float == 0.0)
+        && mantissa.contains(|digit| matches!(digit, '1'..='9'))
+    {
+        return Err(SqlError::out_of_range(format!(
+            "\"{text}\" is out of range for type double precision"
+        )));
+    }
+    Ok(float)
+}
+
+/// With the fewest digits that read back as the same float.
+fn write_float(float: f64, output: &mut Vec<u8>) {
+    if float.is_infinite() {
+        output.extend_from_slice(if float < 0.0 { b"-Infinity" } else { b"Infinity" });
+    } else if float == 0.0 || float.is_nan() || (1e-4..1e15).contains(&float.abs()) {
+        _ = write!(output, "{float}");
+    } else {
+        let scientific = format!("{float:e}");
+        let (mantissa, exponent) = scientific.split_once('e').expect("the format has an exponent");
+        _ = write!(
+            output,
+            "{mantissa}e{:+03}",
+            exponent.parse::<i32>().expect("the exponent is a number")
+        );
+    }
+}
+
+pub(crate) fn write_hex(bytes: &[u8], output: &mut Vec<u8>) {
+    output.extend(bytes.iter().flat_map(|byte| {
+        [byte >> 4, byte & 15].map(|half| b"0123456789abcdef"[usize::from(half)])
+    }));
+}
+
+pub(crate) fn parse_hex(text: &str) -> Result<Blob> {
+    let digit = |character: char| {
+        character.to_digit(16).ok_or_else(|| {
+            SqlError::invalid_parameter(format!("invalid hexadecimal digit: \"{character}\""))
+        })
+    };
+    let mut bytes = Vec::with_capacity(text.len() / 2);
+    let mut characters = text.chars();
+    while let Some(first) = characters.find(|next| !matches!(next, ' ' | '\n' | '\t' | '\r')) {
+        let high = digit(first)?;
+        let second = characters.next().ok_or_else(|| {
+            SqlError::invalid_parameter("invalid hexadecimal data: odd number of digits")
+        })?;
+        bytes.push((high << 4 | digit(second)?) as u8);
+    }
+    Ok(bytes.into())
+}
+
+fn parse_bytea(text: &str) -> Result<Blob> {
+    text.strip_prefix("\\x").map_or_else(|| parse_escaped(text), parse_hex)
+}
+
+pub(crate) fn parse_escaped(text: &str) -> Result<Blob> {
+    let mut bytes = Vec::with_capacity(text.len());
+    let mut rest = text.as_bytes();
+    loop {
+        let byte;
+        (byte, rest) = match rest {
+            [] => return Ok(bytes.into()),
+            [b'\\', b'\\', rest @ ..] => (b'\\', rest),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', rest @ ..] => {
+                ((a & 7) << 6 | (b & 7) << 3 | c & 7, rest)
+            }
+            [b'\\', ..] => {
+                return Err(SqlError::new(
+                    SqlState::INVALID_TEXT_REPRESENTATION,
+                    "invalid input syntax for type bytea",
+                ));
+            }
+            [byte, rest @ ..] => (*byte, rest),
+        };
+        bytes.push(byte);
+    }
+}
+
+/// A hyphen may follow any group of four digits, and braces may surround the whole.
+fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    let mut rest = text.strip_prefix('{').map_or(Some(text), |inner| inner.strip_suffix('}'))?;
+    let mut bits = 0u128;
+    for group in 0..8 {
+        if group > 0 {
+            rest = rest.strip_prefix('-').unwrap_or(rest);
+        }
+        let digits;
+        (digits, rest) = rest.split_at_checked(4)?;
+        for digit in digits.chars() {
+            bits = bits << 4 | u128::from(digit.to_digit(16)?);
+        }
+    }
+    rest.is_empty().then_some(bits.to_be_bytes())
+}

@@ -1,0 +1,55 @@
+//! For each [`Type`], the Rust types in which a function's body gets an argument and gives a result.
+
+use super::{checked_size, mismatch};
+use crate::cast::checked_integer;
+use crate::{Blob, Result, Type, Value};
+
+macro_rules! kinds {
+    ($($kind:ident: $variant:ident($inner:ident) => $unpacked:ty = $unpack:expr, $packed:ty => $pack:expr;)*) => {$(
+        pub struct $kind;
+
+        impl $kind {
+            #[inline]
+            pub fn unpack(value: &Value) -> Result<$unpacked> {
+                if let Value::$variant($inner) = value { Ok($unpack) } else { Err(mismatch()) }
+            }
+
+            #[inline]
+            pub fn pack($inner: $packed) -> Result<Value> {
+                $pack
+            }
+        }
+    )*};
+}
+
+kinds! {
+    Int2: Int(integer) => i64 = *integer, impl TryInto<i64> => checked_integer(Type::Int2, integer.try_into().ok());
+    Int4: Int(integer) => i64 = *integer, impl TryInto<i64> => checked_integer(Type::Int4, integer.try_into().ok());
+    Int8: Int(integer) => i64 = *integer, impl TryInto<i64> => checked_integer(Type::Int8, integer.try_into().ok());
+    Numeric: Numeric(number) => &crate::Numeric = number, crate::Numeric => Ok(Value::Numeric(number));
+    Float8: Float(float) => f64 = *float, f64 => Ok(Value::Float(float));
+    Text: Text(text) => &str = text, impl AsRef<str> => checked_size(text.as_ref().len()).map(|_| Value::text(text.as_ref()));
+    Bytea: Bytes(bytes) => &[u8] = bytes, impl AsRef<[u8]> => checked_size(bytes.as_ref().len()).map(|_| Value::Bytes(Blob::from(bytes.as_ref())));
+    Date: Date(date) => i32 = *date, i32 => Ok(Value::Date(date));
+    Timestamp: Timestamp(at) => i64 = *at, i64 => Ok(Value::Timestamp(at));
+    TimestampTz: TimestampTz(at) => i64 = *at, i64 => Ok(Value::TimestampTz(at));
+    Interval: Interval(interval) => crate::Interval = *interval, crate::Interval => Ok(Value::Interval(interval));
+}
+
+/// With its padding. No function returns one.
+pub struct Char;
+
+impl Char {
+    pub fn unpack(value: &Value) -> Result<&str> {
+        value.as_str().ok_or_else(mismatch)
+    }
+}
+
+/// No function takes one.
+pub struct Bool;
+
+impl Bool {
+    pub fn pack(truth: bool) -> Result<Value> {
+        Ok(Value::Bool(truth))
+    }
+}

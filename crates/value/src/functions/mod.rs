@@ -1,0 +1,283 @@
+//! The built-in operators and functions, and how a call finds its overload.
+
+/// Declares a table of overloads, each as `"name"(parameters) -> Result = body;`.
+///
+/// The types are those of [`kind`], which unpacks the arguments and checks the result. A body runs
+/// only if no argument is null. `[context]` after the parameters gives it the [`Context`].
+macro_rules! overloads {
+    ($($($name:literal)|+ ($($argument:ident: $kind:ident),*) $([$context:ident])? -> $result:ident = $body:expr;)*) => {
+        &[$(Function {
+            names: &[$($name),+],
+            parameters: &[$(Type::$kind),*],
+            result: Type::$result,
+            reads_context: !stringify!($($context)?).is_empty(),
+            body: Body::Strict(|arguments, _context| {
+                let [$($argument),*] = arguments else { return Err(mismatch()) };
+                $(let $argument = kind::$kind::unpack($argument)?;)*
+                $(let $context = _context;)?
+                kind::$result::pack($body)
+            }),
+        }),*]
+    };
+}
+
+/// In the body of an overload, makes the result null if an option is empty.
+macro_rules! or_null {
+    ($option:expr) => {
+        match $option {
+            Some(value) => value,
+            None => return Ok(Value::Null),
+        }
+    };
+}
+
+mod kind;
+mod moment;
+mod number;
+mod pattern;
+mod template;
+mod text;
+
+use std::cmp::Ordering;
+
+pub(crate) use number::checked_float;
+
+use crate::{
+    Context, NoChoice, Resolved, Result, SqlError, SqlState, Type, VALUE_SIZE_MAX, Value,
+    choose_overload,
+};
+
+/// A built-in operator or function. None is volatile: `random`, `nextval`, `clock_timestamp` and
+/// `gen_random_uuid` are the executor's. `now()` and its relatives are here, and read the context.
+#[derive(Debug)]
+pub struct Function {
+    names: &'static [&'static str],
+    parameters: &'static [Type],
+    pub result: Type,
+    reads_context: bool,
+    body: Body,
+}
+
+#[derive(Debug)]
+enum Body {
+    Compare(Comparison),
+    Strict(fn(&[Value], &Context) -> Result<Value>),
+    /// Takes nulls, and any number of further arguments of any type.
+    Variadic(fn(&[Value], &Context) -> Result<Value>),
+    /// An overload that PostgreSQL has. It is listed so that no other is chosen in its place.
+    Missing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    #[inline]
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+        }
+    }
+
+    /// The comparison that says the same with its sides exchanged.
+    pub fn commuted(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+            symmetric => symmetric,
+        }
+    }
+}
+
+impl Function {
+    const fn compare(names: &'static [&'static str], comparison: Comparison) -> Self {
+        Self {
+            names,
+            parameters: &[],
+            result: Type::Bool,
+            reads_context: false,
+            body: Body::Compare(comparison),
+        }
+    }
+
+    const fn variadic(
+        names: &'static [&'static str],
+        parameters: &'static [Type],
+        result: Type,
+        body: fn(&[Value], &Context) -> Result<Value>,
+    ) -> Self {
+        Self { names, parameters, result, reads_context: true, body: Body::Variadic(body) }
+    }
+
+    const fn missing(names: &'static [&'static str], parameters: &'static [Type]) -> Self {
+        Self { names, parameters, result: Type::Unknown, reads_context: false, body: Body::Missing }
+    }
+
+    pub fn name(&self) -> &'static str {
+        self.names[0]
+    }
+
+    /// Deals with nulls itself.
+    #[inline]
+    pub fn call(&self, arguments: &[Value], context: &Context) -> Result<Value> {
+        match (&self.body, arguments) {
+            (Body::Variadic(body), _) => body(arguments, context),
+            _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
+            (Body::Compare(comparison), [left, right]) => {
+                Ok(Value::Bool(comparison.holds(left.cmp(right))))
+            }
+            (Body::Strict(body), _) => body(arguments, context),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// False if the result may depend on the [`Context`], and so must not be kept in a plan.
+    pub fn is_immutable(&self) -> bool {
+        !self.reads_context
+    }
+
+    /// Set if this compares two values of one type in the order of `Value::cmp` and of keys.
+    pub fn comparison(&self) -> Option<Comparison> {
+        if let Body::Compare(comparison) = self.body { Some(comparison) } else { None }
+    }
+
+    /// The parameters that a call with these arguments would have.
+    fn parameters_for(&self, arguments: &[Type]) -> Vec<Type> {
+        let mut parameters = self.parameters.to_vec();
+        if let Body::Variadic(_) = self.body {
+            let further = arguments.iter().skip(parameters.len());
+            parameters.extend(
+                further.map(|&given| if given == Type::Unknown { Type::Text } else { given }),
+            );
+        }
+        parameters
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+static COMPARISONS: [Function; 6] = [
+    Function::compare(&["="], Comparison::Equal),
+    Function::compare(&["<>"], Comparison::NotEqual),
+    Function::compare(&["<"], Comparison::Less),
+    Function::compare(&["<="], Comparison::LessOrEqual),
+    Function::compare(&[">"], Comparison::Greater),
+    Function::compare(&[">="], Comparison::GreaterOrEqual),
+];
+
+/// Every overload of a name, with the parameters that it would have for these arguments.
+fn candidates(name: &str, arguments: &[Type]) -> Vec<(&'static Function, Vec<Type>)> {
+    if let Some(function) = COMPARISONS.iter().find(|function| function.name() == name) {
+        let comparable = Type::ALL
+            .into_iter()
+            .filter(|base| !matches!(base, Type::Unknown | Type::Void | Type::Varchar));
+        return comparable.map(|base| (function, vec![base; 2])).collect();
+    }
+    [number::TABLES, text::TABLES, pattern::TABLES, moment::TABLES, template::TABLES]
+        .into_iter()
+        .flatten()
+        .copied()
+        .flatten()
+        .filter(|function| function.names.contains(&name))
+        .map(|function| (function, function.parameters_for(arguments)))
+        .collect()
+}
+
+fn choose(
+    mut candidates: Vec<(&'static Function, Vec<Type>)>,
+    arguments: &[Type],
+) -> Result<Resolved<&'static Function>, NoChoice> {
+    let lists: Vec<&[Type]> = candidates.iter().map(|(_, parameters)| &parameters[..]).collect();
+    let (function, arguments) = candidates.swap_remove(choose_overload(&lists, arguments)?);
+    Ok(Resolved { function, arguments, result: function.result })
+}
+
+/// Fails with 42883, 42725 (ambiguous), or 0A000 for what PostgreSQL has and we lack.
+pub fn resolve_operator(
+    symbol: &str,
+    left: Option<Type>,
+    right: Type,
+) -> Result<Resolved<&'static Function>> {
+    let given: Vec<Type> = left.into_iter().chain([right]).collect();
+    let candidates = candidates(symbol, &given);
+    let has =
+        |parameters: [Type; 2]| candidates.iter().any(|(_, candidate)| *candidate == parameters);
+    let is_textual = |base: &Type| base.is_string() || *base == Type::Unknown;
+    let assumed = match given[..] {
+        // An unknown operand is first taken to be of the other's type.
+        [Type::Unknown, known] | [known, Type::Unknown] if has([known; 2]) => vec![known; 2],
+        // Text can be joined to anything.
+        [_, _] if symbol == "||" && given.iter().any(is_textual) => vec![Type::Text; 2],
+        _ => given.clone(),
+    };
+    let is_absent = candidates.is_empty() && is_postgresql_builtin(symbol);
+    let call = || {
+        left.map_or_else(|| format!("{symbol} {right}"), |left| format!("{left} {symbol} {right}"))
+    };
+    match choose(candidates, &assumed) {
+        Ok(resolved) if !matches!(resolved.function.body, Body::Missing) => Ok(resolved),
+        Err(NoChoice::NoneFits) if !is_absent => Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {}", call()))
+            .with_hint("No operator matches the given name and argument types. You might need to add explicit type casts.")),
+        Err(NoChoice::Ambiguous) => Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, format!("operator is not unique: {}", call()))
+            .with_hint("Could not choose a best candidate operator. You might need to add explicit type casts.")),
+        _ => Err(SqlError::unsupported(format_args!("the operator {}", call()))),
+    }
+}
+
+/// Fails as [`resolve_operator`] does, so look for aggregates and the user's routines first.
+pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'static Function>> {
+    let candidates = candidates(name, arguments);
+    if candidates.is_empty() && is_postgresql_builtin(name) {
+        return Err(SqlError::unsupported(format_args!("the function {name}")));
+    }
+    let resolved = choose(candidates, arguments)
+        .map_err(|reason| reason.explain("function", name, arguments))?;
+    if let Body::Missing = resolved.function.body {
+        let types = resolved
+            .arguments
+            .iter()
+            .map(|argument| argument.name())
+            .collect::<Vec<_>>()
+            .join(", ");
+        return Err(SqlError::unsupported(format_args!("the function {name}({types})")));
+    }
+    Ok(resolved)
+}
+
+/// Tells a feature that we lack (0A000) from a misspelling (42883).
+fn is_postgresql_builtin(name: &str) -> bool {
+    name.starts_with("pg_")
+        || include_str!("postgresql_names.txt").split_ascii_whitespace().any(|known| known == name)
+}
+
+/// The binder has let a value of the wrong type through. Nothing has been changed yet, so this
+/// fails the statement rather than the process.
+pub(crate) fn mismatch() -> SqlError {
+    SqlError::new(SqlState::INTERNAL_ERROR, "a function was given arguments of the wrong types")
+}
+
+pub(crate) fn checked_size(bytes: usize) -> Result<usize> {
+    if bytes > VALUE_SIZE_MAX {
+        let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large");
+        return Err(error.with_detail(format!("A value may take at most {VALUE_SIZE_MAX} bytes.")));
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,89 @@
+//! `LIKE` and `ILIKE`.
+
+use super::text::lowercase;
+use super::*;
+
+pub(super) static TABLES: &[&[Function]] = &[LIKE, MISSING];
+
+static LIKE: &[Function] = overloads! {
+    "~~"(text: Text, pattern: Text) -> Bool = like(text, pattern)?;
+    "~~"(text: Char, pattern: Text) -> Bool = like(text, pattern)?;
+    "!~~"(text: Text, pattern: Text) -> Bool = !like(text, pattern)?;
+    "!~~"(text: Char, pattern: Text) -> Bool = !like(text, pattern)?;
+    "~~*"(text: Text, pattern: Text) -> Bool = like(&lowercase(text), &lowercase(pattern))?;
+    "~~*"(text: Char, pattern: Text) -> Bool = like(&lowercase(text), &lowercase(pattern))?;
+    "!~~*"(text: Text, pattern: Text) -> Bool = !like(&lowercase(text), &lowercase(pattern))?;
+    "!~~*"(text: Char, pattern: Text) -> Bool = !like(&lowercase(text), &lowercase(pattern))?;
+    "like_escape"(pattern: Text, escape: Text) -> Text = with_backslashes(pattern, escape)?;
+};
+
+static MISSING: &[Function] = &[
+    Function::missing(&["~~", "!~~", "like_escape"], &[Type::Bytea, Type::Bytea]),
+    Function::missing(&["~"], &[Type::Text, Type::Text]),
+];
+
+/// One match cannot be cancelled, so it must not be able to occupy a thread for long.
+const STEPS_MAX: usize = 4 * VALUE_SIZE_MAX;
+
+fn invalid_escape(message: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+}
+
+/// Only the latest `%` ever needs to take more text: whatever an earlier one could, so can it.
+fn like(text: &str, pattern: &str) -> Result<bool> {
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    let mut retry = None;
+    for _ in 0..STEPS_MAX {
+        let Some(next) = text.clone().next() else {
+            return Ok(pattern.all(|wanted| wanted == '%'));
+        };
+        let matched = match pattern.next() {
+            Some('%') if pattern.as_str().is_empty() => return Ok(true),
+            Some('%') => {
+                retry = Some((text.clone(), pattern.clone()));
+                continue;
+            }
+            Some('_') => true,
+            Some('\\') => {
+                next == pattern.next().ok_or_else(|| {
+                    invalid_escape("LIKE pattern must not end with escape character")
+                })?
+            }
+            wanted => wanted == Some(next),
+        };
+        if matched {
+            text.next();
+            continue;
+        }
+        let Some((from, rest)) = &mut retry else { return Ok(false) };
+        from.next();
+        (text, pattern) = (from.clone(), rest.clone());
+    }
+    Err(SqlError::new(
+        SqlState::PROGRAM_LIMIT_EXCEEDED,
+        "LIKE pattern is too complex for a text this long",
+    ))
+}
+
+/// Rewrites a pattern that has another escape character, or none.
+fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
+    let mut characters = escape.chars();
+    let escape = characters.next();
+    if characters.next().is_some() {
+        return Err(invalid_escape("invalid escape string")
+            .with_hint("Escape string must be empty or one character."));
+    }
+    let mut rewritten = String::new();
+    let mut escaped = false;
+    for next in pattern.chars() {
+        let escapes = !escaped && Some(next) == escape;
+        if escapes || (!escaped && next == '\\') {
+            rewritten.push('\\');
+        }
+        if !escapes {
+            rewritten.push(next);
+        }
+        escaped = escapes;
+    }
+    Ok(rewritten)
+}

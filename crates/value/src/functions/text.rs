@@ -1,0 +1,257 @@
+//! Functions of strings and of bytes. Positions count characters, from 1.
+
+use std::ops::Range;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use sha2::Digest;
+
+use super::*;
+use crate::format::{parse_escaped, parse_hex, write_hex};
+use crate::value::unpadded;
+
+pub(super) static TABLES: &[&[Function]] = &[TEXT, BYTES, OTHERS];
+
+static TEXT: &[Function] = overloads! {
+    "||"(a: Text, b: Text) -> Text = [a, b].concat();
+    "length" | "char_length" | "character_length"(text: Text) -> Int4 = text.chars().count();
+    "length" | "char_length" | "character_length"(text: Char) -> Int4 = unpadded(text).chars().count();
+    "octet_length"(text: Text) -> Int4 = text.len();
+    "octet_length"(text: Char) -> Int4 = text.len();
+    "bit_length"(text: Text) -> Int4 = text.len() * 8;
+    "upper"(text: Text) -> Text = text.chars().map(upper).collect::<String>();
+    "lower"(text: Text) -> Text = lowercase(text);
+    "initcap"(text: Text) -> Text = capitalize(text);
+    "substring" | "substr"(text: Text, from: Int4) -> Text = characters(text, span(from, None)?);
+    "substring" | "substr"(text: Text, from: Int4, count: Int4) -> Text = characters(text, span(from, Some(count))?);
+    "left"(text: Text, count: Int4) -> Text = characters(text, 0..split_point(text, count));
+    "right"(text: Text, count: Int4) -> Text = if count == 0 { "" } else { characters(text, split_point(text, -count)..usize::MAX) };
+    "position" | "strpos"(text: Text, sought: Text) -> Int4 = text.find(sought).map_or(0, |offset| text[..offset].chars().count() + 1);
+    "overlay"(text: Text, new: Text, from: Int4) -> Text = overlay(text, new, from, new.chars().count() as i64)?;
+    "overlay"(text: Text, new: Text, from: Int4, count: Int4) -> Text = overlay(text, new, from, count)?;
+    "btrim"(text: Text) -> Text = text.trim_matches(' ');
+    "ltrim"(text: Text) -> Text = text.trim_start_matches(' ');
+    "rtrim"(text: Text) -> Text = text.trim_end_matches(' ');
+    "btrim"(text: Text, set: Text) -> Text = text.trim_matches(member_of(set));
+    "ltrim"(text: Text, set: Text) -> Text = text.trim_start_matches(member_of(set));
+    "rtrim"(text: Text, set: Text) -> Text = text.trim_end_matches(member_of(set));
+    "lpad"(text: Text, length: Int4) -> Text = pad(text, length, " ", true)?;
+    "rpad"(text: Text, length: Int4) -> Text = pad(text, length, " ", false)?;
+    "lpad"(text: Text, length: Int4, fill: Text) -> Text = pad(text, length, fill, true)?;
+    "rpad"(text: Text, length: Int4, fill: Text) -> Text = pad(text, length, fill, false)?;
+    "repeat"(text: Text, times: Int4) -> Text = repeat(text, times.max(0) as usize)?;
+    "replace"(text: Text, old: Text, new: Text) -> Text = replace(text, old, new)?;
+    "translate"(text: Text, old: Text, new: Text) -> Text = translate(text, old, new);
+    "reverse"(text: Text) -> Text = text.chars().rev().collect::<String>();
+    "split_part"(text: Text, separator: Text, field: Int4) -> Text = split_part(text, separator, field)?;
+    "starts_with" | "^@"(text: Text, prefix: Text) -> Bool = text.starts_with(prefix);
+    "ascii"(text: Text) -> Int4 = text.chars().next().map_or(0, u32::from);
+    "chr"(code: Int4) -> Text = character(code)?.to_string();
+    "md5"(text: Text) -> Text = hex(&md5::Md5::digest(text));
+};
+
+static BYTES: &[Function] = overloads! {
+    "||"(a: Bytea, b: Bytea) -> Bytea = [a, b].concat();
+    "length" | "octet_length"(bytes: Bytea) -> Int4 = bytes.len();
+    "bit_length"(bytes: Bytea) -> Int4 = bytes.len() * 8;
+    "substring" | "substr"(bytes: Bytea, from: Int4) -> Bytea = slice(bytes, span(from, None)?);
+    "substring" | "substr"(bytes: Bytea, from: Int4, count: Int4) -> Bytea = slice(bytes, span(from, Some(count))?);
+    "position"(bytes: Bytea, sought: Bytea) -> Int4 = memchr::memmem::find(bytes, sought).map_or(0, |offset| offset + 1);
+    "md5"(bytes: Bytea) -> Text = hex(&md5::Md5::digest(bytes));
+    "sha256"(bytes: Bytea) -> Bytea = sha2::Sha256::digest(bytes);
+    "sha512"(bytes: Bytea) -> Bytea = sha2::Sha512::digest(bytes);
+    "encode"(bytes: Bytea, format: Text) -> Text = encode(bytes, format)?;
+    "decode"(text: Text, format: Text) -> Bytea = decode(text, format)?;
+};
+
+static OTHERS: &[Function] = &[
+    Function::variadic(&["concat"], &[], Type::Text, |values, context| join("", values, context)),
+    Function::variadic(&["concat_ws"], &[Type::Text], Type::Text, |values, context| match values {
+        [Value::Text(separator), values @ ..] => join(separator, values, context),
+        _ => Ok(Value::Null),
+    }),
+    Function::missing(&["substring"], &[Type::Text, Type::Text]),
+    Function::missing(&["substring"], &[Type::Text, Type::Text, Type::Text]),
+    Function::missing(&["btrim", "ltrim", "rtrim"], &[Type::Bytea, Type::Bytea]),
+    Function::missing(&["overlay"], &[Type::Bytea, Type::Bytea, Type::Int4]),
+    Function::missing(&["overlay"], &[Type::Bytea, Type::Bytea, Type::Int4, Type::Int4]),
+    Function::missing(&["length"], &[Type::Bytea, Type::Text]),
+];
+
+/// Case is mapped one character to one, as in the C library, so "ß" stays as it is.
+fn upper(character: char) -> char {
+    let mut mapped = character.to_uppercase();
+    if mapped.len() == 1 { mapped.next().unwrap_or(character) } else { character }
+}
+
+fn lower(character: char) -> char {
+    character.to_lowercase().next().unwrap_or(character)
+}
+
+pub(super) fn lowercase(text: &str) -> String {
+    text.chars().map(lower).collect()
+}
+
+fn capitalize(text: &str) -> String {
+    let mut inside_word = false;
+    let map = |next: char| {
+        if std::mem::replace(&mut inside_word, next.is_alphanumeric()) {
+            lower(next)
+        } else {
+            upper(next)
+        }
+    };
+    text.chars().map(map).collect()
+}
+
+fn negative_length() -> SqlError {
+    SqlError::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed")
+}
+
+/// The indexes of `count` items from position `from`, which may lie before the first.
+fn span(from: i64, count: Option<i64>) -> Result<Range<usize>> {
+    let index = |position: i64| (position - 1).max(0) as usize;
+    match count {
+        Some(..0) => Err(negative_length()),
+        Some(count) => Ok(index(from)..index(from + count)),
+        None => Ok(index(from)..usize::MAX),
+    }
+}
+
+fn characters(text: &str, indexes: Range<usize>) -> &str {
+    let offset = |index| text.char_indices().nth(index).map_or(text.len(), |(offset, _)| offset);
+    &text[offset(indexes.start)..offset(indexes.end)]
+}
+
+fn slice(bytes: &[u8], indexes: Range<usize>) -> &[u8] {
+    &bytes[indexes.start.min(bytes.len())..indexes.end.min(bytes.len())]
+}
+
+/// The index `count` characters from the start, or from the end if negative.
+fn split_point(text: &str, count: i64) -> usize {
+    if count >= 0 {
+        count as usize
+    } else {
+        text.chars().count().saturating_sub(count.unsigned_abs() as usize)
+    }
+}
+
+fn overlay(text: &str, new: &str, from: i64, count: i64) -> Result<String> {
+    if from <= 0 {
+        return Err(negative_length());
+    }
+    kind::Int4::pack(from + count)?;
+    Ok([characters(text, 0..from as usize - 1), new, characters(text, span(from + count, None)?)]
+        .concat())
+}
+
+fn member_of(set: &str) -> impl Fn(char) -> bool {
+    let set: std::collections::BTreeSet<char> = set.chars().collect();
+    move |character| set.contains(&character)
+}
+
+fn pad(text: &str, length: i64, fill: &str, on_left: bool) -> Result<String> {
+    let length = checked_size(length.max(0) as usize)?;
+    let kept = characters(text, 0..length);
+    let padding: String = fill.chars().cycle().take(length - kept.chars().count()).collect();
+    Ok(if on_left { padding + kept } else { [kept, &padding].concat() })
+}
+
+fn repeat(text: &str, times: usize) -> Result<String> {
+    checked_size(text.len().saturating_mul(times))?;
+    Ok(text.repeat(times))
+}
+
+fn replace(text: &str, old: &str, new: &str) -> Result<String> {
+    if old.is_empty() {
+        return Ok(text.into());
+    }
+    checked_size(text.matches(old).count().saturating_mul(new.len()))?;
+    Ok(text.replace(old, new))
+}
+
+fn translate(text: &str, old: &str, new: &str) -> String {
+    let mut replacements = std::collections::BTreeMap::new();
+    let mut new = new.chars();
+    for character in old.chars() {
+        replacements.entry(character).or_insert(new.next());
+    }
+    text.chars()
+        .filter_map(|character| replacements.get(&character).copied().unwrap_or(Some(character)))
+        .collect()
+}
+
+fn split_part<'a>(text: &'a str, separator: &str, field: i64) -> Result<&'a str> {
+    if field == 0 {
+        return Err(SqlError::invalid_parameter("field position must not be zero"));
+    }
+    if separator.is_empty() {
+        return Ok(if field.abs() == 1 { text } else { "" });
+    }
+    let index = if field > 0 { field - 1 } else { text.split(separator).count() as i64 + field };
+    Ok(usize::try_from(index).ok().and_then(|index| text.split(separator).nth(index)).unwrap_or(""))
+}
+
+fn character(code: i64) -> Result<char> {
+    let limit = |message: String| SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+    match code {
+        ..0 => Err(SqlError::invalid_parameter("character number must be positive")),
+        0 => Err(limit("null character not permitted".into())),
+        _ => char::from_u32(code as u32)
+            .ok_or_else(|| limit(format!("requested character not valid for encoding: {code}"))),
+    }
+}
+
+fn join(separator: &str, values: &[Value], context: &Context) -> Result<Value> {
+    let mut text = String::new();
+    for (index, value) in values.iter().filter(|value| !value.is_null()).enumerate() {
+        text += if index > 0 { separator } else { "" };
+        text += &value.to_text(context);
+        checked_size(text.len())?;
+    }
+    Ok(Value::text(text))
+}
+
+fn hex(bytes: &[u8]) -> String {
+    let mut digits = Vec::new();
+    write_hex(bytes, &mut digits);
+    digits.into_iter().map(char::from).collect()
+}
+
+fn unknown_encoding(format: &str) -> SqlError {
+    SqlError::invalid_parameter(format!("unrecognized encoding: \"{format}\""))
+}
+
+fn encode(bytes: &[u8], format: &str) -> Result<String> {
+    const BYTES_PER_LINE: usize = 57;
+    let line =
+        |chunk: &[u8]| BASE64.encode(chunk) + if chunk.len() == BYTES_PER_LINE { "\n" } else { "" };
+    let escape = |&byte: &u8| match byte {
+        0 | 0x80.. => format!("\\{byte:03o}"),
+        b'\\' => "\\\\".into(),
+        _ => char::from(byte).into(),
+    };
+    match &*format.to_ascii_lowercase() {
+        "hex" => Ok(hex(bytes)),
+        "base64" => Ok(bytes.chunks(BYTES_PER_LINE).map(line).collect()),
+        "escape" => Ok(bytes.iter().map(escape).collect()),
+        _ => Err(unknown_encoding(format)),
+    }
+}
+
+fn decode(text: &str, format: &str) -> Result<crate::Blob> {
+    use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
+    const LENIENT: GeneralPurpose = GeneralPurpose::new(
+        &base64::alphabet::STANDARD,
+        GeneralPurposeConfig::new().with_decode_allow_trailing_bits(true),
+    );
+    match &*format.to_ascii_lowercase() {
+        "hex" => parse_hex(text),
+        "escape" => parse_escaped(text),
+        "base64" => match LENIENT.decode(text.replace([' ', '\t', '\n', '\r'], "")) {
+            Ok(bytes) => Ok(bytes.into()),
+            Err(_) => Err(SqlError::invalid_parameter("invalid base64 sequence")),
+        },
+        _ => Err(unknown_encoding(format)),
+    }
+}

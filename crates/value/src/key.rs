@@ -1,0 +1,237 @@
+//! Keys: bytes that sort as their values do, with nulls last.
+//!
+//! No value's encoding is a prefix of another's of the same type, so the columns of a key are
+//! simply written one after another. None begins with 0x00 or 0xFF: complementing every byte gives
+//! the descending order with the same properties, and a prefix followed by 0xFF is greater than
+//! every key that has that prefix.
+//!
+//! | value | bytes |
+//! |---|---|
+//! | null | `FE` |
+//! | integer, boolean, date, timestamp | 0 to 236: one byte from `09`. Else a byte that gives sign and length, then 1 to 8 bytes |
+//! | text | each byte plus two, which UTF-8 has room for, then `01` |
+//! | bytea | `80`, the bytes with `00` written as `00 FF`, then `00 01` |
+//! | uuid, float | `80`, then 16 or 8 bytes |
+//! | interval | whole days and the remaining microseconds, as integers |
+//! | numeric | a class; then the exponent, pairs of digits plus one, and `00`, complemented if negative |
+
+use crate::numeric::Scientific;
+use crate::time::DAY;
+use crate::value::{float_order, unpadded};
+use crate::{Interval, Numeric, Result, SqlError, SqlState, Text, Type, Value};
+
+const NULL: u8 = 0xFE;
+const PRESENT: u8 = 0x80;
+const INTEGER_ZERO: u8 = 0x09;
+const INTEGER_INLINE_MAX: u8 = 0xF5;
+const TEXT_END: u8 = 0x01;
+const TEXT_SHIFT: u8 = 2;
+const NUMERIC_NEGATIVE: u8 = 0x7F;
+const NUMERIC_ZERO: u8 = 0x80;
+const NUMERIC_POSITIVE: u8 = 0x81;
+const NUMERIC_NAN: u8 = 0x82;
+
+#[inline]
+pub fn encode(value: &Value, output: &mut Vec<u8>) {
+    match value {
+        Value::Int(integer) | Value::Timestamp(integer) | Value::TimestampTz(integer) => {
+            encode_integer(*integer, output)
+        }
+        Value::Null => output.push(NULL),
+        Value::Bool(truth) => encode_integer((*truth).into(), output),
+        Value::Date(date) => encode_integer((*date).into(), output),
+        Value::Text(text) => encode_text(text, output),
+        Value::Char(text) => encode_text(unpadded(text), output),
+        Value::Bytes(bytes) => encode_bytes(bytes, output),
+        Value::Numeric(number) => encode_numeric(number, output),
+        Value::Uuid(bytes) => {
+            output.push(PRESENT);
+            output.extend_from_slice(bytes);
+        }
+        Value::Float(float) => {
+            output.push(PRESENT);
+            output.extend(float_order(*float).to_be_bytes());
+        }
+        Value::Interval(interval) => {
+            encode_integer(interval.span().div_euclid(DAY.into()) as i64, output);
+            encode_integer(interval.span().rem_euclid(DAY.into()) as i64, output);
+        }
+    }
+}
+
+/// In the opposite order, with nulls first.
+pub fn encode_descending(value: &Value, output: &mut Vec<u8>) {
+    let start = output.len();
+    encode(value, output);
+    complement(&mut output[start..]);
+}
+
+fn complement(bytes: &mut [u8]) {
+    bytes.iter_mut().for_each(|byte| *byte = !*byte);
+}
+
+#[inline]
+fn encode_integer(integer: i64, output: &mut Vec<u8>) {
+    if (0..=i64::from(INTEGER_INLINE_MAX - INTEGER_ZERO)).contains(&integer) {
+        return output.push(INTEGER_ZERO + integer as u8);
+    }
+    let magnitude = if integer < 0 { !integer } else { integer };
+    let length = 8 - ((magnitude | 1).leading_zeros() / 8) as u8;
+    output.push(if integer < 0 { INTEGER_ZERO - length } else { INTEGER_INLINE_MAX + length });
+    // A copy of fixed length and a truncation cost less than a copy of variable length.
+    let end = output.len() + usize::from(length);
+    output.extend_from_slice(&(integer << (64 - 8 * length)).to_be_bytes());
+    output.truncate(end);
+}
+
+fn encode_text(text: &str, output: &mut Vec<u8>) {
+    output.extend(text.bytes().map(|byte| byte.wrapping_add(TEXT_SHIFT)));
+    output.push(TEXT_END);
+}
+
+fn encode_bytes(bytes: &[u8], output: &mut Vec<u8>) {
+    output.push(PRESENT);
+    for &byte in bytes {
+        output.push(byte);
+        if byte == 0 {
+            output.push(0xFF);
+        }
+    }
+    output.extend([0, 1]);
+}
+
+fn encode_numeric(number: &Numeric, output: &mut Vec<u8>) {
+    if number.is_nan() || number.is_zero() {
+        return output.push(if number.is_nan() { NUMERIC_NAN } else { NUMERIC_ZERO });
+    }
+    let Scientific { negative, digits, exponent } = number.scientific();
+    output.push(if negative { NUMERIC_NEGATIVE } else { NUMERIC_POSITIVE });
+    let start = output.len();
+    encode_integer(exponent, output);
+    output.extend(
+        digits
+            .chunks(2)
+            .map(|pair| (pair[0] - b'0') * 10 + pair.get(1).map_or(0, |digit| digit - b'0') + 1),
+    );
+    output.push(0);
+    if negative {
+        complement(&mut output[start..]);
+    }
+}
+
+/// Takes one value off the front of `input`. See [`Type::key_is_lossless`].
+#[inline]
+pub fn decode(base: Type, input: &mut &[u8]) -> Result<Value> {
+    Reader { input, mask: 0 }.value(base).ok_or_else(malformed)
+}
+
+pub fn decode_descending(base: Type, input: &mut &[u8]) -> Result<Value> {
+    Reader { input, mask: 0xFF }.value(base).ok_or_else(malformed)
+}
+
+fn malformed() -> SqlError {
+    SqlError::new(SqlState::DATA_CORRUPTED, "a stored key is malformed")
+}
+
+struct Reader<'a, 'b> {
+    input: &'a mut &'b [u8],
+    /// Undoes the complement, if there was one.
+    mask: u8,
+}
+
+impl Reader<'_, '_> {
+    #[inline]
+    fn byte(&mut self) -> Option<u8> {
+        Some(self.input.split_off_first()? ^ self.mask)
+    }
+
+    fn fixed<const N: usize>(&mut self) -> Option<[u8; N]> {
+        let bytes: [u8; N] = self.input.split_off(..=N)?[1..].try_into().ok()?;
+        Some(bytes.map(|byte| byte ^ self.mask))
+    }
+
+    #[inline]
+    fn value(&mut self, base: Type) -> Option<Value> {
+        if self.input.first()? ^ self.mask == NULL {
+            return self.byte().map(|_| Value::Null);
+        }
+        Some(match base {
+            Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(self.integer()?),
+            Type::Bool => Value::Bool(self.integer()? != 0),
+            Type::Date => Value::Date(self.integer()?.try_into().ok()?),
+            Type::Timestamp => Value::Timestamp(self.integer()?),
+            Type::TimestampTz => Value::TimestampTz(self.integer()?),
+            Type::Unknown | Type::Void | Type::Text | Type::Varchar => Value::Text(self.text()?),
+            Type::Char => Value::Char(self.text()?),
+            Type::Bytea => Value::Bytes(self.bytes()?.into()),
+            Type::Uuid => Value::Uuid(self.fixed()?),
+            Type::Numeric => Value::Numeric(self.numeric()?),
+            Type::Float8 => {
+                let order = u64::from_be_bytes(self.fixed()?);
+                Value::Float(f64::from_bits(if order >> 63 == 1 {
+                    order ^ 1 << 63
+                } else {
+                    !order
+                }))
+            }
+            Type::Interval => {
+                let span =
+                    i128::from(self.integer()?) * i128::from(DAY) + i128::from(self.integer()?);
+                Value::Interval(Interval::of_span(span).ok()?)
+            }
+        })
+    }
+
+    #[inline]
+    fn integer(&mut self) -> Option<i64> {
+        let (mut integer, length) = match self.byte()? {
+            first @ INTEGER_ZERO..=INTEGER_INLINE_MAX => {
+                return Some((first - INTEGER_ZERO).into());
+            }
+            first @ 1..INTEGER_ZERO => (-1, INTEGER_ZERO - first),
+            0 | NULL.. => return None,
+            first => (0, first - INTEGER_INLINE_MAX),
+        };
+        for byte in self.input.split_off(..usize::from(length))? {
+            integer = integer << 8 | i64::from(byte ^ self.mask);
+        }
+        Some(integer)
+    }
+
+    fn text(&mut self) -> Option<Text> {
+        let length = memchr::memchr(TEXT_END ^ self.mask, self.input)?;
+        let shifted = &self.input.split_off(..=length)?[..length];
+        let bytes: Vec<u8> =
+            shifted.iter().map(|byte| (byte ^ self.mask).wrapping_sub(TEXT_SHIFT)).collect();
+        str::from_utf8(&bytes).ok().map(Text::from)
+    }
+
+    fn bytes(&mut self) -> Option<Vec<u8>> {
+        self.byte()?;
+        let mut bytes = Vec::new();
+        loop {
+            match self.byte()? {
+                0 if self.byte()? != 0xFF => return Some(bytes),
+                byte => bytes.push(byte),
+            }
+        }
+    }
+
+    fn numeric(&mut self) -> Option<Numeric> {
+        let negative = match self.byte()? {
+            NUMERIC_NAN => return Some(Numeric::NAN),
+            NUMERIC_ZERO => return Some(0.into()),
+            class => class == NUMERIC_NEGATIVE,
+        };
+        if negative {
+            self.mask = !self.mask;
+        }
+        let exponent = i32::try_from(self.integer()?).ok()?.into();
+        let mut digits = Vec::new();
+        while let Some(pair) = self.byte()?.checked_sub(1) {
+            digits.extend([b'0' + pair / 10 % 10, b'0' + pair % 10]);
+        }
+        digits.pop_if(|digit| *digit == b'0');
+        Numeric::from_scientific(&Scientific { negative, digits, exponent }, 0).ok()
+    }
+}

@@ -1,0 +1,215 @@
+//! Decimal arithmetic. Results are exact or correctly rounded, at the scales PostgreSQL 15 chooses.
+
+use num_bigint::BigInt;
+use num_integer::Integer;
+use num_traits::{Signed, ToPrimitive};
+
+use super::{Numeric, SCALE_MAX, overflow, power_of_ten};
+use crate::{Result, SqlError, SqlState};
+
+/// An inexact result gets at least this many significant digits, and at most this scale.
+const SIGNIFICANT_DIGITS_MIN: i64 = 16;
+const CHOSEN_SCALE_MAX: i64 = 1000;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Rounding {
+    HalfAwayFromZero,
+    TowardZero,
+    Down,
+    Up,
+}
+
+fn divide(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
+    match rounding {
+        Rounding::TowardZero => dividend / divisor,
+        Rounding::Down => dividend.div_floor(divisor),
+        Rounding::Up => Integer::div_ceil(dividend, divisor),
+        Rounding::HalfAwayFromZero => {
+            (dividend * 2 + dividend.signum() * divisor.abs()) / (divisor * 2)
+        }
+    }
+}
+
+impl Numeric {
+    pub fn add(&self, other: &Self) -> Result<Self> {
+        if self.is_nan() || other.is_nan() {
+            return Ok(Self::NAN);
+        }
+        let scale = self.scale().max(other.scale());
+        match (self.small_at(scale), other.small_at(scale)) {
+            (Some(a), Some(b)) => Ok(Self::new(a + b, scale as u16)),
+            _ => Self::from_big(self.coefficient_at(scale) + other.coefficient_at(scale), scale),
+        }
+    }
+
+    pub fn subtract(&self, other: &Self) -> Result<Self> {
+        self.add(&other.negate()?)
+    }
+
+    pub fn negate(&self) -> Result<Self> {
+        self.multiply(&Self::from(-1))
+    }
+
+    pub(crate) fn abs(&self) -> Result<Self> {
+        if self.is_negative() { self.negate() } else { Ok(self.clone()) }
+    }
+
+    pub(crate) fn sign(&self) -> Self {
+        if self.is_nan() { Self::NAN } else { Self::from(self.cmp(&Self::from(0)) as i64) }
+    }
+
+    pub fn multiply(&self, other: &Self) -> Result<Self> {
+        if self.is_nan() || other.is_nan() {
+            return Ok(Self::NAN);
+        }
+        let scale = self.scale() + other.scale();
+        match (self.small_coefficient(), other.small_coefficient()) {
+            (Some(a), Some(b)) if scale <= SCALE_MAX => {
+                Ok(Self::new(i128::from(a) * i128::from(b), scale as u16))
+            }
+            _ => {
+                let product = &*self.coefficient() * &*other.coefficient();
+                let excess = power_of_ten(scale.saturating_sub(SCALE_MAX));
+                Self::from_big(
+                    divide(&product, &excess, Rounding::HalfAwayFromZero),
+                    scale.min(SCALE_MAX),
+                )
+            }
+        }
+    }
+
+    pub fn divide(&self, divisor: &Self) -> Result<Self> {
+        let (weight, leading) = self.leading_group();
+        let (divisor_weight, divisor_leading) = divisor.leading_group();
+        let quotient_weight = weight - divisor_weight - i64::from(leading <= divisor_leading);
+        let scale = chosen_scale(4 * quotient_weight, self.scale().max(divisor.scale()));
+        self.divide_at(divisor, scale, Rounding::HalfAwayFromZero)
+    }
+
+    pub(crate) fn divide_at(&self, divisor: &Self, scale: u32, rounding: Rounding) -> Result<Self> {
+        if self.is_nan() || divisor.is_nan() {
+            return Ok(Self::NAN);
+        }
+        if divisor.is_zero() {
+            return Err(SqlError::division_by_zero());
+        }
+        let common = self.scale().max(divisor.scale());
+        let quotient =
+            divide(&self.coefficient_at(common + scale), &divisor.coefficient_at(common), rounding);
+        Self::from_big(quotient, scale)
+    }
+
+    pub(crate) fn remainder(&self, divisor: &Self) -> Result<Self> {
+        self.subtract(&self.divide_at(divisor, 0, Rounding::TowardZero)?.multiply(divisor)?)
+    }
+
+    /// To `scale` digits after the point, or before it if negative.
+    pub(crate) fn round(&self, scale: i64, rounding: Rounding) -> Result<Self> {
+        if self.is_nan() || scale == i64::from(self.scale()) {
+            return Ok(self.clone());
+        }
+        let scale = scale.clamp(-super::INTEGER_DIGITS_MAX - 1, SCALE_MAX.into());
+        if scale > self.scale().into() {
+            return match self.small_at(scale as u32) {
+                Some(small) => Ok(Self::new(small, scale as u16)),
+                None => Self::from_big(self.coefficient_at(scale as u32), scale as u32),
+            };
+        }
+        let dropped = power_of_ten((i64::from(self.scale()) - scale) as u32);
+        let kept = divide(&self.coefficient(), &dropped, rounding);
+        Self::from_big(kept * power_of_ten((-scale).max(0) as u32), scale.max(0) as u32)
+    }
+
+    /// Makes this a `numeric(precision, scale)`.
+    pub(crate) fn fit(&self, precision: u16, scale: i16) -> Result<Self> {
+        let rounded = self.round(scale.into(), Rounding::HalfAwayFromZero)?;
+        let integer_digits = i64::from(precision) - i64::from(scale);
+        let length = match rounded.small_coefficient() {
+            Some(0) => return Ok(rounded),
+            Some(small) => {
+                i64::from(small.unsigned_abs().ilog10()) + 1 - i64::from(rounded.scale())
+            }
+            None => rounded.scientific().exponent,
+        };
+        if length <= integer_digits || rounded.is_nan() {
+            return Ok(rounded);
+        }
+        let bound = if integer_digits == 0 { "1".into() } else { format!("10^{integer_digits}") };
+        Err(SqlError::out_of_range("numeric field overflow").with_detail(format!(
+            "A field with precision {precision}, scale {scale} must round to an absolute value less than {bound}."
+        )))
+    }
+
+    /// Rounds to an integer. `None` for NaN, and if that is too large.
+    pub fn to_i64(&self) -> Option<i64> {
+        self.round(0, Rounding::HalfAwayFromZero).ok()?.small_coefficient()
+    }
+
+    pub(crate) fn square_root(&self) -> Result<Self> {
+        self.square_root_at(chosen_scale(2 * self.leading_group().0 + 1, self.scale()))
+    }
+
+    pub(crate) fn square_root_at(&self, scale: u32) -> Result<Self> {
+        if self.is_negative() {
+            let message = "cannot take square root of a negative number";
+            return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION, message));
+        }
+        if self.is_nan() {
+            return Ok(Self::NAN);
+        }
+        // Truncating at any greater scale first does not change which way the rounding goes.
+        let working = scale.max(self.scale()) + 1;
+        let root = self.coefficient_at(2 * working).sqrt();
+        Self::from_big(
+            divide(&root, &power_of_ten(working - scale), Rounding::HalfAwayFromZero),
+            scale,
+        )
+    }
+
+    pub(crate) fn power(&self, exponent: &Self) -> Result<Self> {
+        const WORKING_BITS_MAX: u64 = 500_000;
+        if self.is_nan() || exponent.is_nan() {
+            let is_one = exponent.is_zero() || *self == Self::from(1);
+            return Ok(if is_one { Self::from(1) } else { Self::NAN });
+        }
+        let undefined =
+            |message| Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION, message));
+        if self.is_zero() && exponent.is_negative() {
+            return undefined("zero raised to a negative power is undefined");
+        }
+        let whole = exponent.round(0, Rounding::TowardZero)?;
+        if whole != *exponent && self.is_negative() {
+            return undefined(
+                "a negative number raised to a non-integer power yields a complex result",
+            );
+        }
+        let bits = self.coefficient().bits().max(4 * u64::from(self.scale()));
+        let times = whole.coefficient().magnitude().to_u32().filter(|&times| {
+            whole == *exponent && u64::from(times) * bits.max(1) <= WORKING_BITS_MAX
+        });
+        let times = times
+            .ok_or_else(|| SqlError::unsupported("a fractional or huge power of a numeric"))?;
+        let mut ratio = (self.coefficient().pow(times), power_of_ten(self.scale() * times));
+        if exponent.is_negative() {
+            ratio = (ratio.1, ratio.0);
+        }
+        let scale = chosen_scale(0, self.scale());
+        Self::from_big(
+            divide(&(ratio.0 * power_of_ten(scale)), &ratio.1, Rounding::HalfAwayFromZero),
+            scale,
+        )
+        .map_err(|_| overflow())
+    }
+
+    /// The weight and the value of the first group of four digits: PostgreSQL stores numbers in
+    /// such groups, and it shows in the scales that it chooses.
+    fn leading_group(&self) -> (i64, u16) {
+        let (weight, groups) = self.groups();
+        (weight, groups.first().copied().unwrap_or(0))
+    }
+}
+
+fn chosen_scale(magnitude_digits: i64, operand_scale: u32) -> u32 {
+    (SIGNIFICANT_DIGITS_MIN - magnitude_digits).max(operand_scale.into()).min(CHOSEN_SCALE_MAX)
+        as u32
+}

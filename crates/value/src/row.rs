@@ -1,0 +1,184 @@
+//! Rows: values one after another, each describing itself and restored exactly.
+//!
+//! Each value begins with a tag, which may hold all of a small integer or the length of a short
+//! text. Counts and lengths after a tag are themselves written as integer values.
+
+use num_bigint::BigInt;
+
+use crate::{Interval, Numeric, Result, SqlError, SqlState, Value};
+
+/// Up to here, the tag is the integer itself.
+const TINY_INTEGER_MAX: u8 = 0x7F;
+/// Plus the length, then the bytes.
+const SHORT_TEXT: u8 = 0x80;
+/// Plus the length less one, then that many bytes of two's complement, the least significant first.
+const INTEGER: u8 = 0xC0;
+const NULL: u8 = 0xC8;
+const FALSE: u8 = 0xC9;
+const TRUE: u8 = 0xCA;
+const NAN: u8 = 0xCB;
+// Then a length and the bytes.
+const TEXT: u8 = 0xCC;
+const CHAR: u8 = 0xCD;
+const BYTES: u8 = 0xCE;
+// Then one integer.
+const DATE: u8 = 0xCF;
+const TIMESTAMP: u8 = 0xD0;
+const TIMESTAMP_TZ: u8 = 0xD1;
+const FLOAT: u8 = 0xD2;
+/// Then the scale and the coefficient.
+const SMALL_NUMERIC: u8 = 0xD3;
+/// Then the scale, a length, and the coefficient in two's complement.
+const WIDE_NUMERIC: u8 = 0xD4;
+/// Then months, days and microseconds.
+const INTERVAL: u8 = 0xD5;
+/// Then 16 bytes.
+const UUID: u8 = 0xD6;
+
+#[inline]
+pub fn encode(value: &Value, output: &mut Vec<u8>) {
+    match value {
+        Value::Int(integer) => encode_integer(*integer, output),
+        Value::Null => output.push(NULL),
+        Value::Bool(truth) => output.push(if *truth { TRUE } else { FALSE }),
+        Value::Text(text) if text.len() < usize::from(INTEGER - SHORT_TEXT) => {
+            output.push(SHORT_TEXT + text.len() as u8);
+            output.extend_from_slice(text.as_bytes());
+        }
+        Value::Text(text) => encode_tagged(TEXT, &[text.len() as i64], text.as_bytes(), output),
+        Value::Char(text) => encode_tagged(CHAR, &[text.len() as i64], text.as_bytes(), output),
+        Value::Bytes(bytes) => encode_tagged(BYTES, &[bytes.len() as i64], bytes, output),
+        Value::Date(date) => encode_tagged(DATE, &[(*date).into()], &[], output),
+        Value::Timestamp(at) => encode_tagged(TIMESTAMP, &[*at], &[], output),
+        Value::TimestampTz(at) => encode_tagged(TIMESTAMP_TZ, &[*at], &[], output),
+        Value::Float(float) => encode_tagged(FLOAT, &[float.to_bits() as i64], &[], output),
+        Value::Uuid(bytes) => encode_tagged(UUID, &[], bytes, output),
+        Value::Interval(span) => encode_tagged(
+            INTERVAL,
+            &[span.months.into(), span.days.into(), span.microseconds],
+            &[],
+            output,
+        ),
+        Value::Numeric(number) if number.is_nan() => output.push(NAN),
+        Value::Numeric(number) => match number.small_coefficient() {
+            Some(coefficient) => {
+                encode_tagged(SMALL_NUMERIC, &[number.scale().into(), coefficient], &[], output)
+            }
+            None => {
+                let bytes = number.coefficient().to_signed_bytes_le();
+                encode_tagged(
+                    WIDE_NUMERIC,
+                    &[number.scale().into(), bytes.len() as i64],
+                    &bytes,
+                    output,
+                );
+            }
+        },
+    }
+}
+
+fn encode_tagged(tag: u8, integers: &[i64], bytes: &[u8], output: &mut Vec<u8>) {
+    output.push(tag);
+    integers.iter().for_each(|&integer| encode_integer(integer, output));
+    output.extend_from_slice(bytes);
+}
+
+#[inline]
+fn encode_integer(integer: i64, output: &mut Vec<u8>) {
+    if (0..=TINY_INTEGER_MAX.into()).contains(&integer) {
+        return output.push(integer as u8);
+    }
+    let magnitude = if integer < 0 { !integer } else { integer };
+    let length = (64 - magnitude.leading_zeros() as usize) / 8 + 1;
+    output.push(INTEGER + length as u8 - 1);
+    let end = output.len() + length;
+    output.extend_from_slice(&integer.to_le_bytes());
+    output.truncate(end);
+}
+
+/// Takes one value off the front of `input`.
+#[inline]
+pub fn decode(input: &mut &[u8]) -> Result<Value> {
+    take_value(input).ok_or_else(malformed)
+}
+
+/// The same, without the cost of making the value.
+#[inline]
+pub fn skip(input: &mut &[u8]) -> Result<()> {
+    let skipped = match input.first() {
+        Some(&tag @ SHORT_TEXT..INTEGER) => {
+            input.split_off(..=usize::from(tag - SHORT_TEXT)).is_some()
+        }
+        Some(&(TEXT | CHAR | BYTES)) => {
+            input.split_off_first().and_then(|_| take_counted(input)).is_some()
+        }
+        _ => take_value(input).is_some(),
+    };
+    if skipped { Ok(()) } else { Err(malformed()) }
+}
+
+fn malformed() -> SqlError {
+    SqlError::new(SqlState::DATA_CORRUPTED, "a stored row is malformed")
+}
+
+#[inline]
+fn take_value(input: &mut &[u8]) -> Option<Value> {
+    let text = |bytes| str::from_utf8(bytes).ok().map(Into::into);
+    if let ..=TINY_INTEGER_MAX | INTEGER..NULL = *input.first()? {
+        return take_integer(input).map(Value::Int);
+    }
+    Some(match *input.split_off_first()? {
+        tag @ SHORT_TEXT..INTEGER => {
+            Value::Text(text(input.split_off(..usize::from(tag - SHORT_TEXT))?)?)
+        }
+        NULL => Value::Null,
+        FALSE => Value::Bool(false),
+        TRUE => Value::Bool(true),
+        NAN => Value::Numeric(Numeric::NAN),
+        TEXT => Value::Text(text(take_counted(input)?)?),
+        CHAR => Value::Char(text(take_counted(input)?)?),
+        BYTES => Value::Bytes(take_counted(input)?.into()),
+        DATE => Value::Date(take_integer(input)?.try_into().ok()?),
+        TIMESTAMP => Value::Timestamp(take_integer(input)?),
+        TIMESTAMP_TZ => Value::TimestampTz(take_integer(input)?),
+        FLOAT => Value::Float(f64::from_bits(take_integer(input)? as u64)),
+        UUID => Value::Uuid(input.split_off(..16)?.try_into().ok()?),
+        tag @ (SMALL_NUMERIC | WIDE_NUMERIC) => Value::Numeric(take_numeric(tag, input)?),
+        INTERVAL => {
+            let mut part = || take_integer(input).map(i128::from);
+            Value::Interval(Interval::checked(part()?, part()?, part()?).ok()?)
+        }
+        _ => return None,
+    })
+}
+
+#[inline]
+fn take_integer(input: &mut &[u8]) -> Option<i64> {
+    match *input.split_off_first()? {
+        tag @ ..=TINY_INTEGER_MAX => Some(tag.into()),
+        tag @ INTEGER..NULL => {
+            let (top, rest) = input.split_off(..=usize::from(tag - INTEGER))?.split_last()?;
+            Some(
+                rest.iter()
+                    .rev()
+                    .fold((*top as i8).into(), |high: i64, &byte| high << 8 | i64::from(byte)),
+            )
+        }
+        _ => None,
+    }
+}
+
+fn take_counted<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(take_integer(input)?).ok()?;
+    input.split_off(..length)
+}
+
+fn take_numeric(tag: u8, input: &mut &[u8]) -> Option<Numeric> {
+    let scale = u16::try_from(take_integer(input)?)
+        .ok()
+        .filter(|&scale| u32::from(scale) <= crate::numeric::SCALE_MAX)?;
+    if tag == SMALL_NUMERIC {
+        return Some(Numeric::new(take_integer(input)?.into(), scale));
+    }
+    Numeric::from_big(BigInt::from_signed_bytes_le(take_counted(input)?), scale.into()).ok()
+}
