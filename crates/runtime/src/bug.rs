@@ -30,6 +30,8 @@ bugs! {
     ConfirmWithoutAsking,
 
     // Storage.
+    /// Extents cut off a file are freed without waiting for the members that may write to them.
+    NoQuarantine,
 
     // Redo.
     /// A log position is reported durable before its write has finished.

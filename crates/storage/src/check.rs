@@ -1,0 +1,98 @@
+//! Verifying a disk group that is in use.
+
+use std::fmt;
+use std::sync::Arc;
+
+use conclave_cluster::DiskState;
+use conclave_disk::MAX_TRANSFER;
+use conclave_types::DiskId;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::protocol::ControlRequest;
+use crate::{Error, File, FileMap, Kind};
+
+/// What a check found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckReport {
+    pub files: u64,
+    pub extents: u64,
+    /// The disks that were not online, so that their copies could not be looked at.
+    pub unchecked_disks: Vec<DiskId>,
+    pub problems: Vec<Problem>,
+}
+
+impl CheckReport {
+    /// Whether nothing is wrong any more.
+    pub fn is_sound(&self) -> bool {
+        self.problems.iter().all(|problem| problem.repaired)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    pub description: String,
+    pub repaired: bool,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let outcome = if self.repaired { " (repaired)" } else { "" };
+        write!(formatter, "{}{outcome}", self.description)
+    }
+}
+
+/// The mirrors of database files are left to their owners, who know which blocks matter, when they
+/// are at rest, and which copy is right.
+pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, Error> {
+    let mut problems: Vec<Problem> = node.ask_control(ControlRequest::Check { repair }).await?;
+    let files: Vec<Arc<FileMap>> = node.ask_control(ControlRequest::List).await?;
+    for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
+        let file = File::from_id(node, map.id).await?;
+        let mut unequal: Vec<u64> = stream::iter(0..map.extents.len())
+            .map(|index| differs(node, &file, map, index, repair))
+            .buffer_unordered(node.settings.batch_extents)
+            .try_filter_map(async |index| Ok(index))
+            .try_collect()
+            .await?;
+        unequal.sort_unstable();
+        if let Some(first) = unequal.first() {
+            let (count, name) = (unequal.len(), &map.name);
+            let description =
+                format!("the copies of {name:?} differ in {count} extents, from extent {first} on");
+            problems.push(Problem { description, repaired: repair });
+        }
+    }
+    let view = node.disks.view()?;
+    let away = view.disks.iter().filter(|(_, disk)| disk.state != DiskState::Online);
+    Ok(CheckReport {
+        files: files.len() as u64,
+        extents: files.iter().map(|map| map.extents.len()).sum(),
+        unchecked_disks: away.map(|(id, _)| *id).collect(),
+        problems,
+    })
+}
+
+/// Returns `index` if the copies of that extent differ.
+async fn differs(
+    node: &Node,
+    file: &File,
+    map: &FileMap,
+    index: u64,
+    repair: bool,
+) -> Result<Option<u64>, Error> {
+    if node.disks.is_hole(&map.extents.mirrors(index)).await? {
+        return Ok(None);
+    }
+    let extent_size = node.root.extent_size;
+    let step = extent_size.min(MAX_TRANSFER as u64);
+    let mut differs = false;
+    for start in (index * extent_size..(index + 1) * extent_size).step_by(step as usize) {
+        differs |= match file.differs(start..start + step, repair).await {
+            Err(Error::NotFound(_)) => false,
+            outcome => outcome?,
+        };
+    }
+    Ok(differs.then_some(index))
+}

@@ -1,0 +1,238 @@
+//! The metadata log.
+//!
+//! The metadata file has two halves. The one in use starts with a checkpoint, which frames of
+//! records follow; the next checkpoint goes to the start of the other half. One frame is written at
+//! a time, so only the last can be torn. A checkpoint holds nothing that the log before it does
+//! not, so a torn one is simply passed over.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_disk::Priority;
+use conclave_types::{BLOCK_SIZE, codec};
+
+use crate::metadata::catalog::{Catalog, Contents, Record};
+use crate::metadata::frame::{self, CheckpointNumber, Header};
+use crate::metadata::map::Sequence;
+use crate::node::Node;
+use crate::{Error, File};
+
+/// How much is read at a time, and how far past its end a log is searched for signs of damage.
+const READ_STEP: usize = 256 << 10;
+
+pub(crate) struct Log {
+    file: File,
+    salt: u32,
+    checkpoint_after_bytes: u64,
+    checkpoint: CheckpointNumber,
+    /// Where in its half the checkpoint ends, and where the log does.
+    checkpoint_end: u64,
+    end: u64,
+}
+
+/// What the disks hold.
+pub(super) struct Found {
+    pub log: Log,
+    pub catalog: Catalog,
+    /// Whether some online copy lacks a frame that another has.
+    pub copies_differ: bool,
+    /// The half in use up to the log's end, unless every copy is known to hold just that.
+    rewrite: Option<Bytes>,
+}
+
+impl Log {
+    fn new(node: &Arc<Node>, checkpoint: CheckpointNumber) -> Self {
+        let (file, salt) = (File::metadata(node), node.root.salt);
+        let checkpoint_after_bytes = node.settings.checkpoint_after_bytes.min(file.size() / 8);
+        Self { file, salt, checkpoint_after_bytes, checkpoint, checkpoint_end: 0, end: 0 }
+    }
+
+    pub async fn format(node: &Arc<Node>) -> Result<(), Error> {
+        let empty = codec::encode(&Contents::default());
+        Self::new(node, CheckpointNumber(0)).write_checkpoint(empty).await
+    }
+
+    /// Reads the log and makes its copies equal. The last control node must have been fenced.
+    pub(super) async fn recover(node: &Arc<Node>) -> Result<(Self, Catalog), Error> {
+        let Found { log, catalog, rewrite, .. } = Self::read(node).await?;
+        if let Some(frames) = rewrite {
+            node.runtime.probe("storage: the copies of the metadata log were made equal");
+            log.file.write(log.start(), frames, Priority::Redo).await?;
+        }
+        Ok((log, catalog))
+    }
+
+    /// Reads the log and changes nothing.
+    pub(super) async fn read(node: &Arc<Node>) -> Result<Found, Error> {
+        let mut halves = [0, 1].map(|number| Half::new(Self::new(node, CheckpointNumber(number))));
+        let [first, second] = &mut halves;
+        let checkpoints =
+            futures::future::try_join(first.checkpoint(), second.checkpoint()).await?;
+        let [first, second] = halves;
+        let (mut half, other, (number, payload)) = match checkpoints {
+            (Some(one), Some(other)) if other.0 > one.0 => (second, first, other),
+            (Some(one), _) => (first, second, one),
+            (None, Some(other)) => (second, first, other),
+            (None, None) => return Err(Error::Damaged("no checkpoint can be read".to_owned())),
+        };
+        if other.has_header_from(BLOCK_SIZE, |header| header.checkpoint > number) {
+            return Err(Error::Damaged("no copy of the latest checkpoint is whole".to_owned()));
+        }
+        let mut catalog = Catalog::new(&node.root, decode(&payload)?)?;
+        half.log.checkpoint = number;
+        half.log.checkpoint_end = half.log.end;
+        while let Some((_, payload)) = half.next_frame(|header| header.checkpoint == number).await?
+        {
+            let (after, records): (Sequence, Vec<Record>) = decode(&payload)?;
+            if after != catalog.contents().sequence {
+                return Err(Error::Damaged(format!("the log is out of order at record {after}")));
+            }
+            records.iter().for_each(|record| catalog.apply(record));
+        }
+        half.check_end().await?;
+        let rewrite = (half.copies_differ || !half.complete).then(|| half.frames.into());
+        Ok(Found { log: half.log, catalog, copies_differ: half.copies_differ, rewrite })
+    }
+
+    /// The largest that a checkpoint may be made to grow. The rest of a half is left for the log,
+    /// and for what shrinking and writing files adds, which must work in a full disk group too.
+    pub(super) fn contents_limit(&self) -> usize {
+        self.half_size() as usize / 4
+    }
+
+    /// Makes `records` durable. They follow record `after`.
+    pub(super) async fn append(
+        &mut self,
+        after: Sequence,
+        records: &[Record],
+    ) -> Result<(), Error> {
+        self.write_frame(&codec::encode(&(after, records))).await
+    }
+
+    pub(super) fn wants_checkpoint(&self) -> bool {
+        self.end - self.checkpoint_end >= self.checkpoint_after_bytes
+    }
+
+    /// Starts the other half with `contents`: the encoding of all that has been appended.
+    pub(super) async fn checkpoint(&mut self, contents: Vec<u8>) -> Result<(), Error> {
+        self.checkpoint = self.checkpoint.next();
+        self.write_checkpoint(contents).await
+    }
+
+    async fn write_checkpoint(&mut self, contents: Vec<u8>) -> Result<(), Error> {
+        self.end = 0;
+        self.write_frame(&contents).await?;
+        self.checkpoint_end = self.end;
+        Ok(())
+    }
+
+    async fn write_frame(&mut self, payload: &[u8]) -> Result<(), Error> {
+        let frame = frame::encode(self.salt, self.checkpoint, payload);
+        let end = self.end + frame.len() as u64;
+        assert!(end <= self.half_size(), "the metadata log has outgrown its half");
+        self.file.write(self.start() + self.end, frame, Priority::Redo).await?;
+        self.end = end;
+        Ok(())
+    }
+
+    fn half_size(&self) -> u64 {
+        let block = BLOCK_SIZE as u64;
+        self.file.size() / block / 2 * block
+    }
+
+    fn start(&self) -> u64 {
+        self.checkpoint.0 % 2 * self.half_size()
+    }
+}
+
+fn decode<'a, T: serde::Deserialize<'a>>(payload: &'a [u8]) -> Result<T, Error> {
+    codec::decode(payload).map_err(|error| Error::Damaged(error.to_string()))
+}
+
+/// One half of the metadata file, being read from its start.
+struct Half {
+    /// Its `end` is that of the frames taken so far.
+    log: Log,
+    /// What has been read of each copy.
+    copies: [Vec<u8>; 3],
+    complete: bool,
+    /// The frames taken so far, each from a copy that has it whole.
+    frames: Vec<u8>,
+    copies_differ: bool,
+}
+
+impl Half {
+    fn new(log: Log) -> Self {
+        let (copies, frames) = Default::default();
+        Self { log, copies, complete: true, frames, copies_differ: false }
+    }
+
+    async fn read_up_to(&mut self, end: usize) -> Result<(), Error> {
+        let (read, size) = (self.copies[0].len(), self.log.half_size() as usize);
+        let end = end.next_multiple_of(READ_STEP).min(size);
+        if read < end {
+            let offset = self.log.start() + read as u64;
+            let more = self.log.file.read_copies(offset, end - read, Priority::Redo).await?;
+            self.complete &= more.complete;
+            for (copy, more) in self.copies.iter_mut().zip(more.current.iter().cycle()) {
+                copy.extend_from_slice(more);
+            }
+        }
+        Ok(())
+    }
+
+    fn headers_at(&self, offset: usize) -> impl Iterator<Item = Header> {
+        self.copies.iter().filter_map(move |copy| Header::parse(self.log.salt, copy.get(offset..)?))
+    }
+
+    fn has_header_from(&self, start: usize, wanted: impl Fn(&Header) -> bool) -> bool {
+        let mut offsets = (start..self.copies[0].len()).step_by(BLOCK_SIZE);
+        offsets.any(|offset| self.headers_at(offset).any(|header| wanted(&header)))
+    }
+
+    async fn checkpoint(&mut self) -> Result<Option<(CheckpointNumber, Vec<u8>)>, Error> {
+        self.next_frame(|_| true).await
+    }
+
+    /// Takes the newest whole frame that any copy has at the end of those taken so far.
+    async fn next_frame(
+        &mut self,
+        wanted: impl Fn(&Header) -> bool,
+    ) -> Result<Option<(CheckpointNumber, Vec<u8>)>, Error> {
+        let start = self.log.end as usize;
+        self.read_up_to(start + BLOCK_SIZE).await?;
+        let mut headers: Vec<Header> = self.headers_at(start).filter(wanted).collect();
+        headers.sort_by_key(|header| std::cmp::Reverse(header.checkpoint));
+        for header in headers {
+            let end = start + header.frame_size();
+            self.read_up_to(end).await?;
+            let frames = self.copies.iter().filter_map(|copy| copy.get(start..end));
+            let is_whole = |frame: &&[u8]| {
+                Header::parse(self.log.salt, frame) == Some(header)
+                    && header.payload(frame).is_some()
+            };
+            if let Some(whole) = frames.clone().find(is_whole) {
+                self.copies_differ |= frames.clone().any(|frame| frame != whole);
+                self.frames.extend_from_slice(whole);
+                self.log.end = end as u64;
+                return Ok(header
+                    .payload(whole)
+                    .map(|payload| (header.checkpoint, payload.to_vec())));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if the log ends at a frame that was damaged, not torn: one that another follows, or
+    /// one of a single block, which cannot tear.
+    async fn check_end(&mut self) -> Result<(), Error> {
+        let end = self.log.end as usize;
+        self.read_up_to(end + READ_STEP).await?;
+        let ours = |header: &Header| header.checkpoint == self.log.checkpoint;
+        let cannot_tear = |header: Header| ours(&header) && header.frame_size() == BLOCK_SIZE;
+        if self.headers_at(end).any(cannot_tear) || self.has_header_from(end + BLOCK_SIZE, ours) {
+            return Err(Error::Damaged(format!("no copy of the log is whole at byte {end}")));
+        }
+        Ok(())
+    }
+}

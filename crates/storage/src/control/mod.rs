@@ -1,0 +1,197 @@
+//! The control node: the one member that changes the catalog, and that tidies up after the others.
+//!
+//! The catalog in memory holds exactly the records that are durable. What is left to do after a
+//! record, such as ending a quarantine or a dead writer's turn, is read from the catalog too, so a
+//! new control node carries on with no other state.
+
+mod changes;
+mod intents;
+mod log;
+mod resync;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_runtime::Watched;
+use conclave_types::{DiskId, codec};
+use tokio::sync::{Mutex, mpsc, oneshot};
+
+pub(crate) use self::log::Log;
+use crate::metadata::catalog::{Catalog, Record};
+use crate::metadata::layout::Geometry;
+use crate::metadata::map::FileId;
+use crate::node::Node;
+use crate::protocol::FileState;
+use crate::{DiskUsage, Error, FileMap, Problem, ResyncProgress, Status};
+
+/// The most records in one frame of the log.
+const BATCH_RECORDS: usize = 64;
+
+pub(crate) struct Control {
+    node: Arc<Node>,
+    catalog: Watched<Catalog>,
+    /// Whoever holds this finds the catalog equal to the log.
+    log: Mutex<Log>,
+    queue: mpsc::Sender<(Record, oneshot::Sender<()>)>,
+    contents_limit: usize,
+    /// Held by a change to a file from its first look at the catalog until it is in the catalog.
+    changing: Mutex<()>,
+    resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
+}
+
+impl Control {
+    /// This member must be the control node of its view, which means that the last one is fenced.
+    pub async fn take_over(node: &Arc<Node>) -> Result<Arc<Self>, Error> {
+        let (log, catalog) = Log::recover(node).await.inspect_err(|error| {
+            tracing::error!(%error, "cannot take over the disk group");
+        })?;
+        tracing::info!(files = catalog.contents().files.len(), "took over the disk group");
+        let shrinking: Vec<FileId> = catalog.contents().quarantine.keys().copied().collect();
+        let (queue, queued) = mpsc::channel(BATCH_RECORDS);
+        let control = Arc::new(Self {
+            node: node.clone(),
+            catalog: Watched::new(catalog),
+            contents_limit: log.contents_limit(),
+            log: Mutex::new(log),
+            queue,
+            changing: Mutex::new(()),
+            resyncs: parking_lot::Mutex::default(),
+        });
+        control.spawn(control.clone().write_log(queued));
+        control.spawn(control.clone().end_dead_turns());
+        control.spawn(control.clone().resync_disks());
+        for file in shrinking {
+            node.runtime.probe("storage: a new control node finished a quarantine");
+            control.spawn(control.clone().end_quarantine(file));
+        }
+        Ok(control)
+    }
+
+    /// Runs a duty that must be done for as long as this member is in control.
+    fn spawn(&self, duty: impl Future<Output = Result<(), Error>> + Send + 'static) {
+        self.node.runtime.spawn(async move {
+            match duty.await {
+                Ok(()) | Err(Error::Evicted) => {}
+                Err(error) => panic!("the control node cannot go on: {error}"),
+            }
+        });
+    }
+
+    /// Repeats `attempt` while the disks cannot read what it needs. They may again: one that is
+    /// away may return, or the blocks may be overwritten.
+    async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        loop {
+            match attempt().await {
+                Err(error @ Error::Unreadable) => tracing::error!(%error, "trying again"),
+                outcome => return outcome,
+            }
+            self.node.runtime.sleep(self.node.settings.retry_pause).await;
+        }
+    }
+
+    /// Returns once `record` is durable and in the catalog.
+    async fn commit(&self, record: Record) -> Result<(), Error> {
+        let (done, committed) = oneshot::channel();
+        self.queue.send((record, done)).await.map_err(|_| Error::Evicted)?;
+        committed.await.map_err(|_| Error::Evicted)
+    }
+
+    async fn write_log(
+        self: Arc<Self>,
+        mut queued: mpsc::Receiver<(Record, oneshot::Sender<()>)>,
+    ) -> Result<(), Error> {
+        let mut batch = Vec::new();
+        while queued.recv_many(&mut batch, BATCH_RECORDS).await > 0 {
+            let (records, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+            let mut log = self.log.lock().await;
+            // This comes first, in case the last control node died with a checkpoint due.
+            if log.wants_checkpoint() || self.node.runtime.buggify("storage: checkpoint early") {
+                self.checkpoint(&mut log).await?;
+            }
+            log.append(self.catalog.read(|catalog| catalog.contents().sequence), &records).await?;
+            self.catalog.update(|catalog| records.iter().for_each(|record| catalog.apply(record)));
+            for waiter in waiters {
+                waiter.send(()).ok();
+            }
+        }
+        Ok(())
+    }
+
+    async fn checkpoint(&self, log: &mut Log) -> Result<(), Error> {
+        self.node.runtime.probe("storage: a metadata checkpoint was written");
+        log.checkpoint(self.catalog.read(|catalog| codec::encode(catalog.contents()))).await
+    }
+
+    fn geometry(&self) -> Result<Geometry, Error> {
+        Ok(Geometry::of(&*self.node.disks.view()?, self.node.root.extent_size))
+    }
+
+    pub fn find_id(&self, file: FileId) -> FileState {
+        self.catalog.read(|catalog| state_of(catalog, file))
+    }
+
+    pub fn find_name(&self, name: &str) -> Result<FileState, Error> {
+        let state = self.catalog.read(|catalog| Some(state_of(catalog, catalog.named(name)?.id)));
+        state.ok_or_else(|| Error::NotFound(name.to_owned()))
+    }
+
+    pub fn list(&self) -> Vec<Arc<FileMap>> {
+        let mut files: Vec<_> =
+            self.catalog.read(|catalog| catalog.contents().files.values().cloned().collect());
+        files.sort_by(|one, other| one.name.cmp(&other.name));
+        files
+    }
+
+    pub fn status(&self) -> Result<Status, Error> {
+        let Geometry { disks, extent_size, .. } = self.geometry()?;
+        let resyncs = self.resyncs.lock().clone();
+        Ok(self.catalog.read(|catalog| {
+            let disks = disks.iter().map(|(disk, shape)| DiskUsage {
+                disk: *disk,
+                capacity_bytes: u64::from(shape.extents) * extent_size,
+                used_bytes: u64::from(catalog.space().taken_on(*disk)) * extent_size,
+                resync: resyncs.get(disk).copied(),
+            });
+            let quarantined = catalog.contents().quarantine.values().flatten();
+            let quarantined_bytes =
+                quarantined.map(|run| run.extents.len() as u64 * extent_size).sum();
+            Status { disks: disks.collect(), quarantined_bytes }
+        }))
+    }
+
+    /// Reads the catalog back from the disks, which also proves that no extent has two owners and
+    /// that none is missing from the free space. A new checkpoint mends a damaged log.
+    pub async fn check(&self, repair: bool) -> Result<Vec<Problem>, Error> {
+        let mut log = self.log.lock().await;
+        let damage = match Log::read(&self.node).await {
+            Ok(found) if self.catalog.read(|catalog| *catalog != found.catalog) => {
+                Some("the metadata on disk differs from the control node's".to_owned())
+            }
+            Ok(found) => {
+                found.copies_differ.then(|| "a copy of the metadata is damaged".to_owned())
+            }
+            Err(Error::Evicted) => return Err(Error::Evicted),
+            Err(error) => Some(error.to_string()),
+        };
+        if repair && damage.is_some() {
+            self.checkpoint(&mut log).await?;
+        }
+        drop(log);
+
+        let geometry = self.geometry()?;
+        let misplaced = self.list().into_iter().filter(|file| !geometry.is_safe(&file.extents));
+        let misplaced = misplaced.map(|file| Problem {
+            description: format!("one failure could take every copy of part of {:?}", file.name),
+            repaired: false,
+        });
+        let damage = damage.map(|description| Problem { description, repaired: repair });
+        Ok(damage.into_iter().chain(misplaced).collect())
+    }
+}
+
+fn state_of(catalog: &Catalog, id: FileId) -> FileState {
+    FileState { id, map: catalog.file(id).cloned(), as_of: catalog.contents().sequence }
+}

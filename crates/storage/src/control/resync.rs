@@ -1,0 +1,306 @@
+//! Bringing a disk that has returned up to date, while every member goes on writing to it.
+//!
+//! Once all members write to the disk, a block that is found equal to its mirror stays so. One that
+//! is not is copied, and the only danger is a write that lands between the copy's read and its
+//! write. Members therefore watch the chunks being copied and tell which they wrote; those are done
+//! again. Nobody waits for a lock, so a control node that stalls or dies stalls no I/O. Only for
+//! chunks that are written all the time do members hold back, briefly and of their own accord.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::{Change, DiskState, ProposeError, View};
+use conclave_disk::Priority;
+use conclave_runtime::Task;
+use conclave_types::{DiskId, Epoch};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Control;
+use crate::metadata::map::Location;
+use crate::mirror::{Changes, ChunkMask, Chunks, Span};
+use crate::protocol::{MemberRequest, WatchId};
+use crate::{Error, File, FileMap, ResyncProgress};
+
+/// The most extents that one watch covers, and that are asked about at once whether they are holes.
+const WINDOW_EXTENTS: usize = 64;
+
+/// After this many races with writers, they are asked to hold back, and then for ever longer.
+const RACES_BEFORE_HOLD: u32 = 2;
+const HOLD_DOUBLINGS_MAX: u32 = 4;
+
+/// Some chunks of one extent, which the disk may have wrong.
+#[derive(Clone)]
+struct Suspect {
+    file: File,
+    /// The extent's place in the file, and on the disk.
+    index: u64,
+    extent: u32,
+    chunks: ChunkMask,
+    races: u32,
+}
+
+/// Why an attempt at a resync ended early.
+enum Stop {
+    /// The disk has failed or changed its state, or its data cannot be read for now.
+    Interrupted,
+    Evicted,
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        if error == Error::Evicted {
+            return Self::Evicted;
+        }
+        tracing::error!(%error, "a resync cannot go on");
+        Self::Interrupted
+    }
+}
+
+impl Control {
+    /// Keeps one task for each disk. An attempt is never cancelled, since a copy that it has sent
+    /// must end before the next attempt starts.
+    pub(super) async fn resync_disks(self: Arc<Self>) -> Result<(), Error> {
+        let mut keepers: BTreeMap<DiskId, Task<_>> = BTreeMap::new();
+        loop {
+            let has_new = |view: &View| view.disks.keys().any(|disk| !keepers.contains_key(disk));
+            for disk in self.node.disks.view_when(has_new).await?.disks.keys() {
+                let keep = || self.node.runtime.spawn_owned(self.clone().keep_in_sync(*disk));
+                keepers.entry(*disk).or_insert_with(keep);
+            }
+        }
+    }
+
+    async fn keep_in_sync(self: Arc<Self>, disk: DiskId) -> Result<(), Error> {
+        let state = |view: &View| view.disks.get(&disk).map(|disk| disk.state);
+        loop {
+            let view =
+                self.node.disks.view_when(|view| state(view) == Some(DiskState::Resyncing)).await?;
+            let outcome =
+                Resync { control: &self, disk, since: view.disks[&disk].since }.run().await;
+            self.resyncs.lock().remove(&disk);
+            if let Err(Stop::Evicted) = outcome {
+                return Err(Error::Evicted);
+            }
+            let changed = self.node.disks.view_when(|later| later.epoch > view.epoch);
+            self.node.runtime.timeout(self.node.settings.retry_pause, changed).await.ok();
+        }
+    }
+}
+
+/// One attempt to bring one disk online.
+struct Resync<'a> {
+    control: &'a Control,
+    disk: DiskId,
+    /// The epoch in which the disk began to be resynced.
+    since: Epoch,
+}
+
+impl Resync<'_> {
+    async fn run(&self) -> Result<(), Stop> {
+        let Control { node, catalog, .. } = self.control;
+        let changes = self.gather_changes().await?;
+        node.runtime.probe(match changes.anywhere {
+            true => "storage: a disk was compared in full",
+            false => "storage: a disk was compared only where it was written",
+        });
+        let suspects = self.suspects(&changes).await?;
+        let total_bytes = self.bytes_in(&suspects);
+        tracing::info!(disk = %self.disk, full = changes.anywhere, total_bytes, "resyncing");
+        self.report(0, total_bytes);
+        let suspects = self.without_holes(suspects).await?;
+        self.copy_all(suspects, total_bytes).await?;
+
+        // The disk may become the copy that is read, so it must not lack what a dead writer left.
+        catalog.wait_for(|catalog| self.control.dead_intent(catalog).is_none().then_some(())).await;
+        match node.membership.propose(Change::Resynced { disk: self.disk, since: self.since }).await
+        {
+            Ok(view) => Ok(node.disks.view_when(|now| now.epoch >= view.epoch).await.map(drop)?),
+            Err(ProposeError::Evicted(_)) => Err(Stop::Evicted),
+            Err(ProposeError::Refused(_)) => Err(Stop::Interrupted),
+        }
+    }
+
+    /// The adopted view, if the disk is still as it was.
+    fn view(&self) -> Result<Arc<View>, Stop> {
+        let view = self.control.node.disks.view()?;
+        let unchanged = view.disks.get(&self.disk).is_some_and(|disk| disk.since == self.since);
+        if unchanged { Ok(view) } else { Err(Stop::Interrupted) }
+    }
+
+    /// Asks every member. Returns `None` if one came or went meanwhile, and so was not heard.
+    async fn ask_all<T: serde::de::DeserializeOwned>(
+        &self,
+        view: &View,
+        request: MemberRequest,
+    ) -> Result<Option<Vec<T>>, Stop> {
+        let answers = self.control.node.ask_all(view, request).await?;
+        let same_members = self.view()?.members_since == view.members_since;
+        Ok(answers.into_iter().collect::<Option<_>>().filter(|_| same_members))
+    }
+
+    /// From the return on, every write to the disk's extents goes to the disk.
+    async fn gather_changes(&self) -> Result<Changes, Stop> {
+        loop {
+            let view = self.view()?;
+            let request = MemberRequest::Changes { disk: self.disk, since: self.since };
+            if let Some(answers) = self.ask_all::<Option<Changes>>(&view, request).await? {
+                let anywhere =
+                    view.disks[&self.disk].behind.is_some_and(|behind| behind.rolled_back);
+                let mut all = Changes { anywhere, ..Changes::default() };
+                for changes in answers {
+                    all.merge(&changes.ok_or(Stop::Interrupted)?);
+                }
+                return Ok(all);
+            }
+        }
+    }
+
+    async fn suspects(&self, changes: &Changes) -> Result<Vec<Suspect>, Stop> {
+        let Control { node, changing, .. } = self.control;
+        // Extents that were zeroed without the disk are in the catalog once this lock is free.
+        drop(changing.lock().await);
+        let mut maps: Vec<Arc<FileMap>> = self.control.list();
+        maps.push(Arc::new(node.root.metadata_file()));
+        let everything = if changes.anywhere { node.disks.grain.whole_extent() } else { 0 };
+        let mut suspects = Vec::new();
+        for map in maps {
+            let found: Vec<_> = (map.extents.on_disk(self.disk))
+                .map(|(index, extent)| (index, extent, everything | changes.chunks.of(extent)))
+                .filter(|(_, _, chunks)| *chunks != 0)
+                .collect();
+            if !found.is_empty() {
+                let file = File::from_id(node, map.id).await?;
+                suspects.extend(found.into_iter().map(|(index, extent, chunks)| Suspect {
+                    file: file.clone(),
+                    index,
+                    extent,
+                    chunks,
+                    races: 0,
+                }));
+            }
+        }
+        Ok(suspects)
+    }
+
+    /// Leaves out the extents that were never written, which sparse disks know without reading.
+    async fn without_holes(&self, suspects: Vec<Suspect>) -> Result<VecDeque<Suspect>, Stop> {
+        let disks = &self.control.node.disks;
+        let unless_hole = |suspect: Suspect| async move {
+            self.view()?;
+            let Some(access) = suspect.file.access().await else { return Ok(None) };
+            let Some(mirrors) = self.mirrors(&suspect, &access.map) else { return Ok(None) };
+            drop(access);
+            let whole = suspect.chunks == disks.grain.whole_extent();
+            Ok((!whole || !disks.is_hole(&mirrors).await?).then_some(suspect))
+        };
+        let looked_at = stream::iter(suspects).map(unless_hole).buffered(WINDOW_EXTENTS);
+        looked_at.try_filter_map(|suspect| std::future::ready(Ok(suspect))).try_collect().await
+    }
+
+    /// The copies of a suspect, unless its file has lost it. The next owner zeroes it on all disks.
+    fn mirrors(&self, suspect: &Suspect, map: &FileMap) -> Option<crate::Mirrors> {
+        let mirrors =
+            (suspect.index < map.extents.len()).then(|| map.extents.mirrors(suspect.index))?;
+        mirrors.contains(&Location { disk: self.disk, extent: suspect.extent }).then_some(mirrors)
+    }
+
+    async fn copy_all(
+        &self,
+        mut suspects: VecDeque<Suspect>,
+        total_bytes: u64,
+    ) -> Result<(), Stop> {
+        let node = &self.control.node;
+        let mut left = self.bytes_in(&suspects);
+        while !suspects.is_empty() {
+            self.report(total_bytes - left, total_bytes);
+            let window = self.next_window(&mut suspects);
+            let (bytes, start) = (self.bytes_in(&window), node.runtime.now());
+            let raced = self.copy_window(window).await?;
+            left = left - bytes + self.bytes_in(&raced);
+            suspects.extend(raced);
+            let seconds = bytes as f64 / node.settings.resync_bytes_per_second as f64;
+            node.runtime.sleep_until(start + Duration::from_secs_f64(seconds)).await;
+        }
+        self.report(total_bytes, total_bytes);
+        Ok(())
+    }
+
+    /// Takes a batch of suspects that have lost equally many races.
+    fn next_window(&self, suspects: &mut VecDeque<Suspect>) -> Vec<Suspect> {
+        let node = &self.control.node;
+        let limit = node.settings.batch_extents as u64 * node.root.extent_size;
+        let mut window = Vec::from_iter(suspects.pop_front());
+        while window.len() < WINDOW_EXTENTS
+            && self.bytes_in(&window) < limit
+            && let Some(next) = suspects.pop_front_if(|next| next.races == window[0].races)
+        {
+            window.push(next);
+        }
+        window
+    }
+
+    /// Copies `window`, and returns the chunks of it that a write may have raced with.
+    async fn copy_window(&self, window: Vec<Suspect>) -> Result<Vec<Suspect>, Stop> {
+        let node = &self.control.node;
+        let (hold, priority) = match window[0].races.checked_sub(RACES_BEFORE_HOLD) {
+            None => (Duration::ZERO, Priority::Background),
+            Some(more) => {
+                (node.settings.resync_hold * (1 << more.min(HOLD_DOUBLINGS_MAX)), Priority::Read)
+            }
+        };
+        let (disk, watch, view) = (self.disk, WatchId(node.runtime.random()), self.view()?);
+        let mut chunks = Chunks::default();
+        chunks.add(window.iter().map(|suspect| (suspect.extent, suspect.chunks)));
+
+        let request = MemberRequest::Watch { disk, watch, chunks: chunks.clone(), hold };
+        self.ask_all::<()>(&view, request).await?;
+        let copies = join_all(window.iter().map(|suspect| self.copy(suspect, priority))).await;
+        let answers =
+            self.ask_all::<Option<Chunks>>(&view, MemberRequest::Unwatch { disk, watch }).await?;
+        copies.into_iter().collect::<Result<(), Stop>>()?;
+
+        let mut written = Chunks::default();
+        for answer in answers.unwrap_or_else(|| vec![None]) {
+            written.merge(answer.as_ref().unwrap_or(&chunks));
+        }
+        let raced = |suspect: Suspect| {
+            let chunks = suspect.chunks & written.of(suspect.extent);
+            (chunks != 0).then(|| Suspect { chunks, races: suspect.races + 1, ..suspect })
+        };
+        Ok(window
+            .into_iter()
+            .filter_map(raced)
+            .inspect(|_| node.runtime.probe("storage: a resync raced with a write"))
+            .collect())
+    }
+
+    /// Returns only once every write that it sent has ended, even if it fails.
+    async fn copy(&self, suspect: &Suspect, priority: Priority) -> Result<(), Stop> {
+        let disks = &self.control.node.disks;
+        // Like any other write, this one keeps the extent from going to another file.
+        let Some(access) = suspect.file.access().await else { return Ok(()) };
+        let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
+        let spans = disks.grain.pieces(suspect.chunks).into_iter();
+        let spans: Vec<Span> =
+            spans.map(|bytes| Span { mirrors: mirrors.clone(), bytes }).collect();
+        for copied in
+            join_all(spans.iter().map(|span| disks.copy_to(self.disk, span, priority))).await
+        {
+            if !copied? {
+                return Err(Stop::Interrupted);
+            }
+        }
+        Ok(())
+    }
+
+    fn bytes_in<'a>(&self, suspects: impl IntoIterator<Item = &'a Suspect>) -> u64 {
+        let grain = self.control.node.disks.grain;
+        suspects.into_iter().map(|suspect| grain.bytes_in(suspect.chunks)).sum()
+    }
+
+    fn report(&self, done_bytes: u64, total_bytes: u64) {
+        self.control.resyncs.lock().insert(self.disk, ResyncProgress { done_bytes, total_bytes });
+    }
+}

@@ -1,0 +1,264 @@
+//! Reading and writing files through cached maps.
+
+mod cache;
+mod plain;
+mod unstoppable;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_disk::{MAX_TRANSFER, Priority};
+use conclave_types::BLOCK_SIZE;
+use futures::future::try_join_all;
+use smallvec::SmallVec;
+use tokio::sync::RwLockReadGuard;
+
+use self::cache::CachedFile;
+pub(crate) use self::cache::MapCache;
+use self::unstoppable::unstoppable;
+use crate::Error;
+use crate::metadata::layout::METADATA_FILE;
+use crate::metadata::map::{FileId, FileMap, Kind};
+use crate::mirror::{Payload, Put, Span};
+use crate::node::Node;
+use crate::protocol::{ControlRequest, FileState};
+
+const BLOCK: u64 = BLOCK_SIZE as u64;
+
+/// One member's handle to a file. Cheap to clone.
+///
+/// I/O rides out the failure of disks, waiting if it must. It fails only if the request is wrong,
+/// if no copy can be read, or if this member has been evicted.
+#[derive(Clone)]
+pub struct File {
+    node: Arc<Node>,
+    cached: Arc<CachedFile>,
+}
+
+/// The same bytes, read from each of their copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Copies {
+    /// At least one.
+    pub current: Vec<Bytes>,
+    /// Whether every copy could be read.
+    pub complete: bool,
+}
+
+impl Copies {
+    /// Whether all copies are known to be equal. Whoever tidies up after a dead writer must write
+    /// the bytes again unless they are: a copy that is away may hold what the others never got, and
+    /// only a write tells its resync to look there.
+    pub fn agree(&self) -> bool {
+        self.complete && self.current.iter().all(|copy| *copy == self.current[0])
+    }
+}
+
+/// A map whose extents cannot be given to another file while this lives.
+pub(crate) struct Access<'a> {
+    pub map: Arc<FileMap>,
+    extent_size: u64,
+    _gate: RwLockReadGuard<'a, ()>,
+}
+
+impl Access<'_> {
+    /// Where some whole blocks of the file are.
+    pub fn spans(&self, blocks: Range<u64>) -> SmallVec<[Span; 1]> {
+        let mut spans = SmallVec::new();
+        let mut offset = blocks.start;
+        while offset < blocks.end {
+            let start = offset % self.extent_size;
+            let length =
+                (blocks.end - offset).min(self.extent_size - start).min(MAX_TRANSFER as u64);
+            let mirrors = self.map.extents.mirrors(offset / self.extent_size);
+            spans.push(Span { mirrors, bytes: start..start + length });
+            offset += length;
+        }
+        spans
+    }
+}
+
+/// The whole blocks that `bytes` touch.
+pub(crate) fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start - bytes.start % BLOCK..bytes.end.next_multiple_of(BLOCK)
+}
+
+impl File {
+    pub(crate) async fn from_state(node: &Arc<Node>, mut state: FileState) -> Result<Self, Error> {
+        loop {
+            if let Some(cached) = node.maps.insert(&state) {
+                return Ok(Self { node: node.clone(), cached });
+            }
+            node.runtime.probe("storage: a map arrived too late to be trusted");
+            state = node.ask_control(ControlRequest::FindId(state.id)).await?;
+        }
+    }
+
+    /// The file with its latest map. It may have been deleted.
+    pub(crate) async fn from_id(node: &Arc<Node>, id: FileId) -> Result<Self, Error> {
+        if id == METADATA_FILE {
+            return Ok(Self::metadata(node));
+        }
+        Self::from_state(node, node.ask_control(ControlRequest::FindId(id)).await?).await
+    }
+
+    pub(crate) fn metadata(node: &Arc<Node>) -> Self {
+        Self { node: node.clone(), cached: node.maps.metadata_file() }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.cached.name
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.cached.kind
+    }
+
+    /// The size as this member last heard it, and zero once the file is deleted. News that another
+    /// member has extended the file takes a moment to arrive; I/O does not depend on it.
+    pub fn size(&self) -> u64 {
+        self.cached.map().map_or(0, |map| map.size)
+    }
+
+    /// Asks the control node for the size.
+    pub async fn refresh(&self) -> Result<u64, Error> {
+        let state = self.node.ask_control(ControlRequest::FindId(self.cached.id)).await?;
+        self.node.maps.update(&state);
+        self.cached.map().map(|map| map.size).ok_or_else(|| self.not_found())
+    }
+
+    /// Reads `length` bytes. They may share their memory with other reads, so copy what is kept.
+    pub async fn read(
+        &self,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> Result<Bytes, Error> {
+        let access = self.access_to(offset, length).await?;
+        let blocks = blocks_of(&(offset..offset + length as u64));
+        let data = self.read_blocks(&access, blocks, priority).await?;
+        let skipped = (offset % BLOCK) as usize;
+        Ok(if data.len() == length { data } else { data.slice(skipped..skipped + length) })
+    }
+
+    async fn read_blocks(
+        &self,
+        access: &Access<'_>,
+        blocks: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, Error> {
+        match &access.spans(blocks)[..] {
+            [span] => self.node.disks.read(span, priority).await,
+            spans => {
+                let reads = spans.iter().map(|span| self.node.disks.read(span, priority));
+                Ok(try_join_all(reads).await?.concat().into())
+            }
+        }
+    }
+
+    /// Reads `length` bytes, a whole number of blocks, from every copy that is online.
+    ///
+    /// Where the range spans extents, entry `i` joins the `i`-th online copy of each, or the last
+    /// if it has fewer.
+    pub async fn read_copies(
+        &self,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> Result<Copies, Error> {
+        self.require_blocks(offset, length)?;
+        let access = self.access_to(offset, length).await?;
+        let spans = access.spans(offset..offset + length as u64);
+        let mut pieces = self.node.disks.read_copies(&spans, priority).await?;
+        if pieces.len() == 1 {
+            return Ok(pieces.remove(0));
+        }
+        let joined = |index: usize| {
+            let nearest =
+                |piece: &Copies| piece.current[index.min(piece.current.len() - 1)].clone();
+            Bytes::from(pieces.iter().map(nearest).collect::<Vec<_>>().concat())
+        };
+        let count = pieces.iter().map(|piece| piece.current.len()).max().unwrap_or(1);
+        let complete = pieces.iter().all(|piece| piece.complete);
+        Ok(Copies { current: (0..count).map(joined).collect(), complete })
+    }
+
+    /// Writes `data` durably to every copy. Each block lands whole; a longer write may be torn by
+    /// the writer's death. Once polled, it runs to its end even if this future is dropped.
+    pub async fn write(&self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
+        let (file, runtime) = (self.clone(), &self.node.runtime);
+        match self.cached.kind {
+            Kind::Database => unstoppable(runtime, file.write_blocks(offset, data, priority)).await,
+            Kind::Plain => unstoppable(runtime, file.write_plain(offset, data, priority)).await,
+        }
+    }
+
+    async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
+        let access = self.access_to(offset, data.len()).await?;
+        let mut puts = SmallVec::<[Put; 3]>::new();
+        self.for_each_put(&access, offset, data, |_, put| puts.push(put));
+        self.node.disks.write(&puts, priority).await
+    }
+
+    /// Lists what writing some whole blocks takes, with the place of each copy among its mirrors.
+    fn for_each_put(
+        &self,
+        access: &Access<'_>,
+        offset: u64,
+        mut data: Bytes,
+        mut each: impl FnMut(usize, Put),
+    ) {
+        for span in access.spans(offset..offset + data.len() as u64) {
+            let puts = self.node.disks.puts(&span, Payload::Data(data.split_to(span.len())));
+            puts.enumerate().for_each(|(place, put)| each(place, put));
+        }
+    }
+
+    /// The cached map, unless the file has been deleted.
+    pub(crate) async fn access(&self) -> Option<Access<'_>> {
+        let gate = self.cached.gate.read().await;
+        Some(Access {
+            map: self.cached.map()?,
+            extent_size: self.node.root.extent_size,
+            _gate: gate,
+        })
+    }
+
+    /// A map that has these bytes in it. The control node is asked only if the cached one has not.
+    async fn access_to(&self, offset: u64, length: usize) -> Result<Access<'_>, Error> {
+        if self.cached.kind == Kind::Database {
+            self.require_blocks(offset, length)?;
+        }
+        let (length, mut refreshed) = (length as u64, false);
+        loop {
+            let access = self.access().await.ok_or_else(|| self.not_found())?;
+            let size = access.map.size;
+            if offset.checked_add(length).is_some_and(|end| end <= size) {
+                return Ok(access);
+            }
+            if refreshed {
+                return Err(Error::PastEnd { name: self.name().to_owned(), offset, length, size });
+            }
+            drop(access);
+            self.refresh().await?;
+            refreshed = true;
+        }
+    }
+
+    fn require_blocks(&self, offset: u64, length: usize) -> Result<(), Error> {
+        match offset.is_multiple_of(BLOCK) && length.is_multiple_of(BLOCK_SIZE) {
+            true => Ok(()),
+            false => Err(Error::Unaligned(self.name().to_owned())),
+        }
+    }
+
+    fn not_found(&self) -> Error {
+        Error::NotFound(self.name().to_owned())
+    }
+}
+
+impl std::fmt::Debug for File {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("File").field(&self.name()).finish()
+    }
+}

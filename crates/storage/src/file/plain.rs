@@ -1,0 +1,151 @@
+//! Writing plain files: any bytes, from any member, with mirrors that end up equal whatever happens.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use conclave_disk::Priority;
+
+use super::{Access, BLOCK, File, blocks_of, unstoppable};
+use crate::metadata::catalog::Intent;
+use crate::mirror::{Payload, Put};
+use crate::protocol::ControlRequest;
+use crate::{Copies, Error};
+
+/// How much of a dead writer's range is made equal at a time.
+const REPAIR_STEP: usize = 4 << 20;
+
+impl File {
+    pub(super) async fn write_plain(
+        self,
+        offset: u64,
+        data: Bytes,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        drop(self.access_to(offset, data.len()).await?);
+        if data.is_empty() {
+            return Ok(());
+        }
+        let blocks = blocks_of(&(offset..offset + data.len() as u64));
+        self.in_turn(blocks, async {
+            let access = self.access_to(offset, data.len()).await?;
+            self.overwrite(&access, offset, data, priority).await
+        })
+        .await
+    }
+
+    /// Runs `work` while no other member writes `blocks`. If this member dies meanwhile, the control
+    /// node makes their copies equal. This future must not be dropped, or the turn never ends.
+    async fn in_turn<T>(
+        &self,
+        blocks: Range<u64>,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let node = &self.node;
+        let _room = node.plain_writes.acquire().await.expect("it is never closed");
+        let request = node.open_request();
+        let intent = Intent { request: request.id, file: self.cached.id, bytes: blocks };
+        node.ask_control::<()>(ControlRequest::BeginWrite(intent)).await?;
+        let outcome = work.await;
+        // There is no log to redo this write from, should a disk be rolled back to before it.
+        node.stamps.raise().await?;
+        node.ask_control::<()>(ControlRequest::EndWrite(request.id)).await?;
+        outcome
+    }
+
+    /// Writes `data`, keeping the rest of its first and last block, to one copy after another. The
+    /// copy that is read comes last, so whatever a reader has seen survives the loss of that copy.
+    async fn overwrite(
+        &self,
+        access: &Access<'_>,
+        offset: u64,
+        mut data: Bytes,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        let bytes = offset..offset + data.len() as u64;
+        let blocks = blocks_of(&bytes);
+        if blocks != bytes {
+            let first = self.read_blocks(access, blocks.start..blocks.start + BLOCK, priority);
+            let last = self.read_blocks(access, blocks.end - BLOCK..blocks.end, priority);
+            let (first, last) = futures::future::try_join(first, last).await?;
+            let before = &first[..(bytes.start - blocks.start) as usize];
+            let after = &last[(BLOCK - (blocks.end - bytes.end)) as usize..];
+            data = [before, &data, after].concat().into();
+        }
+        let mut steps = vec![Vec::new(); usize::from(access.map.options.copies)];
+        self.for_each_put(access, blocks.start, data, |place, put| steps[place].push(put));
+        steps.reverse();
+        self.node.disks.write_in_steps(&steps, priority).await
+    }
+
+    /// Makes all copies of `blocks` equal to the one that is read. The turn must be a dead member's.
+    pub(crate) async fn make_equal(&self, blocks: Range<u64>) -> Result<(), Error> {
+        for start in blocks.clone().step_by(REPAIR_STEP) {
+            let Some(access) = self.access().await else { break };
+            let end = blocks.end.min(start + REPAIR_STEP as u64);
+            let end = end.min(access.map.size.next_multiple_of(BLOCK));
+            if start < end {
+                let data = self.read_blocks(&access, start..end, Priority::Read).await?;
+                self.overwrite(&access, start, data, Priority::Read).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Zeroes the last extent from the end of the file on, for when the file grows again.
+    pub(crate) async fn clear_tail(&self) -> Result<(), Error> {
+        let size = self.size();
+        let last_block = blocks_of(&(size..size));
+        if !last_block.is_empty() {
+            let clear = async {
+                let access = self.access_to(size, 0).await?;
+                let zeros = vec![0; (last_block.end - size) as usize];
+                self.overwrite(&access, size, zeros.into(), Priority::Read).await
+            };
+            self.in_turn(last_block.clone(), clear).await?;
+        }
+        let Some(access) = self.access().await else { return Ok(()) };
+        let disks = &self.node.disks;
+        let spans = access.spans(last_block.end..size.next_multiple_of(access.extent_size));
+        let puts =
+            spans.iter().flat_map(|span| disks.puts(span, Payload::Zeros(span.len() as u64)));
+        disks.write(&puts.collect::<Vec<Put>>(), Priority::Read).await
+    }
+
+    /// Whether the online copies of some `blocks` of one span differ, and not just because a write
+    /// is under way. With `repair` they are then made equal: to the majority if there is one, and
+    /// else to the copy that is read, since plain files have no checksums to say which is right.
+    pub(crate) async fn differs(&self, blocks: Range<u64>, repair: bool) -> Result<bool, Error> {
+        if self.verdict(&blocks).await?.is_none() {
+            return Ok(false);
+        }
+        let file = self.clone();
+        let look_again = async move {
+            let look = async {
+                let Some(right) = file.verdict(&blocks).await? else { return Ok(false) };
+                if repair {
+                    let access = file.access().await.ok_or_else(|| file.not_found())?;
+                    // The file may have shrunk since the look.
+                    let kept = access.map.size.next_multiple_of(BLOCK).saturating_sub(blocks.start);
+                    let right = right.slice(..right.len().min(kept as usize));
+                    file.overwrite(&access, blocks.start, right, Priority::Read).await?;
+                }
+                Ok(true)
+            };
+            file.in_turn(blocks.clone(), look).await
+        };
+        unstoppable(&self.node.runtime, look_again).await
+    }
+
+    /// What the copies of `blocks` should hold, if they differ.
+    async fn verdict(&self, blocks: &Range<u64>) -> Result<Option<Bytes>, Error> {
+        let Some(access) = self.access().await else { return Ok(None) };
+        let end = blocks.end.min(access.map.size.next_multiple_of(BLOCK));
+        let spans = access.spans(blocks.start..end);
+        let copies = self.node.disks.read_copies(&spans, Priority::Background).await?;
+        Ok(copies.first().and_then(|Copies { current, .. }| match &current[..] {
+            [first, others @ ..] if others.iter().all(|other| other == first) => None,
+            [_, second, third] if second == third => Some(second.clone()),
+            _ => current.first().cloned(),
+        }))
+    }
+}

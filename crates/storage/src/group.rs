@@ -1,0 +1,133 @@
+//! The disk group as a whole: making it, opening it, and changing its list of files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_cluster::{Change, Membership, ProposeError};
+use conclave_runtime::Runtime;
+
+use crate::control::Log;
+use crate::metadata::layout::{Geometry, Root};
+use crate::node::Node;
+use crate::protocol::{ControlRequest, FileChange, FileState};
+use crate::{CheckReport, Error, File, FileMap, Options, Settings, Status, check, service};
+
+/// Makes an empty disk group of the cluster's disks, and opens it. No other member may exist yet.
+pub async fn format(
+    runtime: &Runtime,
+    membership: &Membership,
+    settings: Settings,
+) -> Result<DiskGroup, Error> {
+    let view = membership.view();
+    if !view.storage_root.is_empty() {
+        return Err(Error::CannotFormat("it has been formatted already".to_owned()));
+    }
+    let mut geometry = Geometry::of(&view, settings.extent_size);
+    geometry.pairs = geometry.choose_pairs();
+    let root = Root::plan(&geometry, &settings, runtime.random() as u32)?;
+    propose(membership, Change::SetMirrorSets(geometry.pairs.iter().map(Vec::from).collect()))
+        .await?;
+
+    let new = root.encode().into();
+    let node = Node::start(runtime, membership, settings, root)?;
+    service::start(&node);
+    Log::format(&node).await?;
+    // The root comes last: whoever finds it also finds a checkpoint.
+    propose(membership, Change::SetStorageRoot { expected: Bytes::new(), new }).await?;
+    Ok(DiskGroup { node })
+}
+
+async fn propose(membership: &Membership, change: Change) -> Result<(), Error> {
+    match membership.propose(change).await {
+        Ok(_) => Ok(()),
+        Err(ProposeError::Evicted(_)) => Err(Error::Evicted),
+        Err(refused) => Err(Error::CannotFormat(refused.to_string())),
+    }
+}
+
+/// One member's handle to the files of the cluster. Cheap to clone.
+///
+/// Its methods ask the control node, and wait while a new one takes over. Each change happens once,
+/// entirely or not at all.
+#[derive(Clone)]
+pub struct DiskGroup {
+    node: Arc<Node>,
+}
+
+impl DiskGroup {
+    /// Opens the disk group. Every member must, once, and soon after it joins: the others need its
+    /// answers to shrink a file or to give up a disk.
+    pub async fn open(
+        runtime: &Runtime,
+        membership: &Membership,
+        settings: Settings,
+    ) -> Result<Self, Error> {
+        let root = Root::decode(&membership.view().storage_root)?;
+        let group = Self { node: Node::start(runtime, membership, settings, root)? };
+        service::start(&group.node);
+        // Damaged metadata is reported here rather than by the first use.
+        group.status().await?;
+        Ok(group)
+    }
+
+    /// The unit in which files are given space.
+    pub fn extent_size(&self) -> u64 {
+        self.node.root.extent_size
+    }
+
+    /// Makes a file of `size` zero bytes.
+    pub async fn create(&self, name: &str, size: u64, options: Options) -> Result<File, Error> {
+        let state = self.change(name, FileChange::Create { size, options }).await?;
+        File::from_state(&self.node, state).await
+    }
+
+    /// Grows a file to `size` with zeros. I/O to it goes on meanwhile.
+    pub async fn extend(&self, name: &str, size: u64) -> Result<(), Error> {
+        self.change(name, FileChange::Extend { size }).await.map(drop)
+    }
+
+    /// Shrinks a file to `size`. On return the space is free, and no member can write to it.
+    pub async fn truncate(&self, name: &str, size: u64) -> Result<(), Error> {
+        self.change(name, FileChange::Truncate { size }).await.map(drop)
+    }
+
+    /// Deletes a file. On return its space is free, and I/O to it fails on every member.
+    pub async fn delete(&self, name: &str) -> Result<(), Error> {
+        self.change(name, FileChange::Delete).await.map(drop)
+    }
+
+    async fn change(&self, name: &str, change: FileChange) -> Result<FileState, Error> {
+        let request = self.node.open_request();
+        let change = ControlRequest::Change { request: request.id, name: name.to_owned(), change };
+        let state = self.node.ask_control(change).await?;
+        self.node.maps.update(&state);
+        Ok(state)
+    }
+
+    /// Opens the file that now has this name. Keep the handle: I/O through it needs no other node.
+    pub async fn open_file(&self, name: &str) -> Result<File, Error> {
+        let state = self.node.ask_control(ControlRequest::FindName(name.to_owned())).await?;
+        File::from_state(&self.node, state).await
+    }
+
+    /// Every file, in the order of their names.
+    pub async fn list(&self) -> Result<Vec<Arc<FileMap>>, Error> {
+        self.node.ask_control(ControlRequest::List).await
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.node.ask_control(ControlRequest::Status).await
+    }
+
+    /// Verifies the metadata and the mirrors of plain files, while they stay in use.
+    pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {
+        check::run(&self.node, repair).await
+    }
+
+    /// From the return on, a disk that comes back without some write that ended before the call is
+    /// recognised as rolled back, even across a stop of the whole cluster. A log that could redo
+    /// such writes must be kept until then.
+    pub async fn raise_stamp(&self) -> Result<(), Error> {
+        self.node.stamps.raise().await
+    }
+}

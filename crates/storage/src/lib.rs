@@ -1,0 +1,55 @@
+//! The storage manager: growable, mirrored files on the cluster's shared disks.
+//!
+//! A file is a list of extents, each with copies on two or three disks. The control node alone
+//! changes those lists, one record at a time in a mirrored log (`control`). Every member caches
+//! them and does its own I/O (`file`, `mirror`), so reading and writing a [`Kind::Database`] file
+//! involves no other node.
+//!
+//! # Invariants
+//!
+//! 1. **An extent belongs to one file, is in quarantine, or is free.** Only the catalog is stored,
+//!    and free space is worked out from it, so nothing can leak. Each change is one record, which
+//!    takes effect once it is durable, and leaves a receipt for the request that may be sent again.
+//! 2. **No write lands in another file.** Truncating or deleting puts extents in quarantine. They
+//!    are freed only after each member has installed the shorter map and seen its earlier I/O to
+//!    the file end, or has been fenced. A write keeps its place at the file's gate until every disk
+//!    has answered, even if its caller gives up. Extents are zeroed before a file gets them.
+//! 3. **A finished write is durable on every copy that is not offline.** It skips an offline disk
+//!    only when every member has stopped reading that disk. The cluster service never takes the
+//!    last online disk of a mirror pair offline, and every extent's first two copies are on a pair.
+//! 4. **Only online disks are read, and a disk comes online only when it equals its mirrors.** Each
+//!    member remembers where it has written since it last raised the stamp, and a resync compares
+//!    those places. It compares everything if the disk is older than the stamp, or if a member has
+//!    left since, taking that memory along. A copy that a write may have raced with is done again.
+//! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads go to the
+//!    first online copy, which is written last. Writers log their intent with the control node,
+//!    which lets overlapping ones take turns, and makes a dead writer's copies equal in its turn.
+//! 6. **Two takeovers never disagree.** A new control node acts only once the old one is fenced.
+//!    It takes each frame of the log from any copy that has it whole, and writes what it took to
+//!    all copies before it answers anyone.
+//!
+//! None of this mentions a clock. What a member reads after its eviction may be stale, so a caller
+//! confirms its membership before it lets such data out.
+
+mod check;
+mod control;
+mod error;
+mod file;
+mod group;
+mod metadata;
+mod mirror;
+mod node;
+mod protocol;
+mod service;
+mod settings;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use check::{CheckReport, Problem};
+pub use conclave_disk::Priority;
+pub use error::Error;
+pub use file::{Copies, File};
+pub use group::{DiskGroup, format};
+pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options};
+pub use protocol::{DiskUsage, ResyncProgress, Status};
+pub use settings::Settings;

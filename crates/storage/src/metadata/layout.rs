@@ -1,0 +1,183 @@
+//! The shape of a disk group: which disks mirror each other, and where its metadata is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use conclave_cluster::View;
+use conclave_types::{BLOCK_SIZE, DiskId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::map::{ExtentMap, FileId, FileMap, Kind, Location, Options, Sequence};
+use super::space::Space;
+use crate::{Error, Settings};
+
+/// The version of every format of this crate: the root, the frames of the log and what they hold.
+const FORMAT_VERSION: u32 = 1;
+
+/// Leaves room for some hundreds of files even in the smallest disk group.
+const METADATA_SIZE_MIN: u64 = 256 << 10;
+
+/// Metadata gets one part in this many of all space, within its limits.
+const METADATA_SHARE: u64 = 1024;
+
+/// The file that holds the metadata log. It is in no catalog: the root describes it.
+pub(crate) const METADATA_FILE: FileId = FileId(0);
+
+/// What the storage manager keeps in the epoch record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Root {
+    pub extent_size: u64,
+    /// Drawn at format time. Every frame's checksum starts from it, so that nothing that the
+    /// disks held before can pass for metadata.
+    pub salt: u32,
+    pub metadata: ExtentMap,
+}
+
+impl Root {
+    /// Places the metadata on empty disks, with three copies if they allow it.
+    pub fn plan(geometry: &Geometry, settings: &Settings, salt: u32) -> Result<Self, Error> {
+        let extent_size = geometry.extent_size;
+        if !extent_size.is_power_of_two() || extent_size < BLOCK_SIZE as u64 {
+            return Err(Error::CannotFormat(format!("{extent_size} is not a valid extent size")));
+        }
+        let capacity: u64 = geometry.disks.values().map(|disk| u64::from(disk.extents)).sum();
+        let share = capacity * extent_size / METADATA_SHARE;
+        let size = share.min(settings.metadata_size_max).max(METADATA_SIZE_MIN);
+        let allocate = |copies| Space::default().plan(geometry, size.div_ceil(extent_size), copies);
+        Ok(Self { extent_size, salt, metadata: allocate(3).or_else(|_| allocate(2))? })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT_VERSION, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let damaged = |error| Error::Damaged(format!("the epoch record holds no root ({error})"));
+        match codec::decode_prefix(bytes).map_err(damaged)? {
+            (FORMAT_VERSION, rest) => codec::decode(rest).map_err(damaged),
+            (version, _) => Err(Error::Damaged(format!(
+                "it has format {version}, and this program knows only format {FORMAT_VERSION}"
+            ))),
+        }
+    }
+
+    pub fn metadata_file(&self) -> FileMap {
+        FileMap {
+            id: METADATA_FILE,
+            generation: Sequence(0),
+            name: "(metadata)".to_owned(),
+            options: Options { copies: self.metadata.mirrors(0).len() as u8, kind: Kind::Database },
+            size: self.metadata.len() * self.extent_size,
+            extents: self.metadata.clone(),
+        }
+    }
+}
+
+/// The disks as the allocator sees them. It is read afresh from the view for each allocation, so
+/// disks that join the group are used at once.
+#[derive(Clone, Debug)]
+pub(crate) struct Geometry {
+    pub extent_size: u64,
+    pub disks: BTreeMap<DiskId, DiskShape>,
+    /// The first two copies of every extent are on one of these.
+    pub pairs: Vec<[DiskId; 2]>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct DiskShape {
+    /// Equal for disks that may fail together.
+    pub failure_group: u16,
+    pub extents: u32,
+}
+
+impl Geometry {
+    pub fn of(view: &View, extent_size: u64) -> Self {
+        let shape = |disk: &conclave_cluster::Disk| DiskShape {
+            failure_group: disk.failure_group,
+            extents: u32::try_from(disk.capacity / extent_size).unwrap_or(u32::MAX),
+        };
+        Self {
+            extent_size,
+            disks: view.disks.iter().map(|(id, disk)| (*id, shape(disk))).collect(),
+            pairs: view.mirror_sets.iter().filter_map(|set| set[..].try_into().ok()).collect(),
+        }
+    }
+
+    pub fn fail_together(&self, one: DiskId, other: DiskId) -> bool {
+        self.disks[&one].failure_group == self.disks[&other].failure_group
+    }
+
+    /// Whether every extent has its copies in different failure groups, and two of them on a pair.
+    pub fn is_safe(&self, extents: &ExtentMap) -> bool {
+        extents.lanes().all(|lane| {
+            let group = |copy: &Location| Some(self.disks.get(&copy.disk)?.failure_group);
+            let groups: BTreeSet<u16> = lane.iter().filter_map(group).collect();
+            groups.len() == lane.len() && self.pairs.contains(&[lane[0].disk, lane[1].disk])
+        })
+    }
+
+    /// Gives every disk a partner in another failure group, and only one where the numbers allow:
+    /// the fewer pairs there are, the less likely two failed disks are to be one of them.
+    pub fn choose_pairs(&self) -> Vec<[DiskId; 2]> {
+        let mut disks: Vec<DiskId> = self.disks.keys().copied().collect();
+        disks.sort_by_key(|disk| self.disks[disk].failure_group);
+        // Disks half the list apart differ in failure group unless one group is the majority.
+        let (front, back) = disks.split_at(disks.len().div_ceil(2));
+        let mut pairs: Vec<[DiskId; 2]> = (front.iter().zip(back))
+            .filter(|(one, other)| !self.fail_together(**one, **other))
+            .map(|(one, other)| [*one, *other])
+            .collect();
+        disks.retain(|disk| !pairs.as_flattened().contains(disk));
+        // A disk left over shares the disks of some pair, so that three disks fill evenly.
+        for (single, pair) in disks.into_iter().zip(pairs.clone().into_iter().cycle()) {
+            let partners = pair.into_iter().filter(|disk| !self.fail_together(single, *disk));
+            pairs.extend(partners.map(|partner| [single, partner]));
+        }
+        pairs
+    }
+
+    /// Paired disks of `extents` each, one for each entry of `failure_groups`.
+    #[cfg(test)]
+    pub fn example(failure_groups: &[u16], extents: u32) -> Self {
+        let shapes =
+            failure_groups.iter().map(|&failure_group| DiskShape { failure_group, extents });
+        let disks = (1..).map(DiskId).zip(shapes).collect();
+        let unpaired = Self { extent_size: BLOCK_SIZE as u64, disks, pairs: Vec::new() };
+        Self { pairs: unpaired.choose_pairs(), ..unpaired }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_disk_gets_a_partner_in_another_failure_group(
+            groups in prop::collection::vec(0..4_u16, 2..12),
+        ) {
+            prop_assume!(groups.iter().any(|group| *group != groups[0]));
+            let geometry = Geometry::example(&groups, 1);
+            let pairs = &geometry.pairs;
+            prop_assert!(pairs.iter().all(|[one, other]| !geometry.fail_together(*one, *other)));
+            prop_assert!(geometry.disks.keys().all(|disk| pairs.as_flattened().contains(disk)));
+        }
+    }
+
+    #[test]
+    fn an_even_spread_of_disks_gives_each_one_partner() {
+        let groups: Vec<u16> = (0..24).map(|disk| disk % 3).collect();
+        assert_eq!(Geometry::example(&groups, 1).pairs.len(), 12);
+    }
+
+    #[test]
+    fn a_root_of_another_format_is_refused() {
+        let geometry = Geometry::example(&[0, 1, 2], 1000);
+        let root = Root::plan(&geometry, &Settings::default(), 7).unwrap();
+        let mut bytes = root.encode();
+        assert_eq!(Root::decode(&bytes), Ok(root));
+        bytes[0] += 1;
+        assert!(Root::decode(&bytes).unwrap_err().to_string().contains("format 2"));
+    }
+}

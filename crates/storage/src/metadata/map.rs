@@ -1,0 +1,248 @@
+//! Where a file's extents are.
+//!
+//! A map lists stripes, not extents, so its size follows the number of times the file grew and
+//! not the size of the file: 12 TB allocated at once take a few hundred bytes.
+
+use std::ops::Range;
+
+use conclave_types::{DiskId, number_type};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+number_type! {
+    /// Names a file for life. It is never used for another.
+    FileId(u64)
+}
+
+number_type! {
+    /// Counts the records ever applied to the catalog.
+    Sequence(u64)
+}
+
+/// One copy of one extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub disk: DiskId,
+    /// Counts extents from the start of the disk's data.
+    pub extent: u32,
+}
+
+/// The copies of one extent. Reads go to the first that is online.
+pub type Mirrors = SmallVec<[Location; 3]>;
+
+/// Neighbouring extents of one disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub disk: DiskId,
+    pub extents: Range<u32>,
+}
+
+/// Who keeps a file's mirrors equal when a writer dies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    /// The storage manager does. Any member may write any bytes at any time.
+    Plain,
+    /// The file's owner does, and also keeps two writes of one block apart. In return a write
+    /// costs only its own I/O. Offsets and sizes are whole blocks.
+    Database,
+}
+
+/// How a file is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Options {
+    /// 2 or 3, each in a different failure group.
+    pub copies: u8,
+    pub kind: Kind,
+}
+
+impl Options {
+    /// A plain file with two copies.
+    pub const fn plain() -> Self {
+        Self { copies: 2, kind: Kind::Plain }
+    }
+
+    /// A database file with two copies.
+    pub const fn database() -> Self {
+        Self { copies: 2, kind: Kind::Database }
+    }
+}
+
+/// Everything about one file, at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileMap {
+    pub(crate) id: FileId,
+    /// The record that last changed the file.
+    pub(crate) generation: Sequence,
+    pub name: String,
+    pub options: Options,
+    pub size: u64,
+    pub(crate) extents: ExtentMap,
+}
+
+impl FileMap {
+    /// The copies of each of the file's extents, in order.
+    pub fn extents(&self) -> impl Iterator<Item = Mirrors> {
+        (0..self.extents.len()).map(|index| self.extents.mirrors(index))
+    }
+}
+
+/// The extents of a file, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ExtentMap {
+    stripes: Vec<Stripe>,
+}
+
+/// Extents dealt out in turn to some lanes, each of which is a run of extents on each of its disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stripe {
+    /// Which of the file's extents these are.
+    indexes: Range<u64>,
+    /// Where each lane starts.
+    lanes: Vec<Mirrors>,
+}
+
+impl Stripe {
+    /// How many of the extents before the file's extent `index` fall in `lane`.
+    fn rows_before(&self, index: u64, lane: usize) -> u32 {
+        let dealt = index.clamp(self.indexes.start, self.indexes.end) - self.indexes.start;
+        let rows = dealt.saturating_sub(lane as u64).div_ceil(self.lanes.len() as u64);
+        u32::try_from(rows).expect("a lane fits on its disk")
+    }
+}
+
+impl ExtentMap {
+    pub fn len(&self) -> u64 {
+        self.stripes.last().map_or(0, |stripe| stripe.indexes.end)
+    }
+
+    /// The copies of extent `index`, which must exist.
+    pub fn mirrors(&self, index: u64) -> Mirrors {
+        let stripe = &self.stripes[self.stripe_of(index)];
+        let dealt = index - stripe.indexes.start;
+        let width = stripe.lanes.len() as u64;
+        let row = (dealt / width) as u32;
+        let mut mirrors: Mirrors = stripe.lanes[(dealt % width) as usize]
+            .iter()
+            .map(|start| Location { disk: start.disk, extent: start.extent + row })
+            .collect();
+        // The copies take turns at coming first, so that reads reach every disk.
+        let first = mirrors[0].extent as usize % mirrors.len();
+        mirrors.rotate_left(first);
+        mirrors
+    }
+
+    fn stripe_of(&self, index: u64) -> usize {
+        self.stripes.partition_point(|stripe| stripe.indexes.end <= index)
+    }
+
+    /// Adds `count` extents, dealt out in turn to the lanes that start at `lanes`.
+    pub fn push_stripe(&mut self, lanes: Vec<Mirrors>, count: u64) {
+        assert!(!lanes.is_empty() && count > 0, "a stripe holds something");
+        let start = self.len();
+        self.stripes.push(Stripe { indexes: start..start + count, lanes });
+    }
+
+    pub fn append(&mut self, more: &ExtentMap) {
+        for stripe in &more.stripes {
+            self.push_stripe(stripe.lanes.clone(), stripe.indexes.end - stripe.indexes.start);
+        }
+    }
+
+    /// Keeps the first `count` extents.
+    pub fn truncate(&mut self, count: u64) {
+        self.stripes.retain(|stripe| stripe.indexes.start < count);
+        if let Some(last) = self.stripes.last_mut() {
+            last.indexes.end = last.indexes.end.min(count);
+        }
+    }
+
+    /// The space taken by every copy of the extents from `index` on.
+    pub fn runs_from(&self, index: u64) -> Vec<Run> {
+        let mut runs = Vec::new();
+        for stripe in &self.stripes[self.stripe_of(index)..] {
+            for (lane, starts) in stripe.lanes.iter().enumerate() {
+                let rows = stripe.rows_before(index, lane)..stripe.rows_before(u64::MAX, lane);
+                runs.extend(starts.iter().filter(|_| !rows.is_empty()).map(|start| Run {
+                    disk: start.disk,
+                    extents: start.extent + rows.start..start.extent + rows.end,
+                }));
+            }
+        }
+        runs
+    }
+
+    /// The extents that have a copy on `disk`: the index of each in the file, and on the disk.
+    pub fn on_disk(&self, disk: DiskId) -> impl Iterator<Item = (u64, u32)> {
+        self.stripes.iter().flat_map(move |stripe| {
+            let width = stripe.lanes.len() as u64;
+            let lanes = stripe.lanes.iter().enumerate().filter_map(move |(lane, starts)| {
+                Some((lane, starts.iter().find(|start| start.disk == disk)?.extent))
+            });
+            lanes.flat_map(move |(lane, start)| {
+                let first = stripe.indexes.start + lane as u64;
+                (0..stripe.rows_before(u64::MAX, lane))
+                    .map(move |row| (first + u64::from(row) * width, start + row))
+            })
+        })
+    }
+
+    /// The disks of each lane: every way in which this file's copies are combined.
+    pub fn lanes(&self) -> impl Iterator<Item = &Mirrors> {
+        self.stripes.iter().flat_map(|stripe| &stripe.lanes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// A map whose lanes cannot overlap, since each starts 100 extents after the one before.
+    fn map_of(stripes: &[(u16, u64)]) -> ExtentMap {
+        let mut map = ExtentMap::default();
+        let mut extent = 0;
+        for &(width, count) in stripes {
+            let lane = |lane: u16| {
+                extent += 100;
+                [lane, lane + 1].map(|disk| Location { disk: DiskId(disk), extent })[..].into()
+            };
+            map.push_stripe((1..=width).map(lane).collect(), count);
+        }
+        map
+    }
+
+    proptest! {
+        #[test]
+        fn every_view_of_a_map_agrees_with_its_extents(
+            stripes in prop::collection::vec((1..5_u16, 1..40_u64), 1..5),
+            cut in 0..160_u64,
+        ) {
+            let map = map_of(&stripes);
+            let cut = cut.min(map.len());
+
+            let tail: BTreeSet<_> = (cut..map.len()).flat_map(|index| map.mirrors(index)).collect();
+            let in_runs: Vec<_> = map.runs_from(cut).into_iter()
+                .flat_map(|run| run.extents.map(move |extent| Location { disk: run.disk, extent }))
+                .collect();
+            prop_assert_eq!(in_runs.len() as u64, 2 * (map.len() - cut));
+            prop_assert_eq!(BTreeSet::from_iter(in_runs), tail);
+
+            let disk = DiskId(2);
+            let expected: BTreeSet<_> = (0..map.len())
+                .filter_map(|index| {
+                    Some((index, map.mirrors(index).iter().find(|copy| copy.disk == disk)?.extent))
+                })
+                .collect();
+            prop_assert_eq!(map.on_disk(disk).collect::<BTreeSet<_>>(), expected);
+
+            let mut head = map.clone();
+            head.truncate(cut);
+            prop_assert_eq!(head.len(), cut);
+            prop_assert!((0..cut).all(|index| head.mirrors(index) == map.mirrors(index)));
+        }
+    }
+}

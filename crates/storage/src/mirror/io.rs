@@ -1,0 +1,279 @@
+//! Reading one copy and writing all of them, for as long as it takes.
+//!
+//! Nothing here times out. A request to a dead disk ends when the disk is taken offline, which
+//! closes its client; it is then tried again by the new routes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_cluster::Change;
+use conclave_disk::{DataClient, Error as DiskError, Pending, Priority};
+use conclave_runtime::Durability;
+use conclave_types::DiskId;
+use smallvec::SmallVec;
+
+use super::Disks;
+use super::routes::Routes;
+use super::tracker::Ticket;
+use crate::metadata::map::{Location, Mirrors};
+use crate::{Copies, Error};
+
+/// How long to wait when a disk's client has no room for another request.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(5);
+
+/// Whole blocks of one extent, no more than one request can carry.
+#[derive(Clone, Debug)]
+pub(crate) struct Span {
+    pub mirrors: Mirrors,
+    /// Counts from the start of the extent.
+    pub bytes: Range<u64>,
+}
+
+impl Span {
+    pub fn len(&self) -> usize {
+        (self.bytes.end - self.bytes.start) as usize
+    }
+}
+
+/// A write to one disk.
+#[derive(Clone, Debug)]
+pub(crate) struct Put {
+    pub disk: DiskId,
+    pub offset: u64,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Payload {
+    Data(Bytes),
+    Zeros(u64),
+}
+
+impl Put {
+    fn bytes(&self) -> Range<u64> {
+        match &self.payload {
+            Payload::Data(data) => self.offset..self.offset + data.len() as u64,
+            Payload::Zeros(length) => self.offset..self.offset + length,
+        }
+    }
+
+    fn send(&self, client: &DataClient, priority: Priority) -> Pending<()> {
+        match &self.payload {
+            Payload::Data(data) => {
+                client.write(self.offset, data.clone(), Durability::Durable, priority)
+            }
+            Payload::Zeros(length) => client.zero(self.offset, *length, priority),
+        }
+    }
+}
+
+/// Room for one write to a file without allocating.
+type Few<T> = SmallVec<[T; 3]>;
+
+impl Disks {
+    /// Where on its disk byte `within` of a copy is.
+    pub fn offset(&self, copy: Location, within: u64) -> u64 {
+        u64::from(copy.extent) * self.grain.extent_size + within
+    }
+
+    /// The puts that write `payload` to each copy of `span`, in the order of its mirrors.
+    pub fn puts<'a>(&'a self, span: &'a Span, payload: Payload) -> impl Iterator<Item = Put> + 'a {
+        span.mirrors.iter().map(move |copy| Put {
+            disk: copy.disk,
+            offset: self.offset(*copy, span.bytes.start),
+            payload: payload.clone(),
+        })
+    }
+
+    /// Reads the first copy that is online.
+    pub async fn read(&self, span: &Span, priority: Priority) -> Result<Bytes, Error> {
+        'again: loop {
+            let routes = self.routes()?;
+            let mut unreadable = false;
+            for copy in &span.mirrors {
+                let Some(client) = routes.online(copy.disk) else { continue };
+                match client.read(self.offset(*copy, span.bytes.start), span.len(), priority).await
+                {
+                    Ok(data) => return Ok(data),
+                    Err(DiskError::Device(_)) => {
+                        self.distrust(&routes, client);
+                        unreadable = true;
+                    }
+                    Err(error) => {
+                        self.runtime.probe("storage: a read had to be sent again");
+                        self.before_retry(&routes, Some(error)).await?;
+                        continue 'again;
+                    }
+                }
+            }
+            if unreadable {
+                return Err(Error::Unreadable);
+            }
+            self.before_retry(&routes, None).await?;
+        }
+    }
+
+    /// Reads every copy that is online, of all `spans` by the same routes.
+    pub async fn read_copies(
+        &self,
+        spans: &[Span],
+        priority: Priority,
+    ) -> Result<Vec<Copies>, Error> {
+        'again: loop {
+            let routes = self.routes()?;
+            let send = |span: &Span| -> Few<_> {
+                let read = |copy: &Location| {
+                    let (client, offset) =
+                        (routes.online(copy.disk)?, self.offset(*copy, span.bytes.start));
+                    Some((client, client.read(offset, span.len(), priority)))
+                };
+                span.mirrors.iter().filter_map(read).collect()
+            };
+            let mut all = Vec::new();
+            for (span, reads) in spans.iter().zip(spans.iter().map(send).collect::<Vec<_>>()) {
+                let mut current = Vec::new();
+                for (client, read) in reads {
+                    match read.await {
+                        Ok(data) => current.push(data),
+                        Err(DiskError::Device(_)) => self.distrust(&routes, client),
+                        Err(error) => {
+                            self.before_retry(&routes, Some(error)).await?;
+                            continue 'again;
+                        }
+                    }
+                }
+                if current.is_empty() {
+                    return Err(Error::Unreadable);
+                }
+                all.push(Copies { complete: current.len() == span.mirrors.len(), current });
+            }
+            return Ok(all);
+        }
+    }
+
+    /// Makes all of `puts` durable on every disk that is not offline.
+    pub async fn write(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
+        let _tickets = self.track(puts).await?;
+        self.send(puts, priority).await
+    }
+
+    /// Like [`Disks::write`], but no step starts until the one before is durable.
+    pub async fn write_in_steps(
+        &self,
+        steps: &[Vec<Put>],
+        priority: Priority,
+    ) -> Result<(), Error> {
+        let _tickets = self.track(&steps.concat()).await?;
+        for step in steps {
+            self.send(step, priority).await?;
+        }
+        Ok(())
+    }
+
+    /// This comes before the look at the routes, so a resync waits for any write that skips a disk.
+    async fn track(&self, puts: &[Put]) -> Result<Few<Ticket>, Error> {
+        let mut tickets = Few::new();
+        for put in puts {
+            tickets.push(self.tracker(put.disk).await?.begin(&self.runtime, put.bytes()).await);
+        }
+        Ok(tickets)
+    }
+
+    async fn send(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
+        let mut unwritten: Few<&Put> = puts.iter().collect();
+        loop {
+            let routes = self.routes()?;
+            let mut sent = Few::new();
+            for put in std::mem::take(&mut unwritten) {
+                match routes.client(put.disk) {
+                    Some(client) => sent.push((put, client, put.send(client, priority))),
+                    None if routes.may_skip(put.disk) => {}
+                    None => unwritten.push(put),
+                }
+            }
+            let mut last_error = None;
+            for (put, client, write) in sent {
+                if let Err(error) = write.await {
+                    self.report_failed_write(&routes, client, &error);
+                    unwritten.push(put);
+                    last_error = Some(error);
+                }
+            }
+            if unwritten.is_empty() {
+                return Ok(());
+            }
+            self.runtime.probe("storage: a write waited for the routes to change");
+            self.before_retry(&routes, last_error).await?;
+        }
+    }
+
+    /// Waits until it is worth trying again what failed by `routes`. Every error but one ends with
+    /// a new view: the disk is taken offline or opened afresh, or this member is evicted.
+    async fn before_retry(
+        &self,
+        routes: &Arc<Routes>,
+        error: Option<DiskError>,
+    ) -> Result<(), Error> {
+        match error {
+            Some(DiskError::Overloaded) => self.runtime.sleep(OVERLOAD_PAUSE).await,
+            Some(DiskError::Invalid(problem)) => panic!("a disk refused a request: {problem}"),
+            _ => drop(self.routes_when(|now| !Arc::ptr_eq(now, routes)).await?),
+        }
+        Ok(())
+    }
+
+    fn report_failed_write(&self, routes: &Routes, client: &DataClient, error: &DiskError) {
+        if matches!(error, DiskError::Device(_) | DiskError::Full | DiskError::OutOfRange { .. }) {
+            let (disk, boot) = (client.disk(), client.boot());
+            self.complain(routes, disk, Change::DiskFailed { disk, boot });
+        }
+    }
+
+    /// A full resync rewrites whatever a disk cannot read, which is how bad sectors heal.
+    fn distrust(&self, routes: &Routes, client: &DataClient) {
+        let (disk, boot) = (client.disk(), client.boot());
+        self.complain(routes, disk, Change::Distrust { disk, boot });
+    }
+
+    /// Whether every copy of an extent that is not offline is known to be all zeros.
+    pub async fn is_hole(&self, mirrors: &Mirrors) -> Result<bool, Error> {
+        let routes = self.routes()?;
+        let ask = |copy: &Location| {
+            let (offset, length) = (self.offset(*copy, 0), self.grain.extent_size);
+            Some(routes.client(copy.disk)?.holds_data(offset, length, Priority::Background))
+        };
+        for answer in mirrors.iter().filter_map(ask).collect::<Few<_>>() {
+            if answer.await != Ok(false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Makes the copy of `span` on `disk` equal to an online one, unless a write races with that.
+    /// Returns whether it could: one attempt is made, and the disk may be gone again.
+    pub async fn copy_to(
+        &self,
+        disk: DiskId,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        let routes = self.routes()?;
+        let Some(client) = routes.client(disk) else { return Ok(false) };
+        let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
+        let offset = self.offset(*copy, span.bytes.start);
+        let found = client.read(offset, span.len(), priority);
+        let wanted = self.read(span, priority).await?;
+        if found.await.is_ok_and(|found| found == wanted) {
+            return Ok(true);
+        }
+        let payload = match wanted.iter().all(|byte| *byte == 0) {
+            true => Payload::Zeros(wanted.len() as u64),
+            false => Payload::Data(wanted),
+        };
+        let written = Put { disk, offset, payload }.send(client, priority).await;
+        Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+    }
+}

@@ -1,0 +1,14 @@
+//! One member's I/O to the disks: which copies a read or a write goes to as disks come and go, and
+//! the memory of what a returning disk may lack. It knows extents, but not files.
+
+mod chunks;
+mod io;
+mod routes;
+mod stamps;
+mod tracker;
+
+pub(crate) use chunks::{ChunkMask, Chunks, Grain};
+pub(crate) use io::{Payload, Put, Span};
+pub(crate) use routes::Disks;
+pub(crate) use stamps::Stamps;
+pub(crate) use tracker::Changes;

@@ -1,0 +1,246 @@
+//! Following the cluster's views: a client for each disk that is in the group, and the moment from
+//! which a write may skip one that is not.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::{Change, Disk, DiskState, Membership, View};
+use conclave_disk::{DataClient, Endpoint};
+use conclave_runtime::{Runtime, Watched};
+use conclave_types::{DiskId, Epoch, Member, NodeId};
+use tokio::sync::Semaphore;
+
+use super::tracker::Tracker;
+use super::{Changes, Grain};
+use crate::{Error, Settings};
+
+/// How often disks are looked at for silence, and at most reported.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// All disks, as this member uses them.
+pub(crate) struct Disks {
+    pub(super) runtime: Runtime,
+    membership: Membership,
+    settings: Settings,
+    pub grain: Grain,
+    state: Watched<State>,
+}
+
+struct State {
+    /// `None` once this member has been evicted.
+    routes: Option<Arc<Routes>>,
+    /// The newest epoch that each node has said it has adopted, and in which of its lives.
+    adopted: BTreeMap<NodeId, (Member, Epoch)>,
+}
+
+/// Where I/O goes, at one moment.
+#[derive(Clone)]
+pub(super) struct Routes {
+    pub view: Arc<View>,
+    pub links: BTreeMap<DiskId, Link>,
+    /// No member reads by an older view than this one.
+    adopted_by_all: Epoch,
+}
+
+#[derive(Clone)]
+pub(super) struct Link {
+    pub state: DiskState,
+    pub since: Epoch,
+    /// `None` while the disk is offline.
+    pub client: Option<DataClient>,
+    pub tracker: Tracker,
+    /// Lets one complaint about the disk through at a time.
+    complaints: Arc<Semaphore>,
+}
+
+impl Routes {
+    /// The client of `disk`, if it may be read.
+    pub fn online(&self, disk: DiskId) -> Option<&DataClient> {
+        self.client(disk).filter(|_| self.links[&disk].state == DiskState::Online)
+    }
+
+    /// The client of `disk`, if it must be written.
+    pub fn client(&self, disk: DiskId) -> Option<&DataClient> {
+        self.links.get(&disk)?.client.as_ref()
+    }
+
+    /// Whether a write may leave `disk` out: nobody can read the old data from it any more.
+    pub fn may_skip(&self, disk: DiskId) -> bool {
+        let given_up = |link: &Link| link.client.is_none() && link.since <= self.adopted_by_all;
+        self.links.get(&disk).is_some_and(given_up)
+    }
+}
+
+impl State {
+    /// Members admitted later start from a later view, so `adopted_by_all` never has to fall.
+    fn count_adoptions(&mut self) {
+        let Some(routes) = &mut self.routes else { return };
+        let adopted = |member: &Member| match self.adopted.get(&member.node) {
+            Some((life, epoch)) if life == member => *epoch,
+            _ => Epoch(0),
+        };
+        let by_all = routes.view.members.iter().map(adopted).fold(routes.view.epoch, Epoch::min);
+        if by_all > routes.adopted_by_all {
+            Arc::make_mut(routes).adopted_by_all = by_all;
+        }
+    }
+}
+
+impl Disks {
+    /// Knows no disk until it has adopted a view.
+    pub fn new(
+        runtime: &Runtime,
+        membership: &Membership,
+        settings: &Settings,
+        grain: Grain,
+    ) -> Self {
+        let (view, links) = (membership.view(), BTreeMap::new());
+        let routes = Some(Arc::new(Routes { view, links, adopted_by_all: Epoch(0) }));
+        Self {
+            runtime: runtime.clone(),
+            membership: membership.clone(),
+            settings: settings.clone(),
+            grain,
+            state: Watched::new(State { routes, adopted: BTreeMap::new() }),
+        }
+    }
+
+    /// Sends all later I/O by `view`. With `lose_track`, every disk may differ anywhere.
+    pub fn adopt(&self, view: Arc<View>, lose_track: bool) -> Result<(), Error> {
+        let old = self.routes()?;
+        let link = |(id, disk): (&DiskId, &Disk)| (*id, self.link(*id, disk, old.links.get(id)));
+        let links: BTreeMap<DiskId, Link> = view.disks.iter().map(link).collect();
+        for removed in old.links.iter().filter(|(id, _)| !links.contains_key(id)) {
+            removed.1.client.iter().for_each(DataClient::close);
+        }
+        if lose_track {
+            links.values().for_each(|link| link.tracker.lose_track());
+        }
+        self.state.update(|state| {
+            if let Some(routes) = &mut state.routes {
+                *routes = Arc::new(Routes { view, links, adopted_by_all: routes.adopted_by_all });
+            }
+            state.count_adoptions();
+        });
+        Ok(())
+    }
+
+    fn link(&self, id: DiskId, disk: &Disk, old: Option<&Link>) -> Link {
+        let in_group = disk.in_group();
+        let mut client = old.and_then(|old| old.client.clone());
+        // Closing fails the requests that wait for this disk, and they look for another way.
+        if let Some(outdated) = client.take_if(|client| !in_group || client.boot() != disk.boot) {
+            outdated.close();
+        }
+        let connect = || {
+            let Self { runtime, membership, settings, .. } = self;
+            let (credentials, endpoint) =
+                (membership.credentials(), Endpoint { disk: id, address: disk.address.clone() });
+            DataClient::new(
+                runtime,
+                credentials,
+                endpoint,
+                membership.me(),
+                disk.boot,
+                &settings.disk,
+            )
+        };
+        Link {
+            state: disk.state,
+            since: disk.since,
+            client: in_group.then(|| client.unwrap_or_else(connect)),
+            tracker: old.map_or_else(|| Tracker::new(self.grain), |old| old.tracker.clone()),
+            complaints: Arc::new(Semaphore::new(1)),
+        }
+    }
+
+    pub fn note_adoption(&self, member: Member, epoch: Epoch) {
+        self.state.update(|state| {
+            let known = state.adopted.entry(member.node).or_insert((member, epoch));
+            *known = (*known).max((member, epoch));
+            state.count_adoptions();
+        });
+    }
+
+    /// Fails all I/O, now and later.
+    pub fn close(&self) {
+        let routes = self.state.update(|state| state.routes.take());
+        let links = routes.iter().flat_map(|routes| routes.links.values());
+        links.filter_map(|link| link.client.as_ref()).for_each(DataClient::close);
+    }
+
+    pub(super) fn routes(&self) -> Result<Arc<Routes>, Error> {
+        self.state.read(|state| state.routes.clone()).ok_or(Error::Evicted)
+    }
+
+    pub(super) async fn routes_when(
+        &self,
+        condition: impl Fn(&Arc<Routes>) -> bool,
+    ) -> Result<Arc<Routes>, Error> {
+        let found = |state: &State| match &state.routes {
+            Some(routes) => condition(routes).then(|| Ok(routes.clone())),
+            None => Some(Err(Error::Evicted)),
+        };
+        self.state.wait_for(found).await
+    }
+
+    /// The view that I/O now goes by. It may lag the cluster service's by a moment.
+    pub fn view(&self) -> Result<Arc<View>, Error> {
+        Ok(self.routes()?.view.clone())
+    }
+
+    pub async fn view_when(&self, condition: impl Fn(&View) -> bool) -> Result<Arc<View>, Error> {
+        Ok(self.routes_when(|routes| condition(&routes.view)).await?.view.clone())
+    }
+
+    pub async fn tracker(&self, disk: DiskId) -> Result<Tracker, Error> {
+        let routes = self.routes_when(|routes| routes.links.contains_key(&disk)).await?;
+        Ok(routes.links[&disk].tracker.clone())
+    }
+
+    /// What `disk`, resyncing since `since`, may lack of this member's writes. From the return on,
+    /// each of its writes goes to the disk, and none that it gave up on can still land there.
+    pub async fn changes(&self, disk: DiskId, since: Epoch) -> Result<Option<Changes>, Error> {
+        let routes = self.routes_when(|routes| routes.view.epoch >= since).await?;
+        let link = routes.links.get(&disk).filter(|link| link.since == since);
+        let Some(Link { client: Some(client), tracker, .. }) = link else { return Ok(None) };
+        if client.ready().await.is_err() {
+            return Ok(None);
+        }
+        Ok(Some(tracker.drain().await))
+    }
+
+    /// Asks the cluster for `change`, unless a complaint about `disk` was made a moment ago.
+    pub(super) fn complain(&self, routes: &Routes, disk: DiskId, change: Change) {
+        let Ok(turn) = routes.links[&disk].complaints.clone().try_acquire_owned() else { return };
+        let (runtime, membership) = (self.runtime.clone(), self.membership.clone());
+        self.runtime.spawn(async move {
+            tracing::warn!(?change, "a disk is failing");
+            if let Err(error) = membership.propose(change).await {
+                tracing::warn!(%disk, %error, "the failing disk stays as it is");
+            }
+            runtime.sleep(WATCH_INTERVAL).await;
+            drop(turn);
+        });
+    }
+
+    /// Reports disks that answer heartbeats, so that the cluster service is content, but no data.
+    pub async fn watch_for_silence(&self) -> Result<(), Error> {
+        // It takes two looks, since a process that has been paused finds every disk silent.
+        let mut suspects = Vec::new();
+        loop {
+            self.runtime.sleep(WATCH_INTERVAL).await;
+            let routes = self.routes()?;
+            let clients = routes.links.values().filter_map(|link| link.client.as_ref());
+            let silent: Vec<_> = clients
+                .filter(|client| client.silent_for() > self.settings.disk_silence_limit)
+                .map(|client| (client.disk(), client.boot()))
+                .collect();
+            for &(disk, boot) in silent.iter().filter(|disk| suspects.contains(*disk)) {
+                self.complain(&routes, disk, Change::DiskFailed { disk, boot });
+            }
+            suspects = silent;
+        }
+    }
+}

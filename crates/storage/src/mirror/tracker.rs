@@ -1,0 +1,172 @@
+//! This member's writes to the extents of one disk: those under way, and those that the disk might
+//! lack if it went away and came back. A write counts whether or not it reaches the disk.
+//!
+//! It is all in memory, so a write pays two short turns at a lock for it, and no I/O.
+
+use std::ops::Range;
+
+use conclave_runtime::{Instant, Runtime, Watched};
+use serde::{Deserialize, Serialize};
+use slab::Slab;
+
+use super::{Chunks, Grain};
+use crate::protocol::WatchId;
+
+/// Where a disk may differ from its mirrors.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    pub chunks: Chunks,
+    /// There may have been writes that nobody remembers.
+    pub anywhere: bool,
+}
+
+impl Changes {
+    pub fn merge(&mut self, other: &Changes) {
+        self.chunks.merge(&other.chunks);
+        self.anywhere |= other.anywhere;
+    }
+
+    fn is_empty(&self) -> bool {
+        self.chunks.is_empty() && !self.anywhere
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Tracker(Watched<State>);
+
+struct State {
+    grain: Grain,
+    writes_begun: u64,
+    writes: Slab<Write>,
+    /// The writes that ended since the last stamp began to be raised.
+    recent: Changes,
+    /// Those that ended earlier, and that no stamp is known to cover.
+    older: Changes,
+    watch: Option<Watch>,
+}
+
+struct Write {
+    number: u64,
+    bytes: Range<u64>,
+}
+
+/// The chunks that a resync is copying.
+struct Watch {
+    id: WatchId,
+    chunks: Chunks,
+    held_until: Instant,
+    written: Chunks,
+}
+
+/// A write under way. It must last until *all* copies are written, not just this disk's.
+pub(crate) struct Ticket {
+    tracker: Tracker,
+    key: usize,
+}
+
+impl State {
+    fn watch_over(&self, bytes: &Range<u64>) -> Option<&Watch> {
+        let watch = self.watch.as_ref()?;
+        watch.chunks.among(self.grain.touched(bytes.clone())).next().map(|_| watch)
+    }
+}
+
+impl Tracker {
+    pub fn new(grain: Grain) -> Self {
+        let (recent, older, writes) = Default::default();
+        Self(Watched::new(State { grain, writes_begun: 0, writes, recent, older, watch: None }))
+    }
+
+    /// Notes that `bytes` are about to be written, first giving way to a resync that asked for it.
+    pub async fn begin(&self, runtime: &Runtime, bytes: Range<u64>) -> Ticket {
+        loop {
+            let begun = self.0.update(|state| match state.watch_over(&bytes) {
+                Some(watch) if runtime.now() < watch.held_until => Err(watch.held_until),
+                _ => {
+                    state.writes_begun += 1;
+                    let write = Write { number: state.writes_begun, bytes: bytes.clone() };
+                    Ok(state.writes.insert(write))
+                }
+            });
+            let held_until = match begun {
+                Ok(key) => return Ticket { tracker: self.clone(), key },
+                Err(held_until) => held_until,
+            };
+            runtime.probe("storage: a write gave way to a resync");
+            let let_go = self.0.wait_for(|state| state.watch_over(&bytes).is_none().then_some(()));
+            runtime.timeout_at(held_until, let_go).await.ok();
+        }
+    }
+
+    /// Waits for the writes now under way, and returns all that the disk may lack.
+    pub async fn drain(&self) -> Changes {
+        let last = self.0.read(|state| state.writes_begun);
+        let drained = |state: &State| state.writes.iter().all(|(_, write)| write.number > last);
+        let all = |state: &State| {
+            let mut changes = state.older.clone();
+            changes.merge(&state.recent);
+            changes
+        };
+        self.0.wait_for(|state| drained(state).then(|| all(state))).await
+    }
+
+    /// Notes that the disk may differ anywhere, until a later stamp covers that too.
+    pub fn lose_track(&self) {
+        self.0.update(|state| state.recent.anywhere = true);
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.0.read(|state| !state.recent.is_empty() || !state.older.is_empty())
+    }
+
+    /// Sets aside the changes that a stamp raised from now on covers.
+    pub fn before_stamp(&self) {
+        self.0.update(|state| state.older.merge(&std::mem::take(&mut state.recent)));
+    }
+
+    /// Forgets them: any image of the disk that lacks them is now recognised as rolled back.
+    pub fn after_stamp(&self) {
+        self.0.update(|state| std::mem::take(&mut state.older));
+    }
+
+    /// Starts to note writes to `chunks`. Until `held_until` new ones wait, and so does this call
+    /// for those under way, which gives the resync a quiet moment.
+    pub async fn watch(&self, runtime: &Runtime, id: WatchId, chunks: Chunks, held_until: Instant) {
+        let watch = Watch { id, chunks, held_until, written: Chunks::default() };
+        self.0.update(|state| state.watch = Some(watch));
+        let quiet = self.0.wait_for(|state| {
+            let mut writes = state.writes.iter();
+            writes.all(|(_, write)| state.watch_over(&write.bytes).is_none()).then_some(())
+        });
+        runtime.timeout_at(held_until, quiet).await.ok();
+        // The resync has read nothing yet, so the writes that have ended cannot race with it.
+        self.0.update(|state| {
+            if let Some(watch) = state.watch.as_mut().filter(|watch| watch.id == id) {
+                watch.written = Chunks::default();
+            }
+        });
+    }
+
+    /// Ends the watch, and returns the chunks of it that any write was under way to meanwhile.
+    pub fn unwatch(&self, id: WatchId) -> Option<Chunks> {
+        self.0.update(|state| {
+            let Watch { chunks, mut written, .. } = state.watch.take_if(|watch| watch.id == id)?;
+            for (_, write) in &state.writes {
+                written.add(chunks.among(state.grain.touched(write.bytes.clone())));
+            }
+            Some(written)
+        })
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.tracker.0.update(|state| {
+            let bytes = state.writes.remove(self.key).bytes;
+            state.recent.chunks.add(state.grain.touched(bytes.clone()));
+            if let Some(Watch { chunks, written, .. }) = &mut state.watch {
+                written.add(chunks.among(state.grain.touched(bytes)));
+            }
+        });
+    }
+}

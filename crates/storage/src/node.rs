@@ -1,0 +1,166 @@
+//! What every member has, and how it talks to the others.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_cluster::{Membership, View};
+use conclave_mesh::Channel;
+use conclave_runtime::Runtime;
+use conclave_types::{Member, codec};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+
+use crate::file::MapCache;
+use crate::metadata::catalog::RequestId;
+use crate::metadata::layout::Root;
+use crate::mirror::{Disks, Grain, Stamps};
+use crate::protocol::{ControlRequest, MemberRequest, Request};
+use crate::{Error, Settings};
+
+/// One member's storage manager.
+pub(crate) struct Node {
+    pub runtime: Runtime,
+    pub membership: Membership,
+    pub settings: Settings,
+    pub root: Root,
+    pub disks: Disks,
+    pub stamps: Stamps,
+    pub maps: MapCache,
+    pub plain_writes: Semaphore,
+    requests: Mutex<Requests>,
+}
+
+#[derive(Default)]
+struct Requests {
+    issued: u64,
+    unanswered: BTreeSet<u64>,
+}
+
+/// A request that may still be sent, or sent again.
+pub(crate) struct OpenRequest<'a> {
+    node: &'a Node,
+    pub id: RequestId,
+}
+
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        self.node.requests.lock().unanswered.remove(&self.id.number);
+    }
+}
+
+impl Node {
+    /// Starts to follow the cluster's views. Answering other members is up to the caller.
+    pub fn start(
+        runtime: &Runtime,
+        membership: &Membership,
+        settings: Settings,
+        root: Root,
+    ) -> Result<Arc<Self>, Error> {
+        let node = Arc::new(Self {
+            runtime: runtime.clone(),
+            membership: membership.clone(),
+            disks: Disks::new(runtime, membership, &settings, Grain::new(root.extent_size)),
+            stamps: Stamps::default(),
+            maps: MapCache::new(&root),
+            plain_writes: Semaphore::new(settings.plain_writes_max),
+            requests: Mutex::default(),
+            settings,
+            root,
+        });
+        let view = membership.view();
+        node.adopt(&view, true)?;
+        runtime.spawn(node.clone().run(view));
+        Ok(node)
+    }
+
+    async fn run(self: Arc<Self>, view: Arc<View>) {
+        let stamps = self.stamps.run(&self.membership, &self.disks, self.settings.stamp_interval);
+        // Each of these ends only with this member's eviction.
+        tokio::select! {
+            biased;
+            _ = self.follow_views(view) => {}
+            _ = stamps => {}
+            _ = self.disks.watch_for_silence() => {}
+        }
+        self.disks.close();
+        self.stamps.close();
+    }
+
+    async fn follow_views(self: &Arc<Self>, mut view: Arc<View>) -> Result<(), Error> {
+        loop {
+            let next = self.membership.view_after(view.epoch).await?;
+            self.adopt(&next, view.members.iter().any(|member| !next.contains(*member)))?;
+            view = next;
+        }
+    }
+
+    fn adopt(self: &Arc<Self>, view: &Arc<View>, members_left: bool) -> Result<(), Error> {
+        // A member that has left took along its memory of what it wrote. The control node speaks
+        // for it: it cannot have missed that member, who needed maps from it to write at all.
+        let lose_track = members_left && view.control == self.membership.me();
+        self.disks.adopt(view.clone(), lose_track)?;
+        if lose_track {
+            drop(self.stamps.raise());
+        }
+        self.tell_all(view, MemberRequest::Adopted(view.epoch));
+        Ok(())
+    }
+
+    pub fn open_request(&self) -> OpenRequest<'_> {
+        let mut requests = self.requests.lock();
+        requests.issued += 1;
+        let number = requests.issued;
+        let answered_below = requests.unanswered.first().copied().unwrap_or(number);
+        requests.unanswered.insert(number);
+        let id = RequestId { member: self.membership.me(), number, answered_below };
+        OpenRequest { node: self, id }
+    }
+
+    /// Asks the control node, and its successors until one answers.
+    pub async fn ask_control<T: DeserializeOwned>(
+        &self,
+        request: ControlRequest,
+    ) -> Result<T, Error> {
+        let request = codec::encode(&Request::ToControl(request));
+        loop {
+            if let Some(answer) = self.ask(self.disks.view()?.control, &request).await? {
+                return Ok(answer);
+            }
+            self.runtime.probe("storage: a request was sent again after a takeover");
+        }
+    }
+
+    /// Asks every member of `view`. `None` stands for one that has been fenced instead.
+    pub async fn ask_all<T: DeserializeOwned>(
+        &self,
+        view: &View,
+        request: MemberRequest,
+    ) -> Result<Vec<Option<T>>, Error> {
+        let request = codec::encode(&Request::ToMember(request));
+        try_join_all(view.members.iter().map(|member| self.ask(*member, &request))).await
+    }
+
+    /// Sends `request` to every member of `view`, and waits for none.
+    pub fn tell_all(self: &Arc<Self>, view: &Arc<View>, request: MemberRequest) {
+        let (node, view) = (self.clone(), view.clone());
+        self.runtime.spawn(async move { drop(node.ask_all::<()>(&view, request).await) });
+    }
+
+    /// Returns `None` only once a view without `member` has been adopted.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        member: Member,
+        request: &[u8],
+    ) -> Result<Option<T>, Error> {
+        let answer = self.membership.mesh().call(member, Channel::Storage, request).await;
+        match answer.map(|answer| codec::decode(&answer).expect("members speak one protocol")) {
+            Ok(Err(Error::Evicted)) | Err(_) => {
+                self.disks.view_when(|view| !view.contains(member)).await?;
+                Ok(None)
+            }
+            Ok(answer) => answer.map(Some),
+        }
+    }
+}

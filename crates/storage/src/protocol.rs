@@ -1,0 +1,102 @@
+//! What members ask each other. Every answer is a `Result<T, Error>`, with `T` as noted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_types::{DiskId, Epoch, number_type};
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::catalog::{Intent, RequestId};
+use crate::metadata::map::{FileId, FileMap, Options, Sequence};
+use crate::mirror::Chunks;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    ToControl(ControlRequest),
+    ToMember(MemberRequest),
+}
+
+/// Each of these may be sent again after a takeover.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ControlRequest {
+    /// [`FileState`].
+    Change { request: RequestId, name: String, change: FileChange },
+    /// [`FileState`].
+    FindName(String),
+    /// [`FileState`].
+    FindId(FileId),
+    /// `Vec<Arc<FileMap>>`.
+    List,
+    /// [`Status`].
+    Status,
+    /// `Vec<Problem>`: what is wrong with the metadata.
+    Check { repair: bool },
+    /// `()`, once the intent is durable and its turn has come.
+    BeginWrite(Intent),
+    /// `()`.
+    EndWrite(RequestId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum FileChange {
+    Create { size: u64, options: Options },
+    Extend { size: u64 },
+    Truncate { size: u64 },
+    Delete,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MemberRequest {
+    /// `()`. The sender no longer reads any disk that is not online in this epoch.
+    Adopted(Epoch),
+    /// `()`. Only saves the member from asking.
+    Grown(FileState),
+    /// `()`, once the member's I/O by any longer map of the file has ended.
+    Shrunk(FileState),
+    /// `Option<Changes>`, once all of the member's writes go to the disk. `None` if the disk's state
+    /// has changed again after `since`.
+    Changes { disk: DiskId, since: Epoch },
+    /// `()`. Notes writes to `chunks` from now on, and delays them for up to `hold`.
+    Watch { disk: DiskId, watch: WatchId, chunks: Chunks, hold: Duration },
+    /// `Option<Chunks>`: those that were written. `None` if the watch has been replaced.
+    Unwatch { disk: DiskId, watch: WatchId },
+}
+
+number_type! {
+    /// Drawn at random, so that a late request of an evicted control node cannot be mistaken for
+    /// its successor's.
+    WatchId(u64)
+}
+
+/// A file as it was when the catalog had applied `as_of` records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FileState {
+    pub id: FileId,
+    /// `None` if it has been deleted.
+    pub map: Option<Arc<FileMap>>,
+    pub as_of: Sequence,
+}
+
+/// How full the disk group is, and how far its resyncs have come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub disks: Vec<DiskUsage>,
+    /// The space, on all disks together, that waits for members to finish their I/O to it.
+    pub quarantined_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUsage {
+    pub disk: DiskId,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Present from when a resync knows how much it has to do until it ends.
+    pub resync: Option<ResyncProgress>,
+}
+
+/// Counts the bytes that may differ from the disk's mirrors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncProgress {
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}

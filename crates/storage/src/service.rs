@@ -1,0 +1,118 @@
+//! Answering other members, as one of them and, when the time comes, as the control node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_cluster::View;
+use conclave_mesh::Channel;
+use conclave_runtime::Watched;
+use conclave_types::{Member, codec};
+use serde::Serialize;
+
+use crate::Error;
+use crate::control::Control;
+use crate::node::Node;
+use crate::protocol::{ControlRequest, MemberRequest, Request};
+
+struct Service {
+    node: Arc<Node>,
+    /// The outcome of this member's takeover, once there has been one.
+    control: Watched<Option<Result<Arc<Control>, Error>>>,
+}
+
+/// Answers requests until this member is evicted.
+pub(crate) fn start(node: &Arc<Node>) {
+    let service = Arc::new(Service { node: node.clone(), control: Watched::default() });
+    let handler = service.clone();
+    node.membership
+        .mesh()
+        .serve_calls(Channel::Storage, move |from, request| answer(handler.clone(), from, request));
+    node.runtime.spawn(async move {
+        let node = &service.node;
+        let takeover = async {
+            let me = node.membership.me();
+            node.disks
+                .view_when(|view| view.control == me && !view.storage_root.is_empty())
+                .await?;
+            Control::take_over(node).await
+        };
+        service.control.set(Some(takeover.await));
+    });
+}
+
+async fn answer(service: Arc<Service>, from: Member, request: Bytes) -> Vec<u8> {
+    match codec::decode(&request).expect("members speak one protocol") {
+        Request::ToMember(request) => answer_as_member(&service.node, from, request).await,
+        Request::ToControl(request) => match service.control_for(from).await {
+            Ok(control) => answer_as_control(&service.node, &control, request).await,
+            Err(error) => reply::<()>(Err(error)),
+        },
+    }
+}
+
+impl Service {
+    /// Waits for the takeover, and until `asker` is among those whom the control node tells of
+    /// changes: it must not give a map to a member that it would not ask to drop it.
+    async fn control_for(&self, asker: Member) -> Result<Arc<Control>, Error> {
+        let epoch = self.node.membership.view().epoch;
+        let view = self.node.disks.view_when(|view| view.epoch >= epoch).await?;
+        // Either the mesh is one view ahead, or the asker has been evicted since it asked.
+        let settled = |later: &View| later.contains(asker) || later.epoch > view.epoch;
+        if !self.node.disks.view_when(settled).await?.contains(asker) {
+            return Err(Error::Evicted);
+        }
+        self.control.wait_for(Option::clone).await
+    }
+}
+
+async fn answer_as_member(node: &Node, from: Member, request: MemberRequest) -> Vec<u8> {
+    match request {
+        MemberRequest::Adopted(epoch) => node.disks.note_adoption(from, epoch),
+        MemberRequest::Grown(state) => node.maps.update(&state),
+        MemberRequest::Shrunk(state) => node.maps.shrink(&state).await,
+        MemberRequest::Changes { disk, since } => {
+            return reply(node.disks.changes(disk, since).await);
+        }
+        MemberRequest::Watch { disk, watch, chunks, hold } => {
+            match node.disks.tracker(disk).await {
+                Ok(tracker) => {
+                    tracker.watch(&node.runtime, watch, chunks, node.runtime.now() + hold).await
+                }
+                Err(error) => return reply::<()>(Err(error)),
+            }
+        }
+        MemberRequest::Unwatch { disk, watch } => {
+            return reply(node.disks.tracker(disk).await.map(|tracker| tracker.unwatch(watch)));
+        }
+    }
+    reply(Ok(()))
+}
+
+async fn answer_as_control(
+    node: &Node,
+    control: &Arc<Control>,
+    request: ControlRequest,
+) -> Vec<u8> {
+    let answer = match request {
+        // These answers rest on the log, not on this node's still being in control.
+        ControlRequest::BeginWrite(intent) => return reply(control.begin_write(intent).await),
+        ControlRequest::EndWrite(request) => return reply(control.end_write(request).await),
+        ControlRequest::Change { request, name, change } => {
+            reply(control.change(request, &name, change).await)
+        }
+        ControlRequest::FindName(name) => reply(control.find_name(&name)),
+        ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
+        ControlRequest::List => reply(Ok(control.list())),
+        ControlRequest::Status => reply(control.status()),
+        ControlRequest::Check { repair } => reply(control.check(repair).await),
+    };
+    // A control node that has been replaced without knowing it would answer from an old catalog.
+    match node.membership.confirm().await {
+        Ok(()) => answer,
+        Err(evicted) => reply::<()>(Err(evicted.into())),
+    }
+}
+
+fn reply<T: Serialize>(answer: Result<T, Error>) -> Vec<u8> {
+    codec::encode(&answer)
+}

@@ -1,0 +1,51 @@
+//! Sizes, rates and timeouts. No promise depends on any of them.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+
+/// The knobs of the storage manager.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The unit of allocation: a power of two, and at least one block. Fixed at format time.
+    pub extent_size: u64,
+    /// The most space to set aside for metadata; small disk groups get less. Fixed at format time.
+    pub metadata_size_max: u64,
+    /// How much log may follow a checkpoint. A takeover reads this much.
+    pub checkpoint_after_bytes: u64,
+    /// How often a member that writes raises the stamp. A disk that restarts is compared with its
+    /// mirrors wherever it was written in about this long.
+    pub stamp_interval: Duration,
+    /// How fast one returning disk is brought up to date.
+    pub resync_bytes_per_second: u64,
+    /// How many extents a resync or a check works on at once.
+    pub batch_extents: usize,
+    /// The longest that a write gives way to the resync of blocks that are written all the time.
+    pub resync_hold: Duration,
+    /// A disk that shows no sign of life for this long while requests wait is reported as failed.
+    /// The cluster service normally acts first.
+    pub disk_silence_limit: Duration,
+    /// The pause before the control node tries again what the disks would not let it do.
+    pub retry_pause: Duration,
+    /// The most plain-file writes that one member has under way.
+    pub plain_writes_max: usize,
+    pub disk: conclave_disk::Settings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            extent_size: 4 * MIB,
+            metadata_size_max: 128 * MIB,
+            checkpoint_after_bytes: MIB,
+            stamp_interval: Duration::from_secs(5),
+            resync_bytes_per_second: 128 * MIB,
+            batch_extents: 4,
+            resync_hold: Duration::from_millis(100),
+            disk_silence_limit: Duration::from_secs(8),
+            retry_pause: Duration::from_secs(1),
+            plain_writes_max: 32,
+            disk: conclave_disk::Settings::default(),
+        }
+    }
+}
