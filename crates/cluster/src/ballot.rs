@@ -5,10 +5,11 @@
 //! ballot is addressed to particular boots, chosen before it starts: see [`Electorate::choose`].
 
 use bytes::Bytes;
-use conclave_disk::{Ballot, BootId, Register};
+use conclave_disk::{Ballot, BootId, Register, Stamp};
 use conclave_types::DiskId;
 
 use crate::evidence::{Condition, DiskEvidence};
+use crate::record::Record;
 use crate::{Settings, View};
 
 /// The acceptors of one ballot.
@@ -49,15 +50,16 @@ impl Electorate {
 }
 
 /// One attempt to decide an epoch. Send `prepare` to every voter and feed the answers to
-/// [`Proposal::on_promise`]; once that passes, do the same with `accept` and
-/// [`Proposal::on_acceptance`]. Each voter is heard at most once in each phase.
+/// [`Proposal::on_promise`]; once that passes, send `accept` with [`Proposal::value`] and feed the
+/// answers to [`Proposal::on_acceptance`]. Each voter is heard at most once in each phase.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Proposal {
     pub ballot: Ballot,
     pub electorate: Electorate,
-    /// The encoded record: the proposer's own, unless an earlier ballot may have decided another.
-    pub value: Bytes,
-    adopted_from: Option<Ballot>,
+    /// The value that an earlier ballot may have decided.
+    adopted: Option<(Ballot, Bytes)>,
+    /// The highest stamp that a promising voter had recorded.
+    recorded: Stamp,
     granted: usize,
     lost: usize,
 }
@@ -71,22 +73,44 @@ pub(crate) enum Tally {
 }
 
 impl Proposal {
-    pub fn new(ballot: Ballot, electorate: Electorate, value: Bytes) -> Self {
-        Self { ballot, electorate, value, adopted_from: None, granted: 0, lost: 0 }
+    pub fn new(ballot: Ballot, electorate: Electorate) -> Self {
+        Self { ballot, electorate, adopted: None, recorded: Stamp::default(), granted: 0, lost: 0 }
     }
 
-    /// Takes a voter's answer to `prepare`: its register if it promised, and otherwise `None`.
-    pub fn on_promise(&mut self, promise: Option<&Register>) -> Tally {
-        if let Some((ballot, value)) = promise.and_then(|register| register.accepted.as_ref())
-            && ballot.epoch == self.ballot.epoch
-            && Some(*ballot) > self.adopted_from
-        {
-            (self.adopted_from, self.value) = (Some(*ballot), value.clone());
+    /// Takes a voter's answer to `prepare`: its register and the stamp that it has recorded if it
+    /// promised, and otherwise `None`.
+    pub fn on_promise(&mut self, promise: Option<(&Register, Stamp)>) -> Tally {
+        if let Some((register, recorded)) = promise {
+            self.recorded = self.recorded.max(recorded);
+            let accepted =
+                register.accepted.clone().filter(|(it, _)| it.epoch == self.ballot.epoch);
+            self.adopted = self.adopted.take().max(accepted);
         }
         self.count(promise.is_some())
     }
 
-    /// Takes a voter's answer to `accept`. Once this passes, `value` is decided.
+    pub fn has_adopted(&self) -> bool {
+        self.adopted.is_some()
+    }
+
+    /// The record to have accepted, or `None` if the ballot must be given up.
+    ///
+    /// `draft` was made from heartbeats, which may have shown a restarted disk before they showed a
+    /// stamp that it lacks. The promises came later and from a majority, so they show every stamp
+    /// that was recorded before that restart. If those put any disk in another light, it is void.
+    pub fn value(&self, base: &Record, draft: &Record, evidence: &DiskEvidence) -> Option<Bytes> {
+        if let Some((_, value)) = &self.adopted {
+            return Some(value.clone());
+        }
+        let recorded = self.recorded.max(evidence.recorded);
+        let fresh = DiskEvidence { recorded, ..evidence.clone() };
+        let mut draft = draft.clone();
+        draft.raise_floors(base, recorded);
+        let stands = |(&id, disk)| fresh.condition(id, disk) == evidence.condition(id, disk);
+        base.view.disks.iter().all(stands).then(|| draft.encode())
+    }
+
+    /// Takes a voter's answer to `accept`. Once this passes, the value is decided.
     pub fn on_acceptance(&mut self, accepted: bool) -> Tally {
         self.count(accepted)
     }

@@ -139,7 +139,7 @@ impl Membership {
 
     /// Once this returns, a copy of any disk of the group that was made before the call is
     /// recognised as rolled back before it can be read, even after a stop of the whole cluster.
-    /// It takes three rounds to the disks, two of them durable, and no new epoch.
+    /// It takes four rounds to the disks, two of them durable, and no new epoch.
     pub async fn raise_stamp(&self) -> Result<Stamp, Evicted> {
         self.agent().raise_stamp().await
     }

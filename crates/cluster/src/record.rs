@@ -117,9 +117,7 @@ impl Record {
         if hindsight.recorded.epoch >= self.epoch() {
             next.former_vote_disks.clear();
         }
-        for disk in next.view.disks.values_mut() {
-            disk.floor = disk.least_stamp(hindsight.recorded);
-        }
+        next.raise_floors(self, hindsight.recorded);
         next.add_timings(&hindsight.timings);
         let since_1970 = hindsight.wall_clock.duration_since(SystemTime::UNIX_EPOCH);
         next.history.push(EpochSummary {
@@ -130,6 +128,14 @@ impl Record {
         });
         next.history.drain(..next.history.len().saturating_sub(HISTORY_LENGTH));
         next
+    }
+
+    /// Notes in a successor of `base` which stamps its disks are known to have held.
+    pub fn raise_floors(&mut self, base: &Self, recorded: Stamp) {
+        for (id, disk) in &mut self.view.disks {
+            let least = base.view.disks.get(id).map(|before| before.least_stamp(recorded));
+            disk.floor = disk.floor.max(least.unwrap_or_default());
+        }
     }
 
     pub fn add_timings(&mut self, timings: &BTreeMap<Epoch, Timing>) {

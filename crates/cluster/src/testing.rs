@@ -38,6 +38,33 @@ impl Shape {
         Self { nodes, disks, vote_disks, disk_capacity: 1 << 30, settings: Settings::default() }
     }
 
+    /// Starts a disk server for the first time.
+    pub fn start_disk(&self, world: &World, number: u16) {
+        let Config { credentials, settings, .. } = self.config();
+        let config = conclave_disk::Config {
+            disk: DiskId(number),
+            listen: disk_address(number),
+            path: format!("disk{number}").into(),
+            capacity: self.disk_capacity,
+        };
+        world.process(&format!("disk{number}")).start(move |runtime| {
+            let (credentials, config) = (credentials.clone(), config.clone());
+            let settings = settings.disk.clone();
+            async move {
+                // As under a supervisor, a server that cannot start is tried again.
+                let _server = loop {
+                    match DiskServer::start(&runtime, &credentials, config.clone(), &settings).await
+                    {
+                        Ok(server) => break server,
+                        Err(error) => tracing::warn!(%error, "the disk server cannot start"),
+                    }
+                    runtime.sleep(Duration::from_millis(500)).await;
+                };
+                std::future::pending().await
+            }
+        });
+    }
+
     pub fn config(&self) -> Config {
         let disk = |number: u16| DiskConfig {
             address: disk_address(number),
@@ -70,6 +97,8 @@ pub struct Life<T> {
     pub runtime: Runtime,
     pub membership: Membership,
     pub layers: T,
+    /// Which run of the process it belongs to. A killed one's tasks are not dropped at once.
+    start: u32,
 }
 
 impl<T> Life<T> {
@@ -114,8 +143,10 @@ impl<T: Clone + Send + 'static> Cluster<T> {
         let (its_world, its_lives) = (world.clone(), lives.clone());
         let launch = Arc::new(move |node: NodeId, config: Config| {
             let (lives, open) = (its_lives.clone(), open.clone());
-            its_world.process(&format!("node{node}")).start(move |runtime| {
-                run_node(runtime, config.clone(), node, lives.clone(), open.clone())
+            let process = its_world.process(&format!("node{node}"));
+            process.clone().start(move |runtime| {
+                let (config, start) = (config.clone(), process.starts());
+                run_node(runtime, config, node, start, lives.clone(), open.clone())
             });
         });
         let cluster = Self { world: world.clone(), shape, lives, launch };
@@ -141,31 +172,9 @@ impl<T: Clone + Send + 'static> Cluster<T> {
         process.kill();
     }
 
-    /// Starts a disk server for the first time. [`Cluster::start`] does so for the shape's disks.
+    /// Starts a disk server beyond those of the shape.
     pub fn start_disk(&self, number: u16) {
-        let Config { credentials, settings, .. } = self.shape.config();
-        let config = conclave_disk::Config {
-            disk: DiskId(number),
-            listen: disk_address(number),
-            path: format!("disk{number}").into(),
-            capacity: self.shape.disk_capacity,
-        };
-        self.disk(number).start(move |runtime| {
-            let (credentials, config) = (credentials.clone(), config.clone());
-            let settings = settings.disk.clone();
-            async move {
-                // As under a supervisor, a server that cannot start is tried again.
-                let _server = loop {
-                    match DiskServer::start(&runtime, &credentials, config.clone(), &settings).await
-                    {
-                        Ok(server) => break server,
-                        Err(error) => tracing::warn!(%error, "the disk server cannot start"),
-                    }
-                    runtime.sleep(Duration::from_millis(500)).await;
-                };
-                std::future::pending().await
-            }
-        });
+        self.shape.start_disk(&self.world, number);
     }
 
     /// Starts a node for the first time. One beyond the shape is in no configuration but its own.
@@ -200,7 +209,9 @@ impl<T: Clone + Send + 'static> Cluster<T> {
     /// The node's open incarnation. It may be paused, or evicted without knowing it yet.
     pub fn life(&self, number: u16) -> Option<Life<T>> {
         let life = self.lives.lock().get(&NodeId(number)).cloned();
-        life.filter(|life| self.node(number).is_alive() && !life.membership.is_evicted())
+        let process = self.node(number);
+        let is_current = |life: &Life<T>| process.is_alive() && process.starts() == life.start;
+        life.filter(|life| is_current(life) && !life.membership.is_evicted())
     }
 
     /// Waits until the node has an open incarnation.
@@ -243,6 +254,7 @@ async fn run_node<T, E: Display, Opening: Future<Output = Result<T, E>>>(
     runtime: Runtime,
     config: Config,
     node: NodeId,
+    start: u32,
     lives: Lives<T>,
     open: Arc<impl Fn(Runtime, Membership) -> Opening>,
 ) {
@@ -257,8 +269,10 @@ async fn run_node<T, E: Display, Opening: Future<Output = Result<T, E>>>(
         };
         match opened {
             Ok(layers) => {
-                let _listed =
-                    Listed::new(&lives, Life { runtime, membership: membership.clone(), layers });
+                let _listed = Listed::new(
+                    &lives,
+                    Life { runtime, membership: membership.clone(), layers, start },
+                );
                 membership.evicted().await;
             }
             Err(error) => {

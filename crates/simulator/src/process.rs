@@ -150,6 +150,11 @@ impl Process {
         self.world.lock().processes[self.index].is_alive()
     }
 
+    /// How many times it has been started.
+    pub fn starts(&self) -> u32 {
+        self.world.lock().processes[self.index].lives
+    }
+
     /// Whether it is alive, and neither paused nor hung.
     pub fn is_running(&self) -> bool {
         self.world.lock().processes[self.index].status == Status::Running
@@ -217,7 +222,7 @@ impl Process {
     }
 
     /// Resumes it, or starts it again if it is dead and has a program.
-    pub(crate) fn revive(&self) {
+    pub fn revive(&self) {
         let has_program = self.world.lock().processes[self.index].program.is_some();
         if self.is_alive() {
             self.set_status(Status::Running);

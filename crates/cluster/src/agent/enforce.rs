@@ -45,6 +45,7 @@ impl Agent {
         let install = |it: Target| clients[&it.disk].fence(it.boot, fence.clone(), it.open);
         let is_fenced = |done: &BTreeSet<_>| record.is_fenced(|disk| done.contains(&disk));
         self.insist(&record.fence_targets().collect::<Vec<_>>(), install, is_fenced).await;
+        self.runtime.probe("cluster: step fenced");
         self.record_stamp(record, stamp_of(record.epoch())).await;
     }
 

@@ -43,6 +43,9 @@ impl Agent {
         let raise = |it: Target| clients[&it.disk].raise_stamps(it.boot, stamp, Stamp::default());
         self.insist(&group, raise, is_whole_group).await;
         self.record_stamp(&record, stamp).await;
+        // A disk that restarted before the stamp was recorded may have been judged without it. The
+        // caller must then see the view that says so.
+        self.insist(&group, |it| clients[&it.disk].header(), is_whole_group).await;
         Some(stamp)
     }
 }

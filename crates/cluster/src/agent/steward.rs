@@ -75,7 +75,7 @@ impl Agent {
         let attempt = async {
             let began = self.runtime.now();
             if let Some(electorate) = Electorate::choose(&base.view, evidence, self.settings()) {
-                let ballot = self.run_ballot(base, draft, electorate);
+                let ballot = self.run_ballot(base, draft, evidence, electorate);
                 let _ = self.runtime.timeout(self.settings().request_timeout, ballot).await;
             }
             self.runtime.sleep(self.back_off(self.runtime.now() - began)).await;
@@ -93,7 +93,13 @@ impl Agent {
         unit * self.runtime.random_in(100..400) as u32 / 100
     }
 
-    async fn run_ballot(self: &Arc<Self>, base: &Record, draft: &Record, electorate: Electorate) {
+    async fn run_ballot(
+        self: &Arc<Self>,
+        base: &Record,
+        draft: &Record,
+        evidence: &DiskEvidence,
+        electorate: Electorate,
+    ) {
         let began = self.runtime.now();
         let mut round = self.round.lock().await;
         *round += 1;
@@ -101,27 +107,33 @@ impl Agent {
             self.runtime.probe("cluster: restarted disks vote");
         }
         let ballot = Ballot { epoch: draft.epoch(), round: *round, proposer: self.token.0 };
-        let mut proposal = Proposal::new(ballot, electorate, draft.encode());
+        let mut proposal = Proposal::new(ballot, electorate);
         let voters = proposal.electorate.voters.clone();
         let voters: Vec<_> = voters
             .iter()
             .map(|&(it, boot)| (self.disk_client(it, Some(&base.view)), boot))
             .collect();
 
-        let (base, own_value) = (base.encode(), proposal.value.clone());
-        let prepare = |client: &ControlClient, boot| client.prepare(boot, ballot, base.clone());
-        let on_promise = |vote: Option<&Vote>| proposal.on_promise(vote.map(|it| &it.register));
+        let encoded_base = base.encode();
+        let prepare = |it: &ControlClient, boot| it.prepare(boot, ballot, encoded_base.clone());
+        let on_promise = |vote: Option<&Vote>| {
+            proposal.on_promise(vote.map(|vote| (&vote.register, vote.header.recorded)))
+        };
         if !self.canvass(&voters, ballot, &mut round, prepare, on_promise).await {
             return;
         }
-        let value = proposal.value.clone();
-        if value != own_value {
+        self.runtime.probe("cluster: step prepared");
+        if proposal.has_adopted() {
             self.runtime.probe("cluster: ballot finishes another's record");
         }
+        let Some(value) = proposal.value(base, draft, evidence) else {
+            return self.runtime.probe("cluster: a verdict lacked the latest stamp");
+        };
         let accept = |client: &ControlClient, boot| client.accept(boot, ballot, value.clone());
         let on_acceptance = |vote: Option<&Vote>| proposal.on_acceptance(vote.is_some());
         if self.canvass(&voters, ballot, &mut round, accept, on_acceptance).await {
             *self.decided_here.lock() = Some((ballot.epoch, began));
+            self.runtime.probe("cluster: step decided");
             self.learn(&value);
         }
     }

@@ -33,7 +33,7 @@ pub(super) fn call_roll<'a>(
     let mut roll = Roll { staying: members, ..Roll::default() };
     roll.evict_where(|node| court.plain_case(node));
     court.settle_split(&mut roll);
-    roll.evict_where(|node| court.cut_from_disk(node));
+    roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
     roll.admitted = court.admit(&roll.staying, newcomers);
     roll
 }
