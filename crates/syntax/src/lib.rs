@@ -1,58 +1,39 @@
 //! Parses SQL and PL/pgSQL.
-#![allow(unused_variables)]
+//!
+//! # Invariants
+//!
+//! 1. No clause is dropped. Whatever is accepted is either in the tree, or cannot change an answer
+//!    (`fillfactor`, `MATERIALIZED`, `DEFERRABLE` on a transaction). Syntax that PostgreSQL has and
+//!    we lack gets 0A000 with its name; the rest gets 42601.
+//! 2. A tree is at most [`DEPTH_MAX`] levels high, long chains such as `a + b + …` included, so the
+//!    layers above may recurse over it. Expanding shorthand adds a bounded number of nodes.
+//! 3. Lifting literals never changes a statement's meaning: see [`Lifter`].
 
 pub mod ast;
+mod keywords;
+mod lexer;
+mod lift;
+mod parser;
 
-use conclave_value::{Result, Type, Value};
+use conclave_value::Result;
+
+pub use keywords::quote_identifier;
+pub use lift::{Lifted, Lifter};
+use parser::Parser;
+
+/// How deeply a statement may nest. The deepest leaves most of a 2 MiB stack free.
+pub const DEPTH_MAX: u32 = 128;
 
 /// Parses any number of statements; empty ones are dropped.
 pub fn parse(text: &str) -> Result<Vec<ast::Sourced<ast::Statement>>> {
-    todo!()
+    Parser::whole(text, Parser::statements)
 }
+
 pub fn parse_expression(text: &str) -> Result<ast::Expr> {
-    todo!()
+    Parser::whole(text, Parser::expression)
 }
-/// Parses the body of a PL/pgSQL routine.
+
+/// Parses the body of a PL/pgSQL routine. Positions count from the start of the body.
 pub fn parse_block(text: &str) -> Result<ast::Block> {
-    todo!()
-}
-/// Quotes a name if it needs it.
-pub fn quote_identifier(name: &str) -> String {
-    todo!()
-}
-
-/// Splits a simple query into statements and lifts their literals out, so that statements which
-/// differ only in those share a plan. Keep one for each session: it reuses its buffers.
-#[derive(Debug, Default)]
-pub struct Lifter;
-
-impl Lifter {
-    /// Returns false if the text is not made only of everyday statements (queries, changes of rows,
-    /// `CALL`, transaction control), or is very long: then use [`parse`].
-    pub fn lift(&mut self, text: &str) -> bool {
-        todo!()
-    }
-    /// The statements of the text last lifted.
-    pub fn statements(&self) -> impl ExactSizeIterator<Item = Lifted<'_>> {
-        std::iter::empty()
-    }
-}
-
-/// One statement without its literals. A string has become a parameter of [`Type::Unknown`]: once
-/// the binder has inferred its type, convert its text with `Value::from_text`.
-///
-/// If a template fails to parse or to bind, run the original text through [`parse`] instead: that
-/// is always right, and gives errors their true positions.
-#[derive(Clone, Copy, Debug)]
-pub struct Lifted<'a> {
-    /// Equal for two statements only if their templates and their literals' types are.
-    pub shape: &'a [u8],
-    pub literals: &'a [Value],
-}
-
-impl Lifted<'_> {
-    /// The statement's text with `$1`, `$2`… for the literals, and their types.
-    pub fn template(&self) -> (String, Vec<Type>) {
-        todo!()
-    }
+    Parser::whole(text, Parser::routine_body)
 }

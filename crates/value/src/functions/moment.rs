@@ -38,6 +38,9 @@ static FUNCTIONS: &[Function] = overloads! {
     "now" | "current_timestamp" | "transaction_timestamp"() [context] -> TimestampTz = context.now;
     "localtimestamp"() [context] -> Timestamp = context.zone.to_local(context.now);
     "current_date"() [context] -> Date = today(context);
+    "date"(date: Date) -> Date = date;
+    "date"(at: Timestamp) -> Date = time::date_of(at);
+    "date"(at: TimestampTz) [context] -> Date = time::add_days(time::date_of(context.zone.to_local(at)), 0)?;
     "isfinite"(date: Date) -> Bool = time::is_finite_date(date);
     "isfinite"(at: Timestamp) -> Bool = time::is_finite(at);
     "isfinite"(at: TimestampTz) -> Bool = time::is_finite(at);
@@ -69,6 +72,7 @@ static FUNCTIONS: &[Function] = overloads! {
 };
 
 static MISSING: &[Function] = &[
+    Function::missing(&["date"], &[Type::Text]),
     Function::missing(&["date_trunc"], &[Type::Text, Type::Interval]),
     Function::missing(&["timezone"], &[Type::Interval, Type::Timestamp]),
     Function::missing(&["timezone"], &[Type::Interval, Type::TimestampTz]),

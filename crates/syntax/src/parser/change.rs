@@ -1,0 +1,256 @@
+//! `INSERT`, `UPDATE`, `DELETE` and `COPY`.
+
+use conclave_value::copy::{CopyFormat, CopyOptions};
+use conclave_value::{Result, SqlError, SqlState, parse_bool};
+
+use super::Parser;
+use crate::ast::*;
+use crate::lexer::{Kind, syntax_error};
+
+impl Parser<'_> {
+    /// A query or a change of rows: what may follow `WITH`, or stand inside it.
+    pub(super) fn row_statement(&mut self) -> Result<Statement> {
+        self.nested(|parser| {
+            let with = parser.with_clause()?;
+            parser.refuse(&["merge"])?;
+            Ok(match parser.symbol() {
+                "insert" => Statement::Insert(parser.insert(with)?),
+                "update" => Statement::Update(parser.update(with)?),
+                "delete" => Statement::Delete(parser.delete(with)?),
+                _ => Statement::Query(Box::new(parser.query_after(with)?)),
+            })
+        })
+    }
+
+    fn target(&mut self, allows_bare_alias: bool) -> Result<Target> {
+        let position = self.peek().position;
+        let name = self.object_name()?;
+        let has_alias = self.eat("as") || (allows_bare_alias && self.at_name() && !self.at("set"));
+        Ok(Target { name, alias: if has_alias { Some(self.name()?) } else { None }, position })
+    }
+
+    fn insert(&mut self, with: Option<With>) -> Result<Box<Insert>> {
+        self.expect("insert into")?;
+        let table = self.target(false)?;
+        let columns =
+            if self.at_parenthesized_query() { Vec::new() } else { self.optional_name_list()? };
+        self.refuse(&["overriding user value"])?;
+        Ok(Box::new(Insert {
+            with,
+            table,
+            overriding_system_value: self.eat("overriding system value"),
+            source: if columns.is_empty() && self.eat("default values") {
+                None
+            } else {
+                Some(self.query()?)
+            },
+            columns,
+            on_conflict: self.after("on conflict", Self::on_conflict)?,
+            returning: self.list_after("returning", Self::select_item)?,
+        }))
+    }
+
+    fn on_conflict(&mut self) -> Result<OnConflict> {
+        let target = match self.after("on constraint", Self::name)? {
+            Some(name) => ConflictTarget::Constraint(name),
+            None if self.at("(") => ConflictTarget::Columns(
+                self.parenthesized(|parser| parser.list(Self::indexed_column))?,
+            ),
+            None => ConflictTarget::Any,
+        };
+        if self.at("where") {
+            return Err(self.unsupported("a partial index"));
+        }
+        if self.eat("do nothing") {
+            return Ok(OnConflict { target, action: ConflictAction::Nothing });
+        }
+        self.expect("do update")?;
+        if target == ConflictTarget::Any {
+            return Err(self.invalid(
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name",
+            ));
+        }
+        let action = ConflictAction::Update {
+            assignments: self.assignments()?,
+            filter: self.after("where", Self::expression)?,
+        };
+        Ok(OnConflict { target, action })
+    }
+
+    fn assignments(&mut self) -> Result<Vec<Assignment>> {
+        self.expect("set")?;
+        Ok(self.list(Self::assignment)?.into_iter().flatten().collect())
+    }
+
+    fn assignment(&mut self) -> Result<Vec<Assignment>> {
+        if !self.at("(") {
+            let column = self.name()?;
+            if self.at(".") {
+                let message = format!("column \"{column}\" does not exist");
+                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message)
+                    .with_hint("SET target columns cannot be qualified."));
+            }
+            self.expect("=")?;
+            return Ok(vec![Assignment { column, value: self.expression()? }]);
+        }
+        let columns = self.name_list()?;
+        self.expect("=")?;
+        match self.expression()?.kind {
+            ExprKind::Row(values) if values.len() == columns.len() => Ok(columns
+                .into_iter()
+                .zip(values)
+                .map(|(column, value)| Assignment { column, value })
+                .collect()),
+            ExprKind::Row(_) => {
+                Err(self.invalid("number of columns does not match number of values"))
+            }
+            _ => Err(self.unsupported("setting several columns from anything but a list")),
+        }
+    }
+
+    fn change_filter(&mut self) -> Result<Option<Expr>> {
+        self.refuse(&["where current of"])?;
+        self.after("where", Self::expression)
+    }
+
+    fn update(&mut self, with: Option<With>) -> Result<Box<Update>> {
+        self.expect("update")?;
+        self.eat("only");
+        Ok(Box::new(Update {
+            with,
+            table: self.target(true)?,
+            assignments: self.assignments()?,
+            from: self.list_after("from", Self::joined_tables)?,
+            filter: self.change_filter()?,
+            returning: self.list_after("returning", Self::select_item)?,
+        }))
+    }
+
+    fn delete(&mut self, with: Option<With>) -> Result<Box<Delete>> {
+        self.expect("delete from")?;
+        self.eat("only");
+        Ok(Box::new(Delete {
+            with,
+            table: self.target(true)?,
+            using: self.list_after("using", Self::joined_tables)?,
+            filter: self.change_filter()?,
+            returning: self.list_after("returning", Self::select_item)?,
+        }))
+    }
+
+    /// What follows the word `COPY`.
+    pub(super) fn copy(&mut self) -> Result<Statement> {
+        self.refuse(&["binary", "( insert", "( update", "( delete"])?;
+        let start = self.next;
+        let query = if self.at("(") {
+            self.parenthesized(Self::query)?
+        } else {
+            self.table_query(Self::optional_name_list)?
+        };
+        let direction = if self.eat("to") {
+            CopyDirection::Out(Box::new(query))
+        } else {
+            self.next = start;
+            let direction = CopyDirection::In {
+                table: self.object_name()?,
+                columns: self.optional_name_list()?,
+            };
+            self.expect("from").map(|()| direction)?
+        };
+        if self.peek().kind == Kind::String || self.at("program") {
+            return Err(self
+                .unsupported("COPY with a file or a program of the server")
+                .with_hint("Use psql's \\copy."));
+        }
+        self.expect_one_of(&[("stdin", ()), ("stdout", ())])?;
+        self.eat("with");
+        let written = if self.at("(") { self.option_list()? } else { self.old_copy_options()? };
+        self.refuse(&["where"])?;
+        Ok(Statement::Copy(Box::new(CopyStatement { direction, options: copy_options(&written)? })))
+    }
+
+    fn old_copy_options(&mut self) -> Result<Vec<(String, Option<String>)>> {
+        let mut options = Vec::new();
+        loop {
+            self.refuse(&["force"])?;
+            if self.at_any("csv binary") {
+                options.push(("format".into(), Some(self.label()?)));
+            } else if self.at_any("header freeze") {
+                options.push((self.label()?, None));
+            } else if self.at_any("delimiter null quote escape encoding") {
+                let name = self.label()?;
+                self.eat("as");
+                options.push((name, Some(self.expect_token(Kind::String)?)));
+            } else {
+                return Ok(options);
+            }
+        }
+    }
+}
+
+fn copy_options(written: &[(String, Option<String>)]) -> Result<CopyOptions> {
+    let invalid = |message: &str| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message);
+    let format =
+        written.iter().find(|(name, _)| name == "format").and_then(|(_, value)| value.as_deref());
+    let format = match format.unwrap_or("text") {
+        "text" => CopyFormat::Text,
+        "csv" => CopyFormat::Csv,
+        "binary" => CopyFormat::Binary,
+        other => return Err(invalid(&format!("COPY format \"{other}\" not recognized"))),
+    };
+    let mut options = CopyOptions::default_for(format);
+    let mut escape = None;
+    for (index, (name, value)) in written.iter().enumerate() {
+        if written[..index].iter().any(|(earlier, _)| earlier == name) {
+            return Err(syntax_error("conflicting or redundant options"));
+        }
+        match (name.as_str(), value.as_deref().map(str::as_bytes), format) {
+            ("format", Some(_), _) | ("freeze", ..) => {}
+            ("delimiter" | "null", _, CopyFormat::Binary)
+            | ("delimiter" | "null" | "format", None, _) => {
+                return Err(syntax_error(format!("invalid use of the COPY option {name}")));
+            }
+            ("delimiter", Some(&[byte]), _) => options.delimiter = byte,
+            ("null", ..) => options.null = value.clone().unwrap_or_default(),
+            ("quote", Some(&[byte]), CopyFormat::Csv) => options.quote = byte,
+            ("escape", Some(&[byte]), CopyFormat::Csv) => escape = Some(byte),
+            ("header", _, CopyFormat::Text | CopyFormat::Csv)
+                if value.as_deref() != Some("match") =>
+            {
+                options.header = value
+                    .as_deref()
+                    .map_or(Some(true), parse_bool)
+                    .ok_or_else(|| syntax_error("header requires a Boolean value"))?;
+            }
+            ("encoding", Some(name), _)
+                if name.eq_ignore_ascii_case(b"utf8") || name.eq_ignore_ascii_case(b"utf-8") => {}
+            (
+                "delimiter" | "quote" | "escape" | "header" | "encoding" | "force_quote"
+                | "force_null" | "force_not_null",
+                ..,
+            ) => {
+                return Err(SqlError::unsupported(format_args!(
+                    "this use of the COPY option {name}"
+                )));
+            }
+            _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
+        }
+    }
+    options.escape = escape.unwrap_or(options.quote);
+    let clashes = match options.delimiter {
+        b'\n' | b'\r' => true,
+        b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9' if format == CopyFormat::Text => true,
+        delimiter => format == CopyFormat::Csv && delimiter == options.quote,
+    };
+    if clashes || options.null.contains(['\n', '\r']) {
+        return Err(invalid("the COPY delimiter or null string cannot be told from the data"));
+    }
+    if options.null.as_bytes().contains(&options.delimiter)
+        || (format == CopyFormat::Csv && options.null.as_bytes().contains(&options.quote))
+    {
+        return Err(SqlError::unsupported(
+            "a COPY null string with the delimiter or the quote in it",
+        ));
+    }
+    Ok(options)
+}

@@ -1,0 +1,354 @@
+//! Operators, by precedence climbing.
+
+use conclave_value::{Result, Type, Value};
+
+use super::Parser;
+use crate::ast::{Expr, ExprKind, FunctionCall};
+use crate::lexer::{Kind, syntax_error};
+
+/// From the loosest binding to the tightest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Precedence {
+    Lowest,
+    Or,
+    And,
+    Not,
+    Is,
+    Comparison,
+    /// `BETWEEN`, `IN` and `LIKE`.
+    Membership,
+    OtherOperator,
+    Sum,
+    Product,
+    Power,
+    TimeZone,
+    Collation,
+    Sign,
+    Cast,
+}
+
+pub(super) fn call(name: &str, arguments: Vec<Expr>) -> ExprKind {
+    ExprKind::Function(Box::new(FunctionCall {
+        name: name.into(),
+        arguments,
+        ..FunctionCall::default()
+    }))
+}
+
+fn operator(symbol: &str, left: Expr, right: Expr, position: u32) -> Expr {
+    Expr {
+        kind: ExprKind::Operator {
+            symbol: symbol.into(),
+            left: Some(Box::new(left)),
+            right: Box::new(right),
+        },
+        position,
+    }
+}
+
+fn negated_if(negated: bool, kind: ExprKind, position: u32) -> ExprKind {
+    if negated { ExprKind::Not(Box::new(Expr { kind, position })) } else { kind }
+}
+
+/// What an operator applies to: the expression before it, and how large that is.
+struct Left {
+    expr: Expr,
+    size: usize,
+    /// Of the operator.
+    position: u32,
+}
+
+impl Parser<'_> {
+    pub fn expression(&mut self) -> Result<Expr> {
+        self.expression_above(Precedence::Lowest)
+    }
+
+    pub(super) fn expressions(&mut self) -> Result<Vec<Expr>> {
+        self.list(Self::expression)
+    }
+
+    /// Takes only the operators that bind more tightly than `floor`.
+    pub(super) fn expression_above(&mut self, floor: Precedence) -> Result<Expr> {
+        self.nested(|parser| {
+            let size_before = parser.size();
+            let mut expr = parser.prefixed()?;
+            while let Some(precedence) =
+                parser.next_precedence().filter(|&precedence| precedence > floor)
+            {
+                let position = parser.peek().position;
+                let left = Left { expr, size: parser.size() - size_before, position };
+                expr = Expr { kind: parser.continuation(left, precedence)?, position };
+            }
+            Ok(expr)
+        })
+    }
+
+    fn next_precedence(&self) -> Option<Precedence> {
+        Some(match (self.symbol(), self.symbol_at(1)) {
+            ("," | ")" | "", _) => return None,
+            ("or", _) => Precedence::Or,
+            ("and", _) => Precedence::And,
+            ("is" | "isnull" | "notnull", _) => Precedence::Is,
+            ("=" | "<>" | "<" | "<=" | ">" | ">=", _) => Precedence::Comparison,
+            ("between" | "in" | "like" | "ilike", _)
+            | ("not", "between" | "in" | "like" | "ilike" | "similar")
+            | ("similar", "to") => Precedence::Membership,
+            ("+" | "-", _) => Precedence::Sum,
+            ("*" | "/" | "%", _) => Precedence::Product,
+            ("^", _) => Precedence::Power,
+            ("at", "time") => Precedence::TimeZone,
+            ("collate", _) => Precedence::Collation,
+            ("::", _) => Precedence::Cast,
+            ("operator", "(") => Precedence::OtherOperator,
+            _ if self.peek().kind == Kind::Operator => Precedence::OtherOperator,
+            _ => return None,
+        })
+    }
+
+    fn prefixed(&mut self) -> Result<Expr> {
+        let position = self.peek().position;
+        let precedence = match self.next_precedence() {
+            _ if self.at("not") => Precedence::Not,
+            Some(Precedence::Sum) => Precedence::Sign,
+            Some(Precedence::OtherOperator) if self.peek().kind == Kind::Operator => {
+                Precedence::OtherOperator
+            }
+            _ => return Ok(Expr { kind: self.operand()?, position }),
+        };
+        let symbol = self.advance().text;
+        let right = self.expression_above(precedence)?;
+        let kind = match (symbol.as_str(), &right.kind) {
+            ("not", _) => ExprKind::Not(Box::new(right)),
+            ("-", ExprKind::Literal(number, Type::Int4 | Type::Int8 | Type::Numeric)) => {
+                negative_literal(number)?
+            }
+            _ => ExprKind::Operator { symbol: symbol.into(), left: None, right: Box::new(right) },
+        };
+        Ok(Expr { kind, position })
+    }
+
+    fn continuation(&mut self, left: Left, precedence: Precedence) -> Result<ExprKind> {
+        self.deepen()?;
+        match precedence {
+            Precedence::Or => self.chain("or", left.expr, precedence).map(ExprKind::Or),
+            Precedence::And => self.chain("and", left.expr, precedence).map(ExprKind::And),
+            Precedence::Is => self.test(left),
+            Precedence::Membership => self.membership(left),
+            Precedence::Cast => self
+                .expect("::")
+                .and_then(|()| Ok(ExprKind::Cast(Box::new(left.expr), self.declared_type()?))),
+            Precedence::TimeZone => {
+                self.expect("at time zone")?;
+                Ok(call("timezone", vec![self.expression_above(precedence)?, left.expr]))
+            }
+            _ if self.peek().kind != Kind::Operator => Err(self.unexpected()),
+            _ => {
+                let symbol = self.advance().text;
+                self.right_operand(left, &symbol, precedence)
+            }
+        }
+    }
+
+    /// A run of `AND` or of `OR` makes one node, however long it is.
+    fn chain(&mut self, word: &str, first: Expr, precedence: Precedence) -> Result<Vec<Expr>> {
+        let mut operands = vec![first];
+        while self.eat(word) {
+            operands.push(self.expression_above(precedence)?);
+        }
+        Ok(operands)
+    }
+
+    fn right_operand(
+        &mut self,
+        left: Left,
+        symbol: &str,
+        precedence: Precedence,
+    ) -> Result<ExprKind> {
+        if let Some(all) = self.eat_one_of(&[("any", false), ("some", false), ("all", true)]) {
+            return self.quantified(left, symbol, all);
+        }
+        let size_before = self.size();
+        let mut right = self.expression_above(precedence)?;
+        if precedence == Precedence::Membership && self.eat("escape") {
+            let position = right.position;
+            right = Expr {
+                kind: call("like_escape", vec![right, self.expression_above(precedence)?]),
+                position,
+            };
+        }
+        self.forbid_chaining(precedence)?;
+        self.apply(symbol, left.expr, right, left.size + self.size() - size_before, left.position)
+            .map(|expr| expr.kind)
+    }
+
+    /// `a < b < c` is an error, not `(a < b) < c`.
+    fn forbid_chaining(&self, precedence: Precedence) -> Result<()> {
+        let associates =
+            !matches!(precedence, Precedence::Is | Precedence::Comparison | Precedence::Membership);
+        if associates || self.next_precedence() != Some(precedence) {
+            Ok(())
+        } else {
+            Err(self.unexpected())
+        }
+    }
+
+    /// Applies an operator to two operands of `size` together, expanding a comparison of rows.
+    fn apply(
+        &mut self,
+        symbol: &str,
+        left: Expr,
+        right: Expr,
+        size: usize,
+        position: u32,
+    ) -> Result<Expr> {
+        let is_comparison = ["=", "<>", "<", "<=", ">", ">="].contains(&symbol);
+        let (ExprKind::Row(lefts), ExprKind::Row(rights), true) =
+            (&left.kind, &right.kind, is_comparison)
+        else {
+            return Ok(operator(symbol, left, right, position));
+        };
+        if lefts.len() != rights.len() {
+            return Err(syntax_error("unequal number of entries in row expressions").at(position));
+        }
+        self.allow_copies(size, if symbol == "=" || symbol == "<>" { 1 } else { lefts.len() })?;
+        self.deepen()?;
+        let compare = |symbol, index: usize| {
+            operator(symbol, lefts[index].clone(), rights[index].clone(), position)
+        };
+        let columns = 0..lefts.len();
+        let kind = match symbol {
+            "=" => ExprKind::And(columns.map(|index| compare(symbol, index)).collect()),
+            "<>" => ExprKind::Or(columns.map(|index| compare(symbol, index)).collect()),
+            _ => {
+                // The first pair that differs decides. The bound on the first column follows from
+                // that, and is spelled out because it lets an index narrow the search.
+                let decides = |index| {
+                    let decider = compare(
+                        if index + 1 == lefts.len() { symbol } else { &symbol[..1] },
+                        index,
+                    );
+                    Expr {
+                        kind: ExprKind::And(
+                            (0..index)
+                                .map(|before| compare("=", before))
+                                .chain([decider])
+                                .collect(),
+                        ),
+                        position,
+                    }
+                };
+                let exact = Expr { kind: ExprKind::Or(columns.map(decides).collect()), position };
+                ExprKind::And(vec![
+                    compare(if symbol.starts_with('<') { "<=" } else { ">=" }, 0),
+                    exact,
+                ])
+            }
+        };
+        Ok(Expr { kind, position })
+    }
+
+    fn quantified(&mut self, left: Left, symbol: &str, all: bool) -> Result<ExprKind> {
+        if self.at_parenthesized_query() {
+            let query = self.parenthesized(Self::query)?;
+            return Ok(ExprKind::Quantified {
+                left: Box::new(left.expr),
+                symbol: symbol.into(),
+                all,
+                query: Box::new(query),
+            });
+        }
+        if !matches!((symbol, all), ("=", false) | ("<>", true)) || !self.eat("( array [") {
+            return Err(self.unsupported("ANY or ALL of an array"));
+        }
+        let items = self.expressions()?;
+        self.expect("] )")?;
+        Ok(negated_if(all, ExprKind::InList(Box::new(left.expr), items), left.position))
+    }
+
+    fn test(&mut self, left: Left) -> Result<ExprKind> {
+        let operand = Box::new(left.expr);
+        if let Some(negated) = self.eat_one_of(&[("isnull", false), ("notnull", true)]) {
+            return Ok(negated_if(negated, ExprKind::IsNull(operand), left.position));
+        }
+        self.expect("is")?;
+        let negated = self.eat("not");
+        let kind = if self.eat("null") {
+            ExprKind::IsNull(operand)
+        } else if self.eat("distinct from") {
+            let right = self.expression_above(Precedence::Is)?;
+            self.forbid_chaining(Precedence::Is)?;
+            ExprKind::IsDistinctFrom(operand, Box::new(right))
+        } else {
+            ExprKind::IsTruth(
+                operand,
+                self.expect_one_of(&[
+                    ("true", Some(true)),
+                    ("false", Some(false)),
+                    ("unknown", None),
+                ])?,
+            )
+        };
+        Ok(negated_if(negated, kind, left.position))
+    }
+
+    fn membership(&mut self, left: Left) -> Result<ExprKind> {
+        let negated = self.eat("not");
+        let position = left.position;
+        if self.eat("between") {
+            return self.between(left, negated);
+        }
+        if self.eat("in") {
+            return Ok(negated_if(negated, self.in_set(left)?, position));
+        }
+        let symbol = self.expect_one_of(&[("like", "!~~"), ("ilike", "!~~*")])?;
+        self.right_operand(left, &symbol[usize::from(!negated)..], Precedence::Membership)
+    }
+
+    fn between(&mut self, left: Left, negated: bool) -> Result<ExprKind> {
+        let symmetric = !self.eat("asymmetric") && self.eat("symmetric");
+        let size_before = self.size();
+        let low = self.expression_above(Precedence::Not)?;
+        self.expect("and")?;
+        let high = self.expression_above(Precedence::Membership)?;
+        self.forbid_chaining(Precedence::Membership)?;
+        let (size, position) = (left.size + self.size() - size_before, left.position);
+        self.allow_copies(size, if symmetric { 3 } else { 1 })?;
+        self.deepen()?;
+        let mut within = |low: &Expr, high: &Expr| -> Result<Expr> {
+            let bounds = [(">=", low), ("<=", high)].map(|(symbol, bound)| {
+                self.apply(symbol, left.expr.clone(), bound.clone(), size, position)
+            });
+            Ok(Expr { kind: ExprKind::And(bounds.into_iter().collect::<Result<_>>()?), position })
+        };
+        let kind = if symmetric {
+            ExprKind::Or(vec![within(&low, &high)?, within(&high, &low)?])
+        } else {
+            within(&low, &high)?.kind
+        };
+        Ok(negated_if(negated, kind, position))
+    }
+
+    fn in_set(&mut self, left: Left) -> Result<ExprKind> {
+        if self.at_parenthesized_query() {
+            return self.quantified(left, "=", false);
+        }
+        let items = self.parenthesized(Self::expressions)?;
+        if !matches!(left.expr.kind, ExprKind::Row(_)) {
+            return Ok(ExprKind::InList(Box::new(left.expr), items));
+        }
+        self.allow_copies(left.size, items.len())?;
+        let equalities = items.into_iter().map(|item| {
+            self.nested(|parser| parser.apply("=", left.expr.clone(), item, 0, left.position))
+        });
+        equalities.collect::<Result<_>>().map(ExprKind::Or)
+    }
+}
+
+/// The sign is part of a number, so `-2147483648` is an `integer` although its digits are not.
+fn negative_literal(number: &Value) -> Result<ExprKind> {
+    let digits = number.to_text(&Default::default());
+    let negated = digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), String::from);
+    let is_decimal = matches!(number, Value::Numeric(decimal) if decimal.to_i64().is_some());
+    let (value, base) = super::number_literal(&if is_decimal { negated + "e0" } else { negated })?;
+    Ok(ExprKind::Literal(value, base))
+}

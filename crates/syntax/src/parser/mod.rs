@@ -1,0 +1,317 @@
+//! A recursive-descent parser. This file has the means of moving through the tokens; the others
+//! have one part of the grammar each.
+
+mod change;
+mod definition;
+mod expression;
+mod operand;
+mod procedural;
+mod query;
+mod routine;
+mod statement;
+mod types;
+
+use conclave_value::{Result, SqlError, SqlState};
+pub(crate) use operand::number_literal;
+
+use crate::DEPTH_MAX;
+use crate::ast::Sourced;
+use crate::keywords::{Reservation, is_among, names_missing_feature, reservation};
+use crate::lexer::{Kind, TOKENS_MAX, Token, syntax_error, tokenize, too_complex};
+
+pub(crate) struct Parser<'a> {
+    source: &'a str,
+    tokens: Vec<Token>,
+    next: usize,
+    /// How far below the root the part now being parsed will lie.
+    depth: u32,
+    /// The greatest depth within that part so far.
+    deepest: u32,
+    /// How many tokens' worth of tree has been copied to expand shorthand.
+    copied: usize,
+    /// The blocks and loops of PL/pgSQL around this point. Empty in plain SQL.
+    enclosing: Vec<procedural::Enclosing>,
+}
+
+impl<'a> Parser<'a> {
+    pub fn whole<T>(source: &'a str, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let mut parser = Self {
+            source,
+            tokens: tokenize(source)?,
+            next: 0,
+            depth: 0,
+            deepest: 0,
+            copied: 0,
+            enclosing: Vec::new(),
+        };
+        let tree = parse(&mut parser)?;
+        if parser.peek().kind == Kind::End { Ok(tree) } else { Err(parser.unexpected()) }
+    }
+
+    fn ahead(&self, distance: usize) -> &Token {
+        &self.tokens[(self.next + distance).min(self.tokens.len() - 1)]
+    }
+
+    fn peek(&self) -> &Token {
+        self.ahead(0)
+    }
+
+    /// The keyword or symbol that lies `distance` tokens ahead, or "" if it is something else.
+    fn symbol_at(&self, distance: usize) -> &str {
+        let token = self.ahead(distance);
+        if matches!(token.kind, Kind::Word | Kind::Operator | Kind::Punctuation) {
+            &token.text
+        } else {
+            ""
+        }
+    }
+
+    fn symbol(&self) -> &str {
+        self.symbol_at(0)
+    }
+
+    fn advance(&mut self) -> Token {
+        let token = self.peek().clone();
+        self.next = (self.next + 1).min(self.tokens.len() - 1);
+        token
+    }
+
+    /// Whether these keywords and symbols, separated by spaces, come next.
+    fn at(&self, phrase: &str) -> bool {
+        phrase.starts_with(self.symbol())
+            && phrase
+                .split(' ')
+                .enumerate()
+                .all(|(distance, word)| self.symbol_at(distance) == word)
+    }
+
+    /// Whether one of these keywords and symbols, separated by spaces, comes next.
+    fn at_any(&self, list: &str) -> bool {
+        !self.symbol().is_empty() && is_among(self.symbol(), list)
+    }
+
+    fn eat(&mut self, phrase: &str) -> bool {
+        let found = self.at(phrase);
+        if found {
+            self.next += phrase.split(' ').count();
+        }
+        found
+    }
+
+    fn eat_any(&mut self, list: &str) -> bool {
+        let found = self.at_any(list);
+        self.next += usize::from(found);
+        found
+    }
+
+    /// Takes the first of the phrases that comes next, and gives what it stands for.
+    fn eat_one_of<T: Clone>(&mut self, choices: &[(&str, T)]) -> Option<T> {
+        choices.iter().find(|(phrase, _)| self.eat(phrase)).map(|(_, meaning)| meaning.clone())
+    }
+
+    fn expect_one_of<T: Clone>(&mut self, choices: &[(&str, T)]) -> Result<T> {
+        self.eat_one_of(choices).ok_or_else(|| self.unexpected())
+    }
+
+    fn expect(&mut self, phrase: &str) -> Result<()> {
+        if phrase.split(' ').all(|word| self.eat(word)) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    fn expect_token(&mut self, kind: Kind) -> Result<String> {
+        if self.peek().kind == kind {
+            Ok(self.advance().text.into())
+        } else {
+            Err(self.unexpected())
+        }
+    }
+
+    fn at_statement_end(&self) -> bool {
+        self.peek().kind == Kind::End || self.at(";")
+    }
+
+    fn unexpected(&self) -> SqlError {
+        let token = self.peek();
+        match token.kind {
+            Kind::End => self.invalid("syntax error at end of input"),
+            Kind::Word if names_missing_feature(&token.text) => {
+                self.unsupported(token.text.to_uppercase())
+            }
+            Kind::Punctuation if token.text == "[" => self.unsupported("an array"),
+            _ => self.invalid(format!(
+                "syntax error at or near \"{}\"",
+                &self.source[token.start as usize..token.end as usize]
+            )),
+        }
+    }
+
+    fn invalid(&self, message: impl Into<String>) -> SqlError {
+        syntax_error(message).at(self.peek().position)
+    }
+
+    fn unsupported(&self, feature: impl std::fmt::Display) -> SqlError {
+        SqlError::unsupported(feature).at(self.peek().position)
+    }
+
+    /// Fails with 0A000 if one of these phrases comes next.
+    fn refuse(&self, phrases: &[&str]) -> Result<()> {
+        phrases
+            .iter()
+            .find(|phrase| self.at(phrase))
+            .map_or(Ok(()), |phrase| Err(self.unsupported(phrase.to_uppercase())))
+    }
+
+    /// Parses something that lies one level deeper in the tree.
+    fn nested<T>(&mut self, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let deepest_outside = std::mem::replace(&mut self.deepest, self.depth);
+        self.deepen()?;
+        self.depth += 1;
+        let tree = parse(self);
+        self.depth -= 1;
+        self.deepest = self.deepest.max(deepest_outside);
+        tree
+    }
+
+    /// Notes that all of the current level's tree is about to become the child of a new node.
+    fn deepen(&mut self) -> Result<()> {
+        self.deepest += 1;
+        if self.deepest > DEPTH_MAX {
+            Err(too_complex("is nested too deeply").at(self.peek().position))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A measure of the tree made so far.
+    fn size(&self) -> usize {
+        self.next + self.copied
+    }
+
+    /// To be called before a part of that size is copied, since copies of copies grow exponentially.
+    fn allow_copies(&mut self, size: usize, copies: usize) -> Result<()> {
+        self.copied = self.copied.saturating_add(size.saturating_mul(copies));
+        if self.copied > TOKENS_MAX { Err(too_complex("is too complex")) } else { Ok(()) }
+    }
+
+    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.eat(",") {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    fn parenthesized<T>(&mut self, inner: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.expect("(")?;
+        let tree = inner(self)?;
+        self.expect(")").map(|()| tree)
+    }
+
+    /// `(a, b)`, or `()`.
+    fn optional_items<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        if self.eat("( )") {
+            Ok(Vec::new())
+        } else {
+            self.parenthesized(|parser| parser.list(item))
+        }
+    }
+
+    /// Parses a clause if the phrase that introduces it comes next.
+    fn after<T>(
+        &mut self,
+        phrase: &str,
+        clause: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Option<T>> {
+        if self.eat(phrase) { clause(self).map(Some) } else { Ok(None) }
+    }
+
+    fn list_after<T>(
+        &mut self,
+        phrase: &str,
+        item: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        if self.eat(phrase) { self.list(item) } else { Ok(Vec::new()) }
+    }
+
+    fn sourced<T>(&mut self, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<Sourced<T>> {
+        let start = self.peek().start as usize;
+        let tree = parse(self)?;
+        Ok(Sourced {
+            tree,
+            text: self.source[start..self.tokens[self.next - 1].end as usize].into(),
+        })
+    }
+
+    /// Whether what comes next may name a table or a column.
+    fn at_name(&self) -> bool {
+        match self.peek().kind {
+            Kind::Word => {
+                matches!(reservation(self.symbol()), Reservation::Free | Reservation::ColumnName)
+                    && !self.ends_procedural_clause()
+            }
+            kind => kind == Kind::QuotedName,
+        }
+    }
+
+    fn name(&mut self) -> Result<String> {
+        if self.at_name() { self.label() } else { Err(self.unexpected()) }
+    }
+
+    /// A name where even a reserved word is one: after `AS`, or after a dot.
+    fn label(&mut self) -> Result<String> {
+        self.expect_token(if self.peek().kind == Kind::Word {
+            Kind::Word
+        } else {
+            Kind::QuotedName
+        })
+    }
+
+    fn name_list(&mut self) -> Result<Vec<String>> {
+        self.parenthesized(|parser| parser.list(Self::name))
+    }
+
+    fn optional_name_list(&mut self) -> Result<Vec<String>> {
+        if self.at("(") { self.name_list() } else { Ok(Vec::new()) }
+    }
+
+    fn qualified_name(&mut self) -> Result<(Option<String>, String)> {
+        let first = self.name()?;
+        let Some(second) = self.after(".", Self::label)? else { return Ok((None, first)) };
+        if self.at(".") {
+            Err(self.unsupported("a name with a database"))
+        } else {
+            Ok((Some(first), second))
+        }
+    }
+
+    /// The name of something in the schema `public`.
+    fn object_name(&mut self) -> Result<String> {
+        let position = self.peek().position;
+        match self.qualified_name()? {
+            (Some(schema), _) if schema != "public" => Err(no_such_schema(&schema).at(position)),
+            (_, name) => Ok(name),
+        }
+    }
+
+    /// `CASCADE`, `RESTRICT` or nothing.
+    fn cascade(&mut self) -> bool {
+        !self.eat("restrict") && self.eat("cascade")
+    }
+
+    fn signed_integer(&mut self) -> Result<i64> {
+        let sign = self.eat_one_of(&[("-", "-"), ("+", "")]).unwrap_or("");
+        let digits = self.expect_token(Kind::Number)?;
+        let value = conclave_value::Value::from_text(
+            conclave_value::Type::Int8,
+            &format!("{sign}{digits}"),
+            &Default::default(),
+        )?;
+        value.as_int().ok_or_else(|| self.unexpected())
+    }
+}
+
+fn no_such_schema(schema: &str) -> SqlError {
+    if is_among(schema, "pg_catalog information_schema pg_temp") {
+        return SqlError::unsupported(format_args!("this use of the schema {schema}"));
+    }
+    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist"))
+}

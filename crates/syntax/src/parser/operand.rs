@@ -1,0 +1,389 @@
+//! What operators apply to: literals, columns, calls, and SQL's many special forms.
+
+use conclave_value::{DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Type, Value};
+
+use super::expression::{Precedence, call};
+use super::{Parser, no_such_schema};
+use crate::ast::{Expr, ExprKind, Frame, FrameBound, FrameUnit, FunctionCall, Window};
+use crate::keywords::{Reservation, reservation};
+use crate::lexer::Kind;
+
+const PARAMETERS_MAX: usize = u16::MAX as usize;
+
+/// A number has the narrowest of `integer`, `bigint` and `numeric` that holds it.
+pub(crate) fn number_literal(text: &str) -> Result<(Value, Type)> {
+    Ok(match text.parse::<i64>() {
+        Ok(integer) if i32::try_from(integer).is_ok() => (Value::Int(integer), Type::Int4),
+        Ok(integer) => (Value::Int(integer), Type::Int8),
+        Err(_) => (Value::Numeric(Numeric::parse(text)?), Type::Numeric),
+    })
+}
+
+fn string_literal(text: &str, position: u32) -> Expr {
+    Expr { kind: ExprKind::Literal(Value::text(text), Type::Unknown), position }
+}
+
+impl Parser<'_> {
+    pub(super) fn operand(&mut self) -> Result<ExprKind> {
+        match self.peek().kind {
+            Kind::Number => number_literal(&self.advance().text)
+                .map(|(value, base)| ExprKind::Literal(value, base)),
+            Kind::String => Ok(ExprKind::Literal(Value::Text(self.advance().text), Type::Unknown)),
+            Kind::Parameter => self.parameter(),
+            Kind::Punctuation if self.at("(") => self.parenthesized_operand(),
+            Kind::Word | Kind::QuotedName => match self.keyword_operand()? {
+                Some(special) => Ok(special),
+                None => self.named_operand(),
+            },
+            _ => Err(self.unexpected()),
+        }
+    }
+
+    fn parameter(&mut self) -> Result<ExprKind> {
+        let token = self.advance();
+        match token.text.parse::<usize>() {
+            Ok(number @ 1..=PARAMETERS_MAX) => Ok(ExprKind::Parameter(number - 1)),
+            _ => Err(SqlError::new(
+                SqlState::UNDEFINED_PARAMETER,
+                format!("there is no parameter ${}", token.text),
+            )
+            .at(token.position)),
+        }
+    }
+
+    fn parenthesized_operand(&mut self) -> Result<ExprKind> {
+        let kind = if self.at_parenthesized_query() {
+            ExprKind::Subquery(Box::new(self.parenthesized(Self::query)?))
+        } else {
+            match <[Expr; 1]>::try_from(self.parenthesized(Self::expressions)?) {
+                Ok([only]) => only.kind,
+                Err(items) => ExprKind::Row(items),
+            }
+        };
+        if self.at(".") { Err(self.unsupported("selecting a field of a value")) } else { Ok(kind) }
+    }
+
+    fn keyword_operand(&mut self) -> Result<Option<ExprKind>> {
+        let constants =
+            [("null", Value::Null), ("true", Value::Bool(true)), ("false", Value::Bool(false))];
+        if let Some(value) = self.eat_one_of(&constants) {
+            let base = if value.is_null() { Type::Unknown } else { Type::Bool };
+            return Ok(Some(ExprKind::Literal(value, base)));
+        }
+        let form: fn(&mut Self) -> Result<ExprKind> = match (self.symbol(), self.symbol_at(1)) {
+            ("default", _) => |_| Ok(ExprKind::Default),
+            ("case", _) => Self::case,
+            ("current_timestamp", "(") => {
+                |parser| parser.rounded_now("current_timestamp", Type::TimestampTz)
+            }
+            ("localtimestamp", "(") => {
+                |parser| parser.rounded_now("localtimestamp", Type::Timestamp)
+            }
+            ("current_schema", "(") => return Ok(None),
+            (
+                "current_date" | "current_timestamp" | "localtimestamp" | "current_user"
+                | "current_role" | "session_user" | "user" | "current_catalog" | "current_schema",
+                _,
+            ) => {
+                return Ok(Some(call(&self.advance().text, Vec::new())));
+            }
+            ("cast", _) => |parser| parser.parenthesized(Self::cast),
+            ("exists", "(") => {
+                |parser| Ok(ExprKind::Exists(Box::new(parser.parenthesized(Self::query)?)))
+            }
+            ("row", "(") => {
+                |parser| parser.optional_items(Self::expression).and_then(|items| parser.row(items))
+            }
+            ("coalesce", "(") => {
+                |parser| parser.parenthesized(Self::expressions).map(ExprKind::Coalesce)
+            }
+            ("greatest", "(") => {
+                |parser| parser.parenthesized(Self::expressions).map(ExprKind::Greatest)
+            }
+            ("least", "(") => |parser| parser.parenthesized(Self::expressions).map(ExprKind::Least),
+            ("nullif", "(") => |parser| parser.parenthesized(Self::null_if),
+            ("extract", "(") => |parser| parser.parenthesized(Self::extract),
+            ("position", "(") => |parser| parser.parenthesized(Self::position),
+            ("substring", "(") => |parser| parser.parenthesized(Self::substring),
+            ("overlay", "(") => |parser| parser.parenthesized(Self::overlay),
+            ("trim", "(") => |parser| parser.parenthesized(Self::trim),
+            ("normalize" | "treat" | "grouping", "(") => {
+                return Err(self.unsupported(self.symbol().to_uppercase()));
+            }
+            _ => return self.typed_literal(),
+        };
+        self.advance();
+        form(self).map(Some)
+    }
+
+    fn row(&self, items: Vec<Expr>) -> Result<ExprKind> {
+        if items.is_empty() {
+            Err(self.unsupported("an empty row"))
+        } else {
+            Ok(ExprKind::Row(items))
+        }
+    }
+
+    fn rounded_now(&mut self, name: &str, base: Type) -> Result<ExprKind> {
+        let position = self.peek().position;
+        let digits = self.parenthesized(Self::signed_integer)?.clamp(0, 6) as u8;
+        let now = Expr { kind: call(name, Vec::new()), position };
+        Ok(ExprKind::Cast(
+            Box::new(now),
+            DeclaredType { base, modifier: Some(Modifier::Fraction(digits)) },
+        ))
+    }
+
+    fn case(&mut self) -> Result<ExprKind> {
+        let operand = if self.at("when") { None } else { Some(Box::new(self.expression()?)) };
+        let mut branches = Vec::new();
+        while branches.is_empty() || self.at("when") {
+            self.expect("when")?;
+            let condition = self.expression()?;
+            self.expect("then")?;
+            branches.push((condition, self.expression()?));
+        }
+        let otherwise = self.after("else", Self::expression)?.map(Box::new);
+        self.expect("end")?;
+        Ok(ExprKind::Case { operand, branches, otherwise })
+    }
+
+    fn cast(&mut self) -> Result<ExprKind> {
+        let operand = self.expression()?;
+        self.expect("as")?;
+        Ok(ExprKind::Cast(Box::new(operand), self.declared_type()?))
+    }
+
+    fn null_if(&mut self) -> Result<ExprKind> {
+        let first = self.expression()?;
+        self.expect(",")?;
+        Ok(ExprKind::NullIf(Box::new(first), Box::new(self.expression()?)))
+    }
+
+    fn extract(&mut self) -> Result<ExprKind> {
+        let position = self.peek().position;
+        let unit = self.expect_token(Kind::String).or_else(|_| self.name())?;
+        self.expect("from")?;
+        Ok(call("extract", vec![string_literal(&unit, position), self.expression()?]))
+    }
+
+    fn position(&mut self) -> Result<ExprKind> {
+        let sought = self.expression_above(Precedence::Membership)?;
+        self.expect("in")?;
+        Ok(call("position", vec![self.expression()?, sought]))
+    }
+
+    fn substring(&mut self) -> Result<ExprKind> {
+        let mut arguments = self.expressions()?;
+        if arguments.len() == 1 {
+            let first = Expr {
+                kind: ExprKind::Literal(Value::Int(1), Type::Int4),
+                position: self.peek().position,
+            };
+            let early_count = self.after("for", Self::expression)?;
+            let from = self.after("from", Self::expression)?;
+            let count = if early_count.is_some() {
+                early_count
+            } else {
+                self.after("for", Self::expression)?
+            };
+            arguments.extend(from.or(count.is_some().then_some(first)));
+            arguments.extend(count);
+        }
+        Ok(call("substring", arguments))
+    }
+
+    fn overlay(&mut self) -> Result<ExprKind> {
+        let mut arguments = self.expressions()?;
+        if arguments.len() == 1 && self.eat("placing") {
+            arguments.push(self.expression()?);
+            self.expect("from")?;
+            arguments.push(self.expression()?);
+            arguments.extend(self.after("for", Self::expression)?);
+        }
+        Ok(call("overlay", arguments))
+    }
+
+    fn trim(&mut self) -> Result<ExprKind> {
+        let name = self
+            .eat_one_of(&[("leading", "ltrim"), ("trailing", "rtrim"), ("both", "btrim")])
+            .unwrap_or("btrim");
+        let before = if self.at("from") { Vec::new() } else { self.expressions()? };
+        let mut arguments = self.list_after("from", Self::expression)?;
+        arguments.extend(before);
+        Ok(call(name, arguments))
+    }
+
+    /// `date '2027-01-04'` and the like.
+    fn typed_literal(&mut self) -> Result<Option<ExprKind>> {
+        if !self.at_typed_literal() {
+            return Ok(None);
+        }
+        let is_unlimited_char = self.at_any("char character") && self.ahead(1).kind == Kind::String;
+        let declared = self
+            .declared_type()
+            .map(|declared| if is_unlimited_char { Type::Char.into() } else { declared })?;
+        let position = self.peek().position;
+        let mut text = self.expect_token(Kind::String)?;
+        if declared.base == Type::Interval && self.at_any("year month day hour minute second") {
+            // A field also truncates, which changes nothing only if the number is whole.
+            if text.trim().parse::<i64>().is_err()
+                || self.symbol_at(1) == "to"
+                || self.symbol_at(1) == "("
+            {
+                return Err(self.unsupported("restricting the fields of an interval"));
+            }
+            text = format!("{text} {}", self.advance().text);
+        }
+        Ok(Some(ExprKind::Cast(Box::new(string_literal(&text, position)), declared)))
+    }
+
+    fn at_typed_literal(&self) -> bool {
+        match (self.symbol(), self.symbol_at(1)) {
+            ("double", "precision") | ("character" | "char", "varying") => true,
+            ("timestamp" | "time", "with" | "without") => self.symbol_at(2) == "time",
+            (
+                "timestamp" | "time" | "interval" | "numeric" | "decimal" | "dec" | "float"
+                | "varchar" | "char" | "character",
+                "(",
+            ) => true,
+            _ => self.ahead(1).kind == Kind::String && self.at_name(),
+        }
+    }
+
+    fn named_operand(&mut self) -> Result<ExprKind> {
+        if self.at_function_call() {
+            return Ok(ExprKind::Function(Box::new(self.function_call()?)));
+        }
+        let mut names = vec![self.name()?];
+        while self.eat(".") {
+            if self.at("*") {
+                return Err(self.unsupported("a whole row as a value"));
+            }
+            names.push(self.label()?);
+        }
+        let (name, table) = (names.pop().unwrap_or_default(), names.pop());
+        if names.is_empty() || names == ["public"] {
+            Ok(ExprKind::Column { table, name })
+        } else {
+            Err(self.unsupported("a column name of so many parts"))
+        }
+    }
+
+    pub(super) fn at_function_call(&self) -> bool {
+        match self.symbol_at(1) {
+            "(" => {
+                self.peek().kind == Kind::QuotedName
+                    || (self.peek().kind == Kind::Word
+                        && matches!(
+                            reservation(self.symbol()),
+                            Reservation::Free | Reservation::FunctionName
+                        ))
+            }
+            "." => self.symbol_at(3) == "(",
+            _ => false,
+        }
+    }
+
+    pub(super) fn function_call(&mut self) -> Result<FunctionCall> {
+        let mut call = FunctionCall { name: self.label()?, ..FunctionCall::default() };
+        if let Some(name) = self.after(".", Self::label)? {
+            let schema = std::mem::replace(&mut call.name, name);
+            if schema != "public" && schema != "pg_catalog" {
+                return Err(no_such_schema(&schema));
+            }
+        }
+        call.star = self.eat("( * )");
+        if !call.star && !self.eat("( )") {
+            self.parenthesized(|parser| parser.arguments(&mut call))?;
+        }
+        self.refuse(&["within group"])?;
+        if self.eat("filter ( where") {
+            call.filter = Some(self.expression()?);
+            self.expect(")")?;
+        }
+        if self.eat("over") {
+            call.over = Some(if self.at("(") {
+                self.window()?
+            } else {
+                Window { base: Some(self.name()?), ..Window::default() }
+            });
+        }
+        Ok(call)
+    }
+
+    fn arguments(&mut self, call: &mut FunctionCall) -> Result<()> {
+        call.distinct = !self.eat("all") && self.eat("distinct");
+        self.list(|parser| {
+            if matches!(parser.symbol_at(1), "=>" | ":=") {
+                let name = parser.label()?;
+                parser.advance();
+                call.named_arguments.push((name, parser.expression()?));
+            } else if call.named_arguments.is_empty() {
+                call.arguments.push(parser.expression()?);
+            } else {
+                return Err(parser.invalid("positional argument cannot follow named argument"));
+            }
+            Ok(())
+        })?;
+        call.order_by = self.list_after("order by", Self::order_item)?;
+        Ok(())
+    }
+
+    pub(super) fn window(&mut self) -> Result<Window> {
+        self.parenthesized(|parser| {
+            Ok(Window {
+                base: if parser.at_name() && !parser.at_any("partition rows range groups") {
+                    Some(parser.name()?)
+                } else {
+                    None
+                },
+                partition_by: parser.list_after("partition by", Self::expression)?,
+                order_by: parser.list_after("order by", Self::order_item)?,
+                frame: parser.frame()?,
+            })
+        })
+    }
+
+    fn frame(&mut self) -> Result<Option<Frame>> {
+        let Some(unit) = self.eat_one_of(&[("rows", FrameUnit::Rows), ("range", FrameUnit::Range)])
+        else {
+            return Ok(None);
+        };
+        let has_end = self.eat("between");
+        let start = self.frame_bound()?;
+        let end = if has_end {
+            self.expect("and").and_then(|()| self.frame_bound())?
+        } else {
+            FrameBound::CurrentRow
+        };
+        let is_backwards = matches!(
+            (&start, &end),
+            (FrameBound::UnboundedFollowing, _)
+                | (_, FrameBound::UnboundedPreceding)
+                | (FrameBound::CurrentRow, FrameBound::Preceding(_))
+                | (FrameBound::Following(_), FrameBound::Preceding(_) | FrameBound::CurrentRow)
+        );
+        if is_backwards {
+            return Err(SqlError::new(
+                SqlState::WINDOWING_ERROR,
+                "a frame cannot end before it starts",
+            ));
+        }
+        Ok(Some(Frame { unit, start, end }))
+    }
+
+    fn frame_bound(&mut self) -> Result<FrameBound> {
+        let fixed = [
+            ("unbounded preceding", FrameBound::UnboundedPreceding),
+            ("unbounded following", FrameBound::UnboundedFollowing),
+            ("current row", FrameBound::CurrentRow),
+        ];
+        if let Some(bound) = self.eat_one_of(&fixed) {
+            return Ok(bound);
+        }
+        let distance = Box::new(self.expression()?);
+        let precedes = self.expect_one_of(&[("preceding", true), ("following", false)])?;
+        Ok(if precedes { FrameBound::Preceding(distance) } else { FrameBound::Following(distance) })
+    }
+}

@@ -1,0 +1,346 @@
+//! Queries.
+
+use conclave_value::{Result, Type, Value};
+
+use super::Parser;
+use super::expression::Precedence;
+use crate::ast::*;
+use crate::keywords::needs_as;
+use crate::lexer::Kind;
+
+impl Parser<'_> {
+    pub(super) fn query(&mut self) -> Result<Query> {
+        let with = self.with_clause()?;
+        self.query_after(with)
+    }
+
+    /// Whether the parenthesis that comes next holds a query and nothing else. In
+    /// `((SELECT 1) + 1)` it does not, and in `((SELECT 1) UNION SELECT 2)` it does.
+    pub(super) fn at_parenthesized_query(&self) -> bool {
+        let mut open = (0..=crate::DEPTH_MAX as usize)
+            .take_while(|&distance| self.symbol_at(distance) == "(")
+            .count();
+        if open == 0
+            || !matches!(
+                (self.symbol_at(open), self.symbol_at(open + 1)),
+                ("select" | "with" | "table", _) | ("values", "(")
+            )
+        {
+            return false;
+        }
+        let (mut distance, mut depth) = (open, open);
+        while open > 1 && self.ahead(distance).kind != Kind::End {
+            depth = depth + usize::from(self.symbol_at(distance) == "(")
+                - usize::from(self.symbol_at(distance) == ")");
+            distance += 1;
+            if depth < open {
+                open = depth;
+                if !matches!(
+                    self.symbol_at(distance),
+                    ")" | "union"
+                        | "intersect"
+                        | "except"
+                        | "order"
+                        | "limit"
+                        | "offset"
+                        | "fetch"
+                        | "for"
+                ) {
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    pub(super) fn with_clause(&mut self) -> Result<Option<With>> {
+        self.after("with", |parser| {
+            Ok(With {
+                recursive: parser.eat("recursive"),
+                tables: parser.list(Self::common_table)?,
+            })
+        })
+    }
+
+    fn common_table(&mut self) -> Result<CommonTable> {
+        let (name, columns) = (self.name()?, self.optional_name_list()?);
+        self.expect("as")?;
+        _ = self.eat("materialized") || self.eat("not materialized");
+        let statement = self.parenthesized(Self::row_statement)?;
+        self.refuse(&["cycle"])?;
+        Ok(CommonTable { name, columns, statement })
+    }
+
+    pub(super) fn query_after(&mut self, with: Option<With>) -> Result<Query> {
+        self.nested(|parser| {
+            let mut query = parser.set_operations("union except")?;
+            parser.set_clause(&mut query.with, with, "WITH")?;
+            let order_by = parser.list_after("order by", Self::order_item)?;
+            if !order_by.is_empty() && !query.order_by.is_empty() {
+                return Err(parser.invalid("multiple ORDER BY clauses not allowed"));
+            }
+            query.order_by.extend(order_by);
+            while parser.final_clause(&mut query)? {}
+            Ok(query)
+        })
+    }
+
+    fn set_clause<T>(&self, slot: &mut Option<T>, clause: Option<T>, name: &str) -> Result<()> {
+        if slot.is_some() && clause.is_some() {
+            return Err(self.invalid(format!("multiple {name} clauses not allowed")));
+        }
+        *slot = slot.take().or(clause);
+        Ok(())
+    }
+
+    fn final_clause(&mut self, query: &mut Query) -> Result<bool> {
+        let position = self.peek().position;
+        let constant = |value, base| Expr { kind: ExprKind::Literal(value, base), position };
+        if self.eat("limit") {
+            let limit = if self.eat("all") {
+                constant(Value::Null, Type::Unknown)
+            } else {
+                self.expression()?
+            };
+            self.set_clause(&mut query.limit, Some(limit), "LIMIT")?;
+        } else if self.eat("fetch first") || self.eat("fetch next") {
+            let limit = if self.at_any("row rows") {
+                constant(Value::Int(1), Type::Int4)
+            } else {
+                self.expression_above(Precedence::Sign)?
+            };
+            self.expect_one_of(&[("row", ()), ("rows", ())])?;
+            self.refuse(&["with ties"])?;
+            self.expect("only")?;
+            self.set_clause(&mut query.limit, Some(limit), "LIMIT")?;
+        } else if let Some(offset) = self.after("offset", Self::expression)? {
+            self.eat_any("row rows");
+            self.set_clause(&mut query.offset, Some(offset), "OFFSET")?;
+        } else if let Some(locking) = self.after("for", Self::locking)? {
+            if query.locking.replace(locking).is_some() {
+                return Err(self.unsupported("more than one locking clause"));
+            }
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn locking(&mut self) -> Result<Locking> {
+        self.refuse(&["read only"])?;
+        Ok(Locking {
+            exclusive: self.expect_one_of(&[
+                ("update", true),
+                ("no key update", true),
+                ("share", false),
+                ("key share", false),
+            ])?,
+            tables: self.list_after("of", Self::name)?,
+            wait: self
+                .eat_one_of(&[("nowait", LockWait::NoWait), ("skip locked", LockWait::SkipLocked)])
+                .unwrap_or(LockWait::Wait),
+        })
+    }
+
+    /// `INTERSECT` binds more tightly than the other two.
+    fn set_operations(&mut self, operators: &str) -> Result<Query> {
+        let operand = |parser: &mut Self| {
+            if operators == "intersect" {
+                parser.simple_query()
+            } else {
+                parser.set_operations("intersect")
+            }
+        };
+        let mut left = operand(self)?;
+        while self.at_any(operators) {
+            let operator = self.expect_one_of(&[
+                ("union", SetOperator::Union),
+                ("intersect", SetOperator::Intersect),
+                ("except", SetOperator::Except),
+            ])?;
+            let all = !self.eat("distinct") && self.eat("all");
+            let right = Box::new(self.nested(operand)?);
+            self.deepen()?;
+            left = QueryBody::SetOperation { operator, all, left: Box::new(left), right }.into();
+        }
+        Ok(left)
+    }
+
+    fn simple_query(&mut self) -> Result<Query> {
+        if self.eat("values") {
+            let rows = self.list(|parser| parser.parenthesized(Self::expressions))?;
+            if rows.iter().any(|row| row.len() != rows[0].len()) {
+                return Err(self.invalid("VALUES lists must all be the same length"));
+            }
+            return Ok(QueryBody::Values(rows).into());
+        }
+        if self.eat("table") {
+            return self.table_query(|_| Ok(Vec::new()));
+        }
+        if self.at("(") {
+            return self.parenthesized(Self::query);
+        }
+        self.expect("select")?;
+        Ok(QueryBody::Select(self.nested(Self::select)?).into())
+    }
+
+    /// A table's name and a list of its columns, or none for all, as a query of them.
+    pub(super) fn table_query(
+        &mut self,
+        columns: impl FnOnce(&mut Self) -> Result<Vec<String>>,
+    ) -> Result<Query> {
+        let position = self.peek().position;
+        let (schema, name) = self.qualified_name()?;
+        let item = |name| SelectItem::Expr {
+            expr: Expr { kind: ExprKind::Column { table: None, name }, position },
+            alias: None,
+        };
+        let mut items: Vec<SelectItem> = columns(self)?.into_iter().map(item).collect();
+        if items.is_empty() {
+            items.push(SelectItem::Wildcard { table: None });
+        }
+        let from = vec![FromItem::Table { schema, name, alias: None, position }];
+        Ok(QueryBody::Select(Box::new(Select { items, from, ..Select::default() })).into())
+    }
+
+    /// What follows the word `SELECT`.
+    fn select(&mut self) -> Result<Box<Select>> {
+        let mut select = Box::<Select>::default();
+        if self.eat("distinct on") {
+            select.distinct = Distinct::On(self.parenthesized(Self::expressions)?);
+        } else if !self.eat("all") && self.eat("distinct") {
+            select.distinct = Distinct::Rows;
+        }
+        let has_no_items = self.at_statement_end()
+            || self.at_any("from where group having order limit offset union intersect except )");
+        if !has_no_items || select.distinct != Distinct::No {
+            select.items = self.list(Self::select_item)?;
+        }
+        if self.at("into") {
+            return Err(self.unsupported("SELECT INTO a table"));
+        }
+        select.from = self.list_after("from", Self::joined_tables)?;
+        select.filter = self.after("where", Self::expression)?;
+        self.refuse(&["group by distinct", "group by all"])?;
+        select.group_by = self.list_after("group by", |parser| {
+            parser.refuse(&["rollup (", "cube (", "grouping sets", "( )"])?;
+            parser.expression()
+        })?;
+        select.having = self.after("having", Self::expression)?;
+        select.windows = self.list_after("window", |parser| {
+            let name = parser.name()?;
+            parser.expect("as")?;
+            Ok((name, parser.window()?))
+        })?;
+        Ok(select)
+    }
+
+    pub(super) fn select_item(&mut self) -> Result<SelectItem> {
+        if self.eat("*") {
+            return Ok(SelectItem::Wildcard { table: None });
+        }
+        if self.symbol_at(1) == "." && self.symbol_at(2) == "*" {
+            let table = Some(self.name()?);
+            return self.expect(". *").map(|()| SelectItem::Wildcard { table });
+        }
+        let expr = self.expression()?;
+        let is_bare_label = matches!(self.peek().kind, Kind::Word | Kind::QuotedName)
+            && !needs_as(self.symbol())
+            && !self.ends_procedural_clause();
+        let alias = if self.eat("as") || is_bare_label { Some(self.label()?) } else { None };
+        Ok(SelectItem::Expr { expr, alias })
+    }
+
+    pub(super) fn order_item(&mut self) -> Result<OrderItem> {
+        let expr = self.expression()?;
+        self.refuse(&["using"])?;
+        let (descending, nulls_first) = self.direction();
+        Ok(OrderItem { expr, descending, nulls_first })
+    }
+
+    /// Whether the order is descending, and whether nulls come first.
+    pub(super) fn direction(&mut self) -> (bool, bool) {
+        let descending = !self.eat("asc") && self.eat("desc");
+        (
+            descending,
+            self.eat_one_of(&[("nulls first", true), ("nulls last", false)]).unwrap_or(descending),
+        )
+    }
+
+    pub(super) fn joined_tables(&mut self) -> Result<FromItem> {
+        self.nested(|parser| {
+            let mut left = parser.table_reference()?;
+            while parser.at_any("join inner left right full cross natural") {
+                parser.deepen()?;
+                left = FromItem::Join(parser.join(left)?);
+            }
+            Ok(left)
+        })
+    }
+
+    fn join(&mut self, left: FromItem) -> Result<Box<Join>> {
+        let implied = self
+            .eat_one_of(&[("cross", JoinCondition::Cross), ("natural", JoinCondition::Natural)]);
+        let mut kind = JoinKind::Inner;
+        if implied != Some(JoinCondition::Cross)
+            && !self.eat("inner")
+            && let Some(outer) = self.eat_one_of(&[
+                ("left", JoinKind::Left),
+                ("right", JoinKind::Right),
+                ("full", JoinKind::Full),
+            ])
+        {
+            self.eat("outer");
+            kind = outer;
+        }
+        self.expect("join")?;
+        // In `a JOIN b JOIN c ON x ON y`, the first condition belongs to the second join.
+        let right = if implied.is_some() { self.table_reference()? } else { self.joined_tables()? };
+        let condition = match implied {
+            Some(condition) => condition,
+            None if self.eat("using") => JoinCondition::Using(self.name_list()?),
+            None => self.expect("on").and_then(|()| self.expression()).map(JoinCondition::On)?,
+        };
+        if self.at("as") {
+            return Err(self.unsupported("an alias for a join"));
+        }
+        Ok(Box::new(Join { kind, left, right, condition }))
+    }
+
+    fn table_reference(&mut self) -> Result<FromItem> {
+        let lateral = self.eat("lateral");
+        if self.at_parenthesized_query() {
+            let query = Box::new(self.parenthesized(Self::query)?);
+            let alias =
+                self.alias()?.ok_or_else(|| self.invalid("subquery in FROM must have an alias"))?;
+            return Ok(FromItem::Subquery { query, alias, lateral });
+        }
+        self.refuse(&["rows from"])?;
+        if self.at_function_call() {
+            let call = Box::new(self.function_call()?);
+            self.refuse(&["with ordinality"])?;
+            return Ok(FromItem::Function { call, alias: self.alias()? });
+        }
+        if lateral {
+            return Err(self.unexpected());
+        }
+        if self.at("(") {
+            return match (self.parenthesized(Self::joined_tables)?, self.alias()?) {
+                (join @ FromItem::Join(_), None) => Ok(join),
+                (FromItem::Join(_), Some(_)) => Err(self.unsupported("an alias for a join")),
+                _ => Err(self.invalid("syntax error at or near \")\"")),
+            };
+        }
+        self.eat("only");
+        let position = self.peek().position;
+        let (schema, name) = self.qualified_name()?;
+        Ok(FromItem::Table { schema, name, alias: self.alias()?, position })
+    }
+
+    fn alias(&mut self) -> Result<Option<Alias>> {
+        if !self.eat("as") && !self.at_name() {
+            return Ok(None);
+        }
+        Ok(Some(Alias { name: self.name()?, columns: self.optional_name_list()? }))
+    }
+}

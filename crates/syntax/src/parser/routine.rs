@@ -1,0 +1,267 @@
+//! Definitions of routines and roles, and who may use what.
+
+use conclave_value::{Result, SqlError, SqlState};
+
+use super::Parser;
+use crate::ast::*;
+use crate::lexer::Kind;
+
+fn invalid_definition(message: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message)
+}
+
+impl Parser<'_> {
+    pub(super) fn create_routine(&mut self, or_replace: bool) -> Result<Statement> {
+        let mut routine = CreateRoutine {
+            is_procedure: self.advance().text == "procedure",
+            name: self.object_name()?,
+            or_replace,
+            parameters: self.optional_items(Self::routine_parameter)?,
+            returns: None,
+            returns_set: false,
+            language: Language::Sql,
+            body: String::new(),
+            strict: false,
+            volatile: true,
+            security_definer: false,
+        };
+        if !routine.is_procedure {
+            self.routine_result(&mut routine)?;
+        }
+        let (mut language, mut body) = (None, None);
+        while !self.at_statement_end() {
+            let is_repeated = match self.symbol() {
+                "language" => {
+                    std::mem::replace(&mut language, self.after("language", Self::language)?)
+                        .is_some()
+                }
+                "as" => std::mem::replace(
+                    &mut body,
+                    self.after("as", |parser| parser.expect_token(Kind::String))?,
+                )
+                .is_some(),
+                _ => self.routine_attribute(&mut routine).map(|()| false)?,
+            };
+            if is_repeated {
+                return Err(self.invalid("conflicting or redundant options"));
+            }
+        }
+        routine.language = language.ok_or_else(|| invalid_definition("no language specified"))?;
+        routine.body = body.ok_or_else(|| invalid_definition("no function body specified"))?;
+        Ok(Statement::CreateRoutine(Box::new(routine)))
+    }
+
+    fn routine_parameter(&mut self) -> Result<RoutineParameter> {
+        const MODES: &[(&str, ParameterMode)] = &[
+            ("in out", ParameterMode::InOut),
+            ("inout", ParameterMode::InOut),
+            ("in", ParameterMode::In),
+            ("out", ParameterMode::Out),
+        ];
+        let early_mode = self.eat_one_of(MODES);
+        let begins_type = self.at("double precision")
+            || matches!(
+                self.symbol_at(1),
+                "," | ")" | "(" | "[" | "." | "=" | "default" | "varying" | "with" | "without"
+            );
+        let name = if begins_type { None } else { Some(self.name()?) };
+        let mode = early_mode.or_else(|| self.eat_one_of(MODES)).unwrap_or(ParameterMode::In);
+        let base = self.declared_type()?.base;
+        let default =
+            if self.eat_any("default =") { Some(self.sourced(Self::expression)?) } else { None };
+        Ok(RoutineParameter { name, mode, base, default })
+    }
+
+    fn routine_result(&mut self, routine: &mut CreateRoutine) -> Result<()> {
+        if self.eat("returns table") {
+            let column = |parser: &mut Self| {
+                Ok(RoutineParameter {
+                    name: Some(parser.name()?),
+                    mode: ParameterMode::Out,
+                    base: parser.declared_type()?.base,
+                    default: None,
+                })
+            };
+            routine.parameters.extend(self.parenthesized(|parser| parser.list(column))?);
+            routine.returns_set = true;
+            return Ok(());
+        }
+        let has_outputs =
+            routine.parameters.iter().any(|parameter| parameter.mode != ParameterMode::In);
+        if self.at("returns null") || !self.eat("returns") {
+            return if has_outputs {
+                Ok(())
+            } else {
+                Err(invalid_definition("function result type must be specified"))
+            };
+        }
+        routine.returns_set = self.eat("setof");
+        if !(has_outputs && self.eat("record")) {
+            // The name may well be a table's, whose rows the function would return.
+            let declared = self.declared_type().map_err(|error| match error.state {
+                SqlState::UNDEFINED_OBJECT => self.unsupported("returning a table's row type"),
+                _ => error,
+            })?;
+            routine.returns = Some(declared.base.into());
+        }
+        Ok(())
+    }
+
+    fn routine_attribute(&mut self, routine: &mut CreateRoutine) -> Result<()> {
+        self.eat("external");
+        if let Some(definer) =
+            self.eat_one_of(&[("security definer", true), ("security invoker", false)])
+        {
+            routine.security_definer = definer;
+            return Ok(());
+        }
+        // The usual guard of a SECURITY DEFINER routine. With one schema, the path cannot matter.
+        if self.eat("set search_path") {
+            return if self.eat("from current") {
+                Ok(())
+            } else {
+                self.expect_one_of(&[("to", ()), ("=", ())])
+                    .and_then(|()| self.list(Self::option_value))
+                    .map(|_| ())
+            };
+        }
+        self.refuse(&["set", "begin atomic", "return", "window"])?;
+        if let Some(volatile) =
+            self.eat_one_of(&[("volatile", true), ("stable", false), ("immutable", false)])
+        {
+            routine.volatile = volatile;
+        } else if let Some(strict) = self.eat_one_of(&[
+            ("strict", true),
+            ("returns null on null input", true),
+            ("called on null input", false),
+        ]) {
+            routine.strict = strict;
+        } else if self.eat_any("cost rows parallel") {
+            self.option_value()?;
+        } else {
+            self.expect_one_of(&[("leakproof", ()), ("not leakproof", ())])?;
+        }
+        if routine.is_procedure {
+            Err(invalid_definition("invalid attribute in procedure definition"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn object_of_kind(&mut self, kind: ObjectKind) -> Result<ObjectName> {
+        let name = if kind == ObjectKind::Role { self.name()? } else { self.object_name()? };
+        if !matches!(kind, ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine)
+            || !self.at("(")
+        {
+            return Ok(ObjectName { name, arguments: None });
+        }
+        let inputs = self
+            .optional_items(Self::routine_parameter)?
+            .into_iter()
+            .filter(|parameter| parameter.mode != ParameterMode::Out);
+        Ok(ObjectName { name, arguments: Some(inputs.map(|parameter| parameter.base).collect()) })
+    }
+
+    pub(super) fn create_role(&mut self) -> Result<Statement> {
+        let is_user = self.advance().text == "user";
+        let (name, mut options) = (self.name()?, self.role_options()?);
+        options.login = options.login.or(Some(is_user));
+        Ok(Statement::CreateRole { name, options })
+    }
+
+    pub(super) fn role_options(&mut self) -> Result<RoleOptions> {
+        let mut options = RoleOptions::default();
+        self.eat("with");
+        while !self.at_statement_end() {
+            if let Some(login) = self.eat_one_of(&[("login", true), ("nologin", false)]) {
+                options.login = Some(login);
+            } else if let Some(superuser) = self.eat_one_of(&[("superuser", true), ("nosuperuser", false)]) {
+                options.superuser = Some(superuser);
+            } else if self.eat("password") || self.eat("encrypted password") {
+                options.password = Some(if self.eat("null") { None } else { Some(self.expect_token(Kind::String)?) });
+            } else if self.at_any("admin bypassrls connection createdb createrole in noinherit rename replication reset role set sysid user valid") {
+                return Err(self.unsupported(format_args!("the role option {}", self.symbol().to_uppercase())));
+            } else if !self.eat_any("inherit nocreatedb nocreaterole noreplication nobypassrls") {
+                return Err(self.unexpected());
+            }
+        }
+        Ok(options)
+    }
+
+    /// What follows `GRANT` or `REVOKE`, which differ in the `preposition` before the roles.
+    pub(super) fn grant(&mut self, preposition: &str) -> Result<Box<Grant>> {
+        const EVERY: &[(&str, ObjectKind)] = &[
+            ("all tables", ObjectKind::Table),
+            ("all sequences", ObjectKind::Sequence),
+            ("all functions", ObjectKind::Function),
+            ("all procedures", ObjectKind::Procedure),
+            ("all routines", ObjectKind::Routine),
+        ];
+        const KINDS: &[(&str, ObjectKind)] = &[
+            ("table", ObjectKind::Table),
+            ("sequence", ObjectKind::Sequence),
+            ("function", ObjectKind::Function),
+            ("procedure", ObjectKind::Procedure),
+            ("routine", ObjectKind::Routine),
+        ];
+        let privileges = if self.eat("all privileges") || self.eat("all") {
+            None
+        } else {
+            Some(self.list(Self::privilege)?)
+        };
+        if self.at("(") {
+            return Err(self.unsupported("a privilege on columns"));
+        }
+        self.expect("on")?;
+        self.refuse(&[
+            "schema",
+            "database",
+            "domain",
+            "foreign",
+            "language",
+            "large object",
+            "parameter",
+            "tablespace",
+            "type",
+        ])?;
+        let (kind, objects) = match self.eat_one_of(EVERY) {
+            Some(kind) if self.eat("in schema public") => (kind, None),
+            Some(_) => {
+                return Err(self
+                    .expect("in schema")
+                    .and_then(|()| self.name())
+                    .map_or_else(|error| error, |schema| super::no_such_schema(&schema)));
+            }
+            None => {
+                let kind = self.eat_one_of(KINDS).unwrap_or(ObjectKind::Table);
+                (kind, Some(self.list(|parser| parser.object_of_kind(kind))?))
+            }
+        };
+        self.expect(preposition)?;
+        self.refuse(&["group", "current_user", "session_user", "current_role"])?;
+        let roles = self.list(Self::name)?;
+        self.refuse(&["with grant option"])?;
+        // No privilege can be passed on, so there is nothing for REVOKE to cascade to.
+        _ = preposition == "from" && self.cascade();
+        Ok(Box::new(Grant { privileges, kind, objects, roles }))
+    }
+
+    fn privilege(&mut self) -> Result<Privilege> {
+        const PRIVILEGES: &[(&str, Privilege)] = &[
+            ("select", Privilege::Select),
+            ("insert", Privilege::Insert),
+            ("update", Privilege::Update),
+            ("delete", Privilege::Delete),
+            ("truncate", Privilege::Truncate),
+            ("references", Privilege::References),
+            ("usage", Privilege::Usage),
+            ("execute", Privilege::Execute),
+        ];
+        self.eat_one_of(PRIVILEGES).ok_or_else(|| match self.peek().kind {
+            Kind::Word | Kind::QuotedName => {
+                self.unsupported(format_args!("granting or revoking \"{}\"", self.peek().text))
+            }
+            _ => self.unexpected(),
+        })
+    }
+}

@@ -1,0 +1,307 @@
+//! Tells statements apart, and parses the small ones: transaction control, settings and upkeep.
+
+use conclave_value::{Result, SqlError, SqlState, parse_bool};
+
+use super::Parser;
+use crate::ast::*;
+use crate::keywords::is_among;
+use crate::lexer::Kind;
+
+const MISSING_STATEMENTS: &str = "checkpoint close cluster comment declare fetch import listen load lock \
+    merge move notify reassign refresh reindex security unlisten";
+
+const OBJECT_KINDS: &str = "access aggregate cast collation constraint conversion data database default \
+    domain event extension foreign function global group index language large local materialized operator \
+    owned policy procedural procedure publication recursive routine rule schema sequence server statistics \
+    subscription system tablespace temp temporary text transform trigger trusted type unlogged view";
+
+impl Parser<'_> {
+    pub fn statements(&mut self) -> Result<Vec<Sourced<Statement>>> {
+        let mut statements = Vec::new();
+        while self.peek().kind != Kind::End {
+            if !self.eat(";") {
+                statements.push(self.sourced(Self::statement)?);
+                if !self.at_statement_end() {
+                    return Err(self.unexpected());
+                }
+            }
+        }
+        Ok(statements)
+    }
+
+    pub(super) fn statement(&mut self) -> Result<Statement> {
+        self.refuse(&[
+            "prepare transaction",
+            "commit prepared",
+            "rollback prepared",
+            "set constraints",
+        ])?;
+        let rest: fn(&mut Self) -> Result<Statement> = match self.symbol() {
+            "begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint"
+            | "release" => {
+                return self.transaction_control().map(Statement::Transaction);
+            }
+            "call" => Self::call,
+            "do" => Self::anonymous_block,
+            "copy" => Self::copy,
+            "explain" => Self::explain,
+            "set" => Self::set,
+            "reset" => |parser| parser.setting_or_all().map(Statement::Reset),
+            "show" => |parser| parser.setting_or_all().map(Statement::Show),
+            "discard" => |parser| {
+                parser
+                    .refuse(&["plans", "sequences", "temp", "temporary"])
+                    .and_then(|()| parser.expect("all"))
+                    .map(|()| Statement::DiscardAll)
+            },
+            "prepare" => Self::prepare,
+            "execute" => Self::execute,
+            "deallocate" => Self::deallocate,
+            "vacuum" => |parser| parser.upkeep_targets().map(Statement::Vacuum),
+            "analyze" | "analyse" => |parser| parser.upkeep_targets().map(Statement::Analyze),
+            "create" => Self::create,
+            "alter" => Self::alter,
+            "drop" => Self::drop,
+            "truncate" => Self::truncate,
+            "grant" => |parser| parser.grant("to").map(Statement::Grant),
+            "revoke" => |parser| parser.grant("from").map(Statement::Revoke),
+            word if self.at_any(MISSING_STATEMENTS) => {
+                return Err(self.unsupported(word.to_uppercase()));
+            }
+            _ => return self.row_statement(),
+        };
+        self.advance();
+        self.nested(rest)
+    }
+
+    /// The error for `CREATE`, `ALTER` or `DROP` of something that we cannot do that to.
+    pub(super) fn unknown_object(&self, verb: &str) -> SqlError {
+        if self.at_any(OBJECT_KINDS) {
+            self.unsupported(format_args!("{verb} {}", self.symbol().to_uppercase()))
+        } else {
+            self.unexpected()
+        }
+    }
+
+    fn call(&mut self) -> Result<Statement> {
+        Ok(Statement::Call(Box::new(self.function_call()?)))
+    }
+
+    fn anonymous_block(&mut self) -> Result<Statement> {
+        let early = self.after("language", Self::language)?;
+        let body = self.expect_token(Kind::String)?;
+        if early.or(self.after("language", Self::language)?) == Some(Language::Sql) {
+            return Err(self.unsupported("DO in the language sql"));
+        }
+        let block = Parser::whole(&body, |inner| {
+            (inner.depth, inner.deepest, inner.copied) = (self.depth, self.depth, self.copied);
+            let block = inner.routine_body();
+            self.copied = inner.size();
+            block
+        });
+        Ok(Statement::Do(Box::new(block.map_err(|mut error| {
+            error.position = None;
+            error
+        })?)))
+    }
+
+    fn transaction_control(&mut self) -> Result<TransactionControl> {
+        let verb = self.advance().text;
+        match verb.as_str() {
+            "savepoint" => return self.name().map(TransactionControl::Savepoint),
+            "release" => return self.savepoint_name().map(TransactionControl::Release),
+            "start" => self.expect("transaction")?,
+            _ => _ = self.eat_any("work transaction"),
+        }
+        self.refuse(&["and chain"])?;
+        Ok(match verb.as_str() {
+            "begin" => TransactionControl::Begin(self.transaction_modes()?),
+            "start" => TransactionControl::Start(self.transaction_modes()?),
+            "rollback" if self.eat("to") => TransactionControl::RollbackTo(self.savepoint_name()?),
+            _ => {
+                self.eat("and no chain");
+                if verb == "commit" || verb == "end" {
+                    TransactionControl::Commit
+                } else {
+                    TransactionControl::Rollback
+                }
+            }
+        })
+    }
+
+    fn savepoint_name(&mut self) -> Result<String> {
+        if matches!(self.ahead(1).kind, Kind::Word | Kind::QuotedName) {
+            self.expect("savepoint")?;
+        }
+        self.name()
+    }
+
+    fn transaction_modes(&mut self) -> Result<TransactionModes> {
+        let levels = ["serializable", "repeatable read", "read committed", "read uncommitted"]
+            .map(|level| (level, level));
+        let mut modes = TransactionModes::default();
+        while !self.at_statement_end() {
+            if self.eat("isolation level") {
+                modes.isolation = Some(self.expect_one_of(&levels)?);
+            } else if !self.eat("deferrable") && !self.eat("not deferrable") {
+                modes.read_only =
+                    Some(self.expect_one_of(&[("read only", true), ("read write", false)])?);
+            }
+            self.eat(",");
+        }
+        Ok(modes)
+    }
+
+    fn set(&mut self) -> Result<Statement> {
+        self.refuse(&["session authorization", "transaction snapshot", "xml option"])?;
+        if self.eat("session characteristics as transaction") {
+            return Ok(Statement::Transaction(TransactionControl::SetDefaultModes(
+                self.transaction_modes()?,
+            )));
+        }
+        let local = !self.eat("session") && self.eat("local");
+        if self.eat("transaction") {
+            return Ok(Statement::Transaction(TransactionControl::SetModes(
+                self.transaction_modes()?,
+            )));
+        }
+        let has_own_syntax = self.at("time zone") || self.at_any("role names schema");
+        let name = self.setting_name()?;
+        if !self.eat_any("to =") && !has_own_syntax {
+            return Err(self.unexpected());
+        }
+        self.refuse(&["interval"])?;
+        let is_default = self.eat("default") || (name == "timezone" && self.eat("local"));
+        let value = if is_default { None } else { Some(self.list(Self::option_value)?.join(", ")) };
+        Ok(Statement::Set { name, value, local })
+    }
+
+    fn setting_name(&mut self) -> Result<String> {
+        let special = [
+            ("time zone", "timezone"),
+            ("transaction isolation level", "transaction_isolation"),
+            ("session authorization", "session_authorization"),
+            ("names", "client_encoding"),
+            ("schema", "search_path"),
+        ];
+        if let Some(name) = self.eat_one_of(&special) {
+            return Ok(name.into());
+        }
+        let mut name = self.name()?;
+        while self.eat(".") {
+            name = format!("{name}.{}", self.label()?);
+        }
+        Ok(name.to_ascii_lowercase())
+    }
+
+    fn setting_or_all(&mut self) -> Result<Option<String>> {
+        if self.eat("all") { Ok(None) } else { self.setting_name().map(Some) }
+    }
+
+    pub(super) fn option_value(&mut self) -> Result<String> {
+        match self.eat_one_of(&[("-", "-"), ("+", "")]) {
+            Some(sign) => Ok(format!("{sign}{}", self.expect_token(Kind::Number)?)),
+            None if matches!(self.peek().kind, Kind::String | Kind::Number) => {
+                Ok(self.advance().text.into())
+            }
+            None => self.label(),
+        }
+    }
+
+    /// `(name, name value, name = value)`, as `COPY`, `EXPLAIN`, `VACUUM` and `WITH` have them.
+    pub(super) fn option_list(&mut self) -> Result<Vec<(String, Option<String>)>> {
+        let option = |parser: &mut Self| {
+            let name = parser.label()?;
+            parser.eat("=");
+            if parser.at_any("( * .") {
+                return Err(parser.unsupported(format_args!("the option {name}")));
+            }
+            Ok((name, if parser.at_any(", )") { None } else { Some(parser.option_value()?) }))
+        };
+        self.parenthesized(|parser| parser.list(option))
+    }
+
+    fn explain(&mut self) -> Result<Statement> {
+        let mut analyze = self.eat_any("analyze analyse");
+        if !self.eat("verbose") && !analyze && self.at("(") && !self.at_parenthesized_query() {
+            for (name, value) in self.option_list()? {
+                match (name.as_str(), value.as_deref()) {
+                    ("analyze" | "analyse", value) => {
+                        analyze = value
+                            .map_or(Some(true), parse_bool)
+                            .ok_or_else(|| self.invalid("analyze requires a Boolean value"))?;
+                    }
+                    ("format", Some("text")) => {}
+                    ("format", _) => {
+                        return Err(self.unsupported("EXPLAIN in a format other than text"));
+                    }
+                    (name, _)
+                        if is_among(name, "verbose costs settings buffers wal timing summary") => {}
+                    _ => {
+                        return Err(self.invalid(format!("unrecognized EXPLAIN option \"{name}\"")));
+                    }
+                }
+            }
+        }
+        self.refuse(&["execute", "create", "declare"])?;
+        Ok(Statement::Explain { analyze, statement: Box::new(self.row_statement()?) })
+    }
+
+    fn prepare(&mut self) -> Result<Statement> {
+        let name = self.name()?;
+        let parameters = if self.at("(") {
+            self.parenthesized(|parser| parser.list(Self::declared_type))?
+        } else {
+            Vec::new()
+        };
+        self.expect("as")?;
+        Ok(Statement::Prepare {
+            name,
+            parameters,
+            statement: Box::new(self.sourced(Self::row_statement)?),
+        })
+    }
+
+    fn execute(&mut self) -> Result<Statement> {
+        let name = self.name()?;
+        Ok(Statement::Execute {
+            name,
+            arguments: if self.at("(") {
+                self.parenthesized(Self::expressions)?
+            } else {
+                Vec::new()
+            },
+        })
+    }
+
+    fn deallocate(&mut self) -> Result<Statement> {
+        self.eat("prepare");
+        Ok(Statement::Deallocate(if self.eat("all") { None } else { Some(self.name()?) }))
+    }
+
+    /// `VACUUM` and `ANALYZE` have nothing to do, so their options do not matter.
+    fn upkeep_targets(&mut self) -> Result<Vec<String>> {
+        if self.at("(") {
+            self.option_list()?;
+        }
+        while self.eat_any("full freeze verbose analyze analyse") {}
+        if self.at_statement_end() {
+            return Ok(Vec::new());
+        }
+        self.list(|parser| {
+            parser.object_name().and_then(|table| parser.optional_name_list().map(|_| table))
+        })
+    }
+
+    pub(super) fn language(&mut self) -> Result<Language> {
+        match self.option_value()?.as_str() {
+            "plpgsql" => Ok(Language::PlPgSql),
+            "sql" => Ok(Language::Sql),
+            name @ ("c" | "internal") => Err(self.unsupported(format_args!("the language {name}"))),
+            name => Err(SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("language \"{name}\" does not exist"),
+            )),
+        }
+    }
+}

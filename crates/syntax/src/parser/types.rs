@@ -1,0 +1,122 @@
+//! Names of types.
+
+use conclave_value::{DeclaredType, Modifier, Result, SqlError, SqlState, Type};
+
+use super::Parser;
+use crate::keywords::is_among;
+
+const LENGTH_MAX: i64 = 10 << 20;
+const PRECISION_MAX: i64 = 1000;
+
+/// Where one begins another, the longer comes first.
+const STANDARD_NAMES: &[(&str, Type)] = &[
+    ("bigint", Type::Int8),
+    ("integer", Type::Int4),
+    ("int", Type::Int4),
+    ("smallint", Type::Int2),
+    ("boolean", Type::Bool),
+    ("decimal", Type::Numeric),
+    ("dec", Type::Numeric),
+    ("double precision", Type::Float8),
+    ("float", Type::Float8),
+    ("character varying", Type::Varchar),
+    ("char varying", Type::Varchar),
+    ("character", Type::Char),
+    ("char", Type::Char),
+];
+
+const MISSING_TYPES: &str = "aclitem anyarray anyelement bit box char cid cidr circle daterange float4 inet \
+    int2vector int4range int8range json jsonb jsonpath line lseg macaddr macaddr8 money name national nchar \
+    numrange oid oidvector path point polygon real record refcursor regclass regnamespace regproc \
+    regprocedure regrole regtype tid time timetz trigger tsquery tsrange tstzrange tsvector unknown varbit \
+    xid xid8 xml";
+
+impl Parser<'_> {
+    pub(super) fn declared_type(&mut self) -> Result<DeclaredType> {
+        let position = self.peek().position;
+        let has_default_length = self.at_any("char character") && self.symbol_at(1) != "varying";
+        let mut base = self
+            .eat_one_of(STANDARD_NAMES)
+            .map_or_else(|| self.type_by_name(), Ok)
+            .map_err(|error| error.at(position))?;
+        let modifier = match self.after("(", |parser| parser.list(Self::signed_integer))? {
+            Some(numbers) => self
+                .expect(")")
+                .and_then(|()| modifier(base, &numbers))
+                .map_err(|error| error.at(position))?,
+            None => (has_default_length).then_some(Modifier::Length(1)),
+        };
+        if base == Type::Timestamp && !self.eat("without time zone") && self.eat("with time zone") {
+            base = Type::TimestampTz;
+        }
+        if base == Type::Interval && self.at_any("year month day hour minute second") {
+            return Err(self.unsupported("restricting the fields of an interval"));
+        }
+        if self.at_any("[ array") {
+            Err(self.unsupported("an array"))
+        } else {
+            Ok(DeclaredType { base, modifier })
+        }
+    }
+
+    fn type_by_name(&mut self) -> Result<Type> {
+        self.eat("pg_catalog .");
+        let name = self.name()?;
+        match Type::from_internal_name(&name) {
+            _ if is_among(&name, MISSING_TYPES) => {
+                Err(SqlError::unsupported(format_args!("the type {name}")))
+            }
+            Some(base) => Ok(base),
+            None if self.at("%") || self.at(".") => {
+                Err(self.unsupported("this way of naming a type"))
+            }
+            None => Err(SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type \"{name}\" does not exist"),
+            )),
+        }
+    }
+}
+
+fn modifier(base: Type, numbers: &[i64]) -> Result<Option<Modifier>> {
+    let numeric = |precision: i64, scale: i64| Modifier::Numeric {
+        precision: precision as u16,
+        scale: scale as i16,
+    };
+    Ok(Some(match (base, numbers) {
+        (Type::Varchar | Type::Char, &[length @ 1..=LENGTH_MAX]) => Modifier::Length(length as u32),
+        (Type::Numeric, &[precision @ 1..=PRECISION_MAX]) => numeric(precision, 0),
+        (Type::Numeric, &[precision @ 1..=PRECISION_MAX, scale])
+            if scale.unsigned_abs() <= PRECISION_MAX as u64 =>
+        {
+            numeric(precision, scale)
+        }
+        (Type::Timestamp | Type::TimestampTz, &[digits @ 0..=i64::MAX]) => {
+            Modifier::Fraction(digits.min(6) as u8)
+        }
+        (Type::Float8, [25..=53]) => return Ok(None),
+        (Type::Float8, [1..=24]) | (Type::Interval, _) => {
+            return Err(SqlError::unsupported(format_args!("this precision for {base}")));
+        }
+        (
+            Type::Varchar
+            | Type::Char
+            | Type::Numeric
+            | Type::Timestamp
+            | Type::TimestampTz
+            | Type::Float8,
+            _,
+        ) => {
+            return Err(SqlError::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("invalid length, precision or scale for type {base}"),
+            ));
+        }
+        _ => {
+            return Err(SqlError::new(
+                SqlState::SYNTAX_ERROR,
+                format!("type modifier is not allowed for type \"{base}\""),
+            ));
+        }
+    }))
+}
