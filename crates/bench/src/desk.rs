@@ -1,0 +1,341 @@
+//! One thread's requests: what is sent next, and what each answer means. It does no I/O.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+
+use crate::client::Failure;
+use crate::statements::Read;
+use crate::tally::{Tally, Window};
+use crate::workload::{OVERDRAFT, Serial, Transfer, Workload, mix};
+
+/// The full mix, as shares of all requests.
+const TRANSFERS: u32 = 100;
+const READS: u32 = 100;
+const OVERDRAFTS: u32 = 5;
+const DUPLICATES: u32 = 2;
+const ALL_REQUESTS: u32 = TRANSFERS + READS + OVERDRAFTS + DUPLICATES;
+
+/// Arrivals beyond this many wait in the schedule, which takes no memory.
+const LONGEST_QUEUE: usize = 1 << 16;
+
+/// What the books must say of a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Unknown,
+    Settled,
+    Refused,
+}
+
+/// The fate of every transfer that one thread made up in one run, by sequence number.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Journal {
+    pub series: u64,
+    pub worker: u8,
+    pub fates: Vec<Fate>,
+}
+
+impl Journal {
+    pub fn serial(&self, sequence: usize) -> Serial {
+        Serial { series: self.series, worker: self.worker, sequence: sequence as u64 }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Request {
+    /// With its sequence number.
+    Transfer(Transfer, usize),
+    Overdraft(Transfer),
+    /// A transfer that another instance has acknowledged.
+    Duplicate(Transfer),
+    Read(Read),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Job {
+    pub request: Request,
+    /// When it should have been sent. Its latency counts from here, through every retry.
+    scheduled: Instant,
+    /// Whether some attempt's outcome is unknown.
+    may_have_happened: bool,
+}
+
+/// What came of one attempt.
+#[derive(Debug)]
+pub(crate) enum Answer {
+    Done,
+    /// A read that cannot be right.
+    Impossible,
+    DuplicateKey,
+    CheckViolated,
+    /// No effect; try again.
+    Conflict,
+    /// No effect; try another instance.
+    Unavailable,
+    Unknown,
+    /// No effect.
+    Error(Failure),
+}
+
+impl From<Failure> for Answer {
+    fn from(failure: Failure) -> Self {
+        match failure.code() {
+            Some("23505") => Self::DuplicateKey,
+            Some("23514") => Self::CheckViolated,
+            Some("40001" | "40P01") => Self::Conflict,
+            Some("57P03") => Self::Unavailable,
+            Some("08007") | None => Self::Unknown,
+            Some(_) => Self::Error(failure),
+        }
+    }
+}
+
+/// Arrivals of a Poisson process. They do not depend on how the server is doing.
+struct Schedule {
+    mean_gap_nanos: f64,
+    next: Instant,
+    due: VecDeque<Instant>,
+}
+
+pub(crate) struct Desk {
+    workload: Workload,
+    full_mix: bool,
+    window: Window,
+    random: SmallRng,
+    /// `None` in a closed loop.
+    schedule: Option<Schedule>,
+    retries: VecDeque<Job>,
+    /// The last transfer that each instance acknowledged.
+    latest: Vec<Option<Transfer>>,
+    /// The job that each connection has begun but not ended.
+    in_flight: Vec<Option<Job>>,
+    pub journal: Journal,
+    pub tally: Tally,
+}
+
+/// What a [`Desk`] is to do.
+#[derive(Clone, Copy)]
+pub(crate) struct Brief {
+    pub workload: Workload,
+    pub full_mix: bool,
+    /// Transfers a second.
+    pub rate: Option<f64>,
+    pub hosts: usize,
+    pub connections: usize,
+}
+
+impl Desk {
+    pub fn new(brief: Brief, journal: Journal, window: Window) -> Self {
+        let share =
+            if brief.full_mix { f64::from(TRANSFERS) / f64::from(ALL_REQUESTS) } else { 1.0 };
+        let schedule = brief.rate.map(|rate| Schedule {
+            mean_gap_nanos: 1e9 * share / rate,
+            next: window.start,
+            due: VecDeque::new(),
+        });
+        Self {
+            workload: brief.workload,
+            full_mix: brief.full_mix,
+            window,
+            random: SmallRng::seed_from_u64(mix(journal.series) ^ u64::from(journal.worker)),
+            schedule,
+            retries: VecDeque::new(),
+            latest: vec![None; brief.hosts],
+            in_flight: vec![None; brief.connections],
+            journal,
+            tally: Tally::new(window),
+        }
+    }
+
+    /// Queues the arrivals up to `now`, and returns how many there were.
+    pub fn admit(&mut self, now: Instant) -> usize {
+        let Some(schedule) = &mut self.schedule else { return 0 };
+        let before = schedule.due.len();
+        while schedule.next <= now.min(self.window.end) && schedule.due.len() < LONGEST_QUEUE {
+            schedule.due.push_back(schedule.next);
+            let gap = self.random.sample::<f64, _>(Exp1) * schedule.mean_gap_nanos;
+            schedule.next += Duration::from_nanos(gap.round() as u64);
+        }
+        schedule.due.len() - before
+    }
+
+    /// Sends nothing new from `now` on.
+    pub fn close(&mut self, now: Instant) {
+        self.window.end = self.window.end.min(now);
+        while let Some(scheduled) = self.next_due(now) {
+            if self.is_transfer() {
+                self.tally.unfinished(scheduled, now, false);
+            }
+        }
+    }
+
+    /// Gives up on all that is unfinished. Each counts with the time that it has waited so far.
+    pub fn abandon(&mut self, now: Instant) {
+        for job in self.retries.drain(..).chain(self.in_flight.iter_mut().filter_map(Option::take))
+        {
+            if let Request::Transfer(..) = job.request {
+                self.tally.unfinished(job.scheduled, now, true);
+            }
+        }
+    }
+
+    pub fn is_open_loop(&self) -> bool {
+        self.schedule.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let is_queue_empty = self.schedule.as_ref().is_none_or(|schedule| schedule.due.is_empty());
+        is_queue_empty && self.retries.is_empty() && self.in_flight.iter().all(Option::is_none)
+    }
+
+    /// The next request for `connection`, which leads to `host`.
+    pub fn begin(&mut self, connection: usize, host: usize, now: Instant) -> Option<Request> {
+        let job = self.retries.pop_front().or_else(|| {
+            let scheduled = match &mut self.schedule {
+                Some(schedule) => schedule.due.pop_front()?,
+                None => (now < self.window.end).then_some(now)?,
+            };
+            Some(Job { request: self.make_up(host), scheduled, may_have_happened: false })
+        })?;
+        self.in_flight[connection] = Some(job);
+        Some(job.request)
+    }
+
+    /// Takes the answer to `connection`'s request, if it has one. Returns whether that is now
+    /// queued to be sent again.
+    pub fn end(&mut self, connection: usize, host: usize, answer: Answer, now: Instant) -> bool {
+        let Some(mut job) = self.in_flight[connection].take() else { return false };
+        let counts = &mut self.tally.counts;
+        match (job.request, answer) {
+            (_, answer @ (Answer::Conflict | Answer::Unavailable | Answer::Unknown)) => {
+                let is_unknown = matches!(answer, Answer::Unknown);
+                job.may_have_happened |= is_unknown;
+                *if is_unknown { &mut counts.resent } else { &mut counts.retried } += 1;
+                self.retries.push_back(job);
+                return true;
+            }
+            (Request::Transfer(transfer, sequence), Answer::Done) => {
+                self.latest[host] = Some(transfer);
+                self.settled(sequence, job, now);
+            }
+            (Request::Transfer(_, sequence), Answer::DuplicateKey) if job.may_have_happened => {
+                self.settled(sequence, job, now);
+            }
+            (Request::Overdraft(_), Answer::CheckViolated) => counts.overdrafts += 1,
+            (Request::Duplicate(_), Answer::DuplicateKey) => counts.duplicates += 1,
+            (Request::Read(_), Answer::Done) => self.tally.read(job.scheduled, now),
+            (request, answer) => {
+                if let Request::Transfer(_, sequence) = request
+                    && !job.may_have_happened
+                {
+                    self.journal.fates[sequence] = Fate::Refused;
+                }
+                self.tally.problem(match answer {
+                    Answer::Error(failure) => format!("{request:?} failed: {failure}"),
+                    answer => format!("{request:?} got the wrong answer: {answer:?}"),
+                });
+            }
+        }
+        false
+    }
+
+    fn settled(&mut self, sequence: usize, job: Job, now: Instant) {
+        self.journal.fates[sequence] = Fate::Settled;
+        self.tally.settled(job.scheduled, now);
+    }
+
+    fn next_due(&mut self, now: Instant) -> Option<Instant> {
+        self.admit(now);
+        self.schedule.as_mut()?.due.pop_front()
+    }
+
+    fn is_transfer(&mut self) -> bool {
+        !self.full_mix || self.random.random_ratio(TRANSFERS, ALL_REQUESTS)
+    }
+
+    fn make_up(&mut self, host: usize) -> Request {
+        if self.is_transfer() {
+            return Request::Transfer(self.fresh(Fate::Unknown), self.journal.fates.len() - 1);
+        }
+        let pick = self.random.random_range(0..READS + OVERDRAFTS + DUPLICATES);
+        if pick < OVERDRAFTS {
+            return Request::Overdraft(Transfer { amount: OVERDRAFT, ..self.fresh(Fate::Refused) });
+        }
+        let hosts = self.latest.len();
+        let other = (host + self.random.random_range(1..hosts.max(2))) % hosts;
+        if let Some(transfer) = self.latest[other].filter(|_| pick < OVERDRAFTS + DUPLICATES) {
+            return Request::Duplicate(transfer);
+        }
+        let account = self.workload.account(&mut self.random);
+        Request::Read(match self.random.random_range(0..3) {
+            0 => Read::LastEntries(account),
+            1 => {
+                self.earlier().or(self.latest[other]).map_or(Read::Balance(account), Read::Transfer)
+            }
+            _ => Read::Balance(account),
+        })
+    }
+
+    fn fresh(&mut self, fate: Fate) -> Transfer {
+        self.journal.fates.push(fate);
+        self.workload.transfer(self.journal.serial(self.journal.fates.len() - 1))
+    }
+
+    /// Any transfer of this run, if it happens to have been acknowledged.
+    fn earlier(&mut self) -> Option<Transfer> {
+        let sequence = self.random.random_range(0..=self.journal.fates.len());
+        let is_settled = self.journal.fates.get(sequence) == Some(&Fate::Settled);
+        is_settled.then(|| self.workload.transfer(self.journal.serial(sequence)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Case;
+
+    fn at(millis: u64) -> Instant {
+        Instant::from_nanos(millis * 1_000_000)
+    }
+
+    fn desk(rate: Option<f64>) -> Desk {
+        let workload = Workload::new(Case::Banks, 1000);
+        let brief = Brief { workload, full_mix: false, rate, hosts: 2, connections: 1 };
+        let limit = Duration::from_millis(25);
+        let window = Window { start: at(0), measure_from: at(0), end: at(1000), limit };
+        Desk::new(brief, Journal::default(), window)
+    }
+
+    #[test]
+    fn a_stall_counts_against_every_arrival_that_it_held_up() {
+        let mut desk = desk(Some(1000.0));
+        desk.admit(at(500));
+        while desk.begin(0, 0, at(500)).is_some() {
+            desk.end(0, 0, Answer::Done, at(500));
+        }
+        desk.close(at(1000));
+        let Tally { counts, latency, .. } = &desk.tally;
+        assert!((400..600).contains(&counts.settled) && (400..600).contains(&counts.unsent));
+        assert_eq!(latency.len(), counts.settled + counts.unsent);
+        assert!((200_000..300_000).contains(&latency.value_at_quantile(0.5)));
+    }
+
+    #[test]
+    fn a_duplicate_key_settles_a_transfer_only_after_an_unknown_outcome() {
+        for (first, fate) in
+            [(Answer::Unknown, Fate::Settled), (Answer::Unavailable, Fate::Refused)]
+        {
+            let mut desk = desk(None);
+            desk.begin(0, 0, at(0));
+            assert!(desk.end(0, 0, first, at(1)));
+            desk.begin(0, 1, at(2));
+            assert!(!desk.end(0, 1, Answer::DuplicateKey, at(3)));
+            assert_eq!(desk.journal.fates, [fate]);
+            assert_eq!(desk.tally.problems.is_empty(), fate == Fate::Settled);
+        }
+    }
+}

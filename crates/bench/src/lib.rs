@@ -1,0 +1,188 @@
+//! `conclave bench`: loads, drives and verifies the settlement workload of `workload/README.md`,
+//! on Conclave or on PostgreSQL. It is an ordinary client, and sends both the same SQL.
+//!
+//! # Invariants
+//!
+//! 1. In an open loop, arrivals do not depend on the server. A transfer's latency counts from when
+//!    it was due, through any wait for a connection, every retry and every failover. One that is
+//!    never sent or never answered counts with the time it had waited, and fails the run's limit.
+//! 2. The rate counts only transfers that were acknowledged within the measured time, each once.
+//! 3. A transfer whose outcome is unknown is sent again with the same key until it is known.
+//! 4. Any wrong answer or unexpected error, and any fault in the books, makes the command fail.
+//! 5. Tables are dropped only if an earlier bench made them.
+
+mod chart;
+mod client;
+mod desk;
+mod hosts;
+mod load;
+mod options;
+mod report;
+mod run;
+mod statements;
+mod tally;
+mod target;
+mod verify;
+mod worker;
+mod workload;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use conclave_runtime::Runtime;
+
+use chart::Chart;
+use client::{Connection, Failure};
+use desk::Journal;
+pub use options::{Case, Form, Options, Step};
+use report::{Report, grouped};
+use target::Dialer;
+pub use target::Target;
+use workload::Workload;
+
+/// How long to keep trying for a connection while no instance serves.
+const CONNECT_LIMIT: Duration = Duration::from_secs(20);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Does what `options` ask, and prints the results. `cluster` is called if they name no server.
+pub fn run(options: Options, cluster: impl FnOnce() -> Result<Target>) -> Result<()> {
+    let report = if options.merge.is_empty() {
+        let target = options.url.clone().map_or_else(cluster, Ok)?;
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+        Runtime::run(1, |runtime| Bench::all_steps(runtime, options.clone(), target))??
+    } else {
+        let mut reports = options.merge.iter().map(|path| read_report(path));
+        let mut sum = reports.next().expect("there is a file to merge")?;
+        reports.try_for_each(|report| sum.add(report?))?;
+        sum
+    };
+    print!("{report}");
+    if let Some(path) = &options.json {
+        write_file(path, &(serde_json::to_string(&report)? + "\n"))?;
+    }
+    if let (Some(path), Some(run)) = (&options.chart, &report.run) {
+        write_file(path, &Chart { title: &report.title(), run }.to_string())?;
+    }
+    ensure!(report.problems().next().is_none(), "the figures are void: see the problems above");
+    Ok(())
+}
+
+fn read_report(path: &Path) -> Result<Report> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("cannot read results from {}", path.display()))
+}
+
+fn write_file(path: &Path, text: &str) -> Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+struct Bench {
+    runtime: Runtime,
+    options: Options,
+    dialer: Arc<Dialer>,
+    workload: Workload,
+    history: u64,
+    /// Of every run so far.
+    journals: Vec<Journal>,
+}
+
+impl Bench {
+    async fn all_steps(runtime: Runtime, options: Options, target: Target) -> Result<Report> {
+        let Options { case, form, full_mix, connections, history, .. } = options;
+        let workload = Workload::new(case, options.accounts.unwrap_or(case.accounts()));
+        let (instances, dialer) = (target.hosts.len(), Arc::new(Dialer::new(target)?));
+        let mut bench = Self { runtime, options, dialer, workload, history, journals: Vec::new() };
+        let (mut load_seconds, mut run, mut search, mut books) = (None, None, Vec::new(), None);
+        if bench.options.steps.contains(&Step::Load) {
+            let start = bench.runtime.now();
+            bench.load().await?;
+            load_seconds = Some((bench.runtime.now() - start).as_secs_f64());
+        } else {
+            bench.adopt_ledger().await?;
+        }
+        if bench.options.steps.contains(&Step::Run) && bench.options.search {
+            search = bench.search().await?;
+            run = search.iter().rfind(|run| run.kept_limit).cloned();
+        } else if bench.options.steps.contains(&Step::Run) {
+            run = Some(bench.run(bench.options.rate).await?);
+        }
+        if bench.options.steps.contains(&Step::Verify) {
+            books = Some(bench.verify().await?);
+        }
+        let (accounts, history) = (bench.workload.accounts, bench.history);
+        Ok(Report {
+            case,
+            accounts,
+            history,
+            form,
+            full_mix,
+            instances,
+            connections,
+            load_seconds,
+            run,
+            search,
+            books,
+        })
+    }
+
+    /// Takes the size of the ledger from the bench that loaded it, if one did.
+    async fn adopt_ledger(&mut self) -> Result<()> {
+        let mark = match load::read_mark(&mut self.connect(0).await?).await? {
+            Some(Some(mark)) => mark,
+            Some(None) => bail!("the last bench did not finish loading its ledger"),
+            None => return Ok(()),
+        };
+        let case = self.options.case;
+        ensure!(mark.is_of(case), "the ledger was loaded for another case: pass the same --case");
+        (self.workload, self.history) = (Workload::new(case, mark.accounts), mark.history);
+        Ok(())
+    }
+
+    /// A connection to instance number `preferred`, or else to any that serves.
+    async fn connect(&self, preferred: usize) -> Result<Connection> {
+        let (hosts, deadline) = (&self.dialer.target.hosts, self.runtime.now() + CONNECT_LIMIT);
+        loop {
+            let mut failures = Vec::new();
+            for host in (0..hosts.len()).map(|offset| (preferred + offset) % hosts.len()) {
+                let connecting = async {
+                    let mut connection = self.dialer.connect(&self.runtime, host).await?;
+                    connection.run("SELECT 1", |_| ()).await.map(|()| connection)
+                };
+                match self.runtime.timeout(self.options.patience, connecting).await {
+                    Ok(Ok(connection)) => return Ok(connection),
+                    Ok(Err(failure)) => failures.push((host, failure)),
+                    Err(elapsed) => failures.push((host, Failure::Lost(elapsed.into()))),
+                }
+            }
+            let (host, failure) = &failures[0];
+            let is_coming = failures.iter().any(|(_, failure)| failure.is_temporary());
+            if !is_coming || self.runtime.now() >= deadline {
+                bail!("cannot connect to {}: {failure}", hosts[*host]);
+            }
+            self.runtime.sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Runs `work`, showing now and then how many `rows` it has got through.
+    async fn with_progress<T>(
+        &self,
+        verb: &str,
+        rows: &AtomicU64,
+        total: Option<u64>,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = std::pin::pin!(work);
+        let of = total.map_or(String::new(), |total| format!(" of {}", grouped(total)));
+        self.options.say(format_args!("{verb} the ledger"));
+        loop {
+            if let Ok(result) = self.runtime.timeout(PROGRESS_INTERVAL, &mut work).await {
+                return result;
+            }
+            self.options
+                .say(format_args!("{verb}: {}{of} rows", grouped(rows.load(Ordering::Relaxed))));
+        }
+    }
+}

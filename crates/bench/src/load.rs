@@ -1,0 +1,169 @@
+//! Makes the ledger, with any amount of history.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, bail};
+
+use crate::client::Connection;
+use crate::workload::{OPENING_BALANCE, Serial, Workload};
+use crate::{Bench, Case};
+
+const SCHEMA: &str = include_str!("../../../workload/schema.sql");
+
+/// The table that marks a ledger as the bench's own. Real ledgers have tables named like the
+/// workload's, so nothing is dropped without it.
+const MARK: &str = "CREATE TABLE bench_ledger (accounts bigint, history bigint, skewed int);";
+
+const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS post; \
+    DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts; \
+    DROP TABLE bench_ledger;";
+
+const UNDEFINED_TABLE: &str = "42P01";
+const DUPLICATE_TABLE: &str = "42P07";
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// What was loaded.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Mark {
+    pub accounts: u32,
+    pub history: u64,
+    is_skewed: bool,
+}
+
+impl Mark {
+    /// Whether the history is what `case` would have made up.
+    pub fn is_of(&self, case: Case) -> bool {
+        self.history == 0 || self.is_skewed == (case != Case::Even)
+    }
+}
+
+/// `None` if the bench has made no ledger here; `Some(None)` if it did not finish loading it.
+pub(crate) async fn read_mark(connection: &mut Connection) -> Result<Option<Option<Mark>>> {
+    let mut mark = None;
+    let outcome = connection.run("SELECT accounts, history, skewed FROM bench_ledger", |row| {
+        let numbers = row.columns().filter_map(|text| str::from_utf8(text).ok()?.parse().ok());
+        if let [accounts, history, skewed] = numbers.collect::<Vec<u64>>()[..] {
+            mark = Some(Mark { accounts: accounts as u32, history, is_skewed: skewed == 1 });
+        }
+    });
+    match outcome.await {
+        Err(failure) if failure.code() == Some(UNDEFINED_TABLE) => Ok(None),
+        outcome => Ok(outcome.map(|()| Some(mark))?),
+    }
+}
+
+impl Bench {
+    pub(crate) async fn load(&self) -> Result<()> {
+        let (workload, history) = (self.workload, self.history);
+        let (mut first, mut second) = (self.connect(0).await?, self.connect(1).await?);
+        if read_mark(&mut first).await?.is_some() {
+            first.run(DROP, |_| ()).await.context("cannot drop the last bench's ledger")?;
+        }
+        match first.run(&format!("{MARK}{SCHEMA}"), |_| ()).await {
+            Err(failure) if failure.code() == Some(DUPLICATE_TABLE) => bail!(
+                "{failure}, and no bench made it. Drop it, or send transfers into it with \
+                 --steps run,verify"
+            ),
+            outcome => outcome.context("cannot create the schema")?,
+        }
+
+        let rows = AtomicU64::new(0);
+        let books = async {
+            let accounts = copy_entries(&mut first, workload, history, &rows).await?;
+            copy_accounts(&mut first, &accounts, &rows).await
+        };
+        let transfers = copy_transfers(&mut second, workload, history, &rows);
+        let total = u64::from(workload.accounts) + 3 * history;
+        let copying = async { tokio::try_join!(books, transfers) };
+        self.with_progress("loading", &rows, Some(total), copying).await?;
+
+        let (accounts, skewed) = (workload.accounts, u8::from(self.options.case != Case::Even));
+        let mark = format!("INSERT INTO bench_ledger VALUES ({accounts}, {history}, {skewed})");
+        first.run(&mark, |_| ()).await?;
+        // PostgreSQL would otherwise do these during the run. A server may refuse either.
+        for chore in ["VACUUM ANALYZE accounts", "CHECKPOINT"] {
+            drop(first.run(chore, |_| ()).await);
+        }
+        Ok(())
+    }
+}
+
+/// Returns each account's balance and number of entries.
+async fn copy_entries(
+    connection: &mut Connection,
+    workload: Workload,
+    history: u64,
+    rows: &AtomicU64,
+) -> Result<Vec<(i64, i64)>> {
+    let mut accounts = vec![(OPENING_BALANCE, 0); workload.accounts as usize];
+    let transfers = (0..history).map(|sequence| workload.transfer(Serial::of_history(sequence)));
+    let postings = transfers.flat_map(|transfer| transfer.postings().map(|each| (transfer, each)));
+    copy(connection, "entries", postings, rows, |(transfer, (account, gain)), text| {
+        let (balance, entries) = &mut accounts[account as usize - 1];
+        (*balance, *entries) = (*balance + gain, *entries + 1);
+        put(text, &[account, *entries, transfer.bank, transfer.reference, gain, *balance]);
+    })
+    .await?;
+    Ok(accounts)
+}
+
+async fn copy_accounts(
+    connection: &mut Connection,
+    accounts: &[(i64, i64)],
+    rows: &AtomicU64,
+) -> Result<()> {
+    copy(connection, "accounts", (1..).zip(accounts), rows, |(id, &(balance, entries)), text| {
+        put(text, &[id]);
+        text.extend(b"holder ");
+        put(text, &[id, balance, entries]);
+    })
+    .await
+}
+
+async fn copy_transfers(
+    connection: &mut Connection,
+    workload: Workload,
+    history: u64,
+    rows: &AtomicU64,
+) -> Result<()> {
+    copy(connection, "transfers", 0..history, rows, |sequence, text| {
+        put(text, &workload.transfer(Serial::of_history(sequence)).columns());
+        text.extend(b"2026-01-01 00:00:00+00\t");
+    })
+    .await
+}
+
+/// Copies a row for each item. `write` ends every column with a tab, the last one too.
+async fn copy<T>(
+    connection: &mut Connection,
+    table: &str,
+    items: impl Iterator<Item = T>,
+    rows: &AtomicU64,
+    mut write: impl FnMut(T, &mut Vec<u8>),
+) -> Result<()> {
+    let mut items = items.peekable();
+    if items.peek().is_none() {
+        return Ok(());
+    }
+    let fill = |text: &mut Vec<u8>| {
+        let mut count = 0;
+        while text.len() < CHUNK_BYTES
+            && let Some(item) = items.next()
+        {
+            write(item, text);
+            text.pop();
+            text.push(b'\n');
+            count += 1;
+        }
+        rows.fetch_add(count, Relaxed);
+    };
+    connection.copy_in(table, fill).await.with_context(|| format!("cannot load {table}"))
+}
+
+fn put(text: &mut Vec<u8>, numbers: &[i64]) {
+    for &number in numbers {
+        text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+        text.push(b'\t');
+    }
+}

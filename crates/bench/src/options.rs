@@ -1,0 +1,134 @@
+//! The command line.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use humantime::parse_duration;
+use serde::{Deserialize, Serialize};
+
+use crate::Target;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Case {
+    /// 10,000,000 accounts, all equally popular
+    Even,
+    /// 10,000,000 accounts; the busiest is in 12% of transfers
+    Customers,
+    /// 1,000 accounts; the busiest is in 25% of transfers
+    Banks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    /// One call of the procedure `settle`
+    Procedure,
+    /// Five prepared statements before one Sync
+    Pipeline,
+    /// Five statements, with literals, in one message
+    Message,
+    /// BEGIN to COMMIT, with a round trip for each statement
+    Interactive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Step {
+    /// Make the ledger, replacing one that an earlier bench made
+    Load,
+    Run,
+    /// Read the whole ledger and check the books
+    Verify,
+}
+
+/// Loads and runs the settlement workload, checks the books, and reports rate and latency.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Which ledger and traffic
+    #[arg(long, value_enum, default_value = "customers", help_heading = "Workload")]
+    pub case: Case,
+    /// The number of accounts, instead of the case's own
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..), help_heading = "Workload")]
+    pub accounts: Option<u32>,
+    /// Past transfers to load with the accounts
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 34), help_heading = "Workload")]
+    pub history: u64,
+    /// How each transfer is sent
+    #[arg(long, value_enum, default_value = "procedure", help_heading = "Workload")]
+    pub form: Form,
+    /// For every 100 transfers add 100 reads, 5 overdrafts and 2 duplicates, and keep a report running
+    #[arg(long, help_heading = "Workload")]
+    pub full_mix: bool,
+    /// What to do
+    #[arg(
+        long,
+        value_enum,
+        value_delimiter = ',',
+        default_value = "load,run,verify",
+        help_heading = "Workload"
+    )]
+    pub steps: Vec<Step>,
+
+    /// Offer this many transfers a second, at random times (open loop). Without it, each connection
+    /// sends as fast as it is answered
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Traffic")]
+    pub rate: Option<u32>,
+    /// Search for the highest rate that keeps within --p99, starting from --rate
+    #[arg(long, help_heading = "Traffic")]
+    pub search: bool,
+    /// The longest that the slowest 1% of transfers should wait
+    #[arg(long, default_value = "25ms", value_parser = parse_duration, help_heading = "Traffic")]
+    pub p99: Duration,
+    /// Connections, spread evenly over the instances
+    #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Traffic")]
+    pub connections: u32,
+    /// How long to measure (in a search, each rate)
+    #[arg(long, default_value = "30s", value_parser = parse_positive, help_heading = "Traffic")]
+    pub duration: Duration,
+    /// How long to run before measuring
+    #[arg(long, default_value = "3s", value_parser = parse_duration, help_heading = "Traffic")]
+    pub warmup: Duration,
+    /// Take an instance for dead when it has ignored an empty query for this long
+    #[arg(long, default_value = "2s", value_parser = parse_positive, help_heading = "Traffic")]
+    pub patience: Duration,
+    /// Threads that send requests [default: one for every 8 cores]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..), help_heading = "Traffic")]
+    pub threads: Option<u8>,
+    /// Wait until this Unix time before sending, to start several machines together
+    #[arg(long, value_name = "SECONDS", help_heading = "Traffic")]
+    pub start_at: Option<u64>,
+
+    /// Connect to this instead of the cluster in --dir:
+    /// postgres://USER:PASSWORD@HOST:PORT,HOST:PORT/DATABASE?sslrootcert=FILE
+    #[arg(long, visible_alias = "postgres", value_parser = Target::from_url, help_heading = "Server")]
+    pub url: Option<Target>,
+
+    /// Write the results to this file, as JSON
+    #[arg(long, value_name = "FILE", help_heading = "Output")]
+    pub json: Option<PathBuf>,
+    /// Draw rate and latency over time into this file, as SVG
+    #[arg(long, value_name = "FILE", help_heading = "Output")]
+    pub chart: Option<PathBuf>,
+    /// Run nothing, but add up the --json files of machines that ran together
+    #[arg(long, value_name = "FILE", num_args = 1.., help_heading = "Output")]
+    pub merge: Vec<PathBuf>,
+    /// Show no progress
+    #[arg(long, help_heading = "Output")]
+    pub quiet: bool,
+}
+
+fn parse_positive(text: &str) -> anyhow::Result<Duration> {
+    let duration = parse_duration(text)?;
+    anyhow::ensure!(!duration.is_zero(), "it must be longer than zero");
+    Ok(duration)
+}
+
+impl Options {
+    /// Prints a line of progress.
+    pub(crate) fn say(&self, line: std::fmt::Arguments) {
+        if !self.quiet {
+            eprintln!("{line}");
+        }
+    }
+}

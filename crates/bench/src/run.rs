@@ -1,0 +1,251 @@
+//! One timed run, and the search over several.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, bail};
+use conclave_runtime::{Instant, Runtime};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+
+use crate::Bench;
+use crate::client::{Connection, Failure};
+use crate::desk::{Brief, Desk, Journal};
+use crate::hosts::{Hosts, watch};
+use crate::report::{Point, Run, grouped, milliseconds};
+use crate::tally::{Latencies, Tally, Window, no_latencies};
+use crate::worker::{Seat, Worker, open};
+use crate::workload::SERIES_COUNT;
+
+/// The timeline has a point for each of these, and progress a line for each second.
+const POINTS_PER_SECOND: u32 = 4;
+
+/// After the end, what was due may still be sent for this long,
+const SENDING_GRACE: Duration = Duration::from_secs(1);
+/// and what was sent is waited for this long.
+const ANSWERING_GRACE: Duration = Duration::from_secs(30);
+
+const LOGINS_AT_ONCE: usize = 16;
+const FIRST_SEARCH_RATE: u32 = 10_000;
+
+/// A search ends when it knows the highest rate to within this share.
+const SEARCH_PRECISION: f64 = 0.05;
+
+/// A thread with its connections open, before the run's times are known.
+struct Crew {
+    runtime: Runtime,
+    hosts: Hosts,
+    seats: Vec<(Seat, Result<Connection, Failure>)>,
+}
+
+impl Bench {
+    /// Doubles the rate until a run misses the limit, then halves the gap. Returns every run.
+    pub(crate) async fn search(&mut self) -> Result<Vec<Run>> {
+        let (mut kept, mut missed, mut runs) = (0, None, Vec::new());
+        let mut rate = self.options.rate.unwrap_or(FIRST_SEARCH_RATE);
+        loop {
+            let run = self.run(Some(rate)).await?;
+            self.options.say(format_args!("{}", run.one_line()));
+            if run.kept_limit {
+                kept = rate
+            } else {
+                missed = Some(rate)
+            }
+            let is_void = !run.problems.is_empty();
+            runs.push(run);
+            rate = match missed {
+                _ if is_void => return Ok(runs),
+                None => rate.saturating_mul(2),
+                Some(missed)
+                    if f64::from(missed - kept)
+                        > (f64::from(missed) * SEARCH_PRECISION).max(20.0) =>
+                {
+                    kept.midpoint(missed)
+                }
+                Some(_) => return Ok(runs),
+            };
+        }
+    }
+
+    pub(crate) async fn run(&mut self, rate: Option<u32>) -> Result<Run> {
+        let scope = self.runtime.scope();
+        let crews = self.open_connections(&scope.runtime()).await?;
+        self.wait_for_start().await;
+        let start = self.runtime.now();
+        let measure_from = start + self.options.warmup;
+        let end = measure_from + self.options.duration;
+        let window = Window { start, measure_from, end, limit: self.options.p99 };
+        self.watch_hosts(&scope.runtime(), &crews);
+        let series = self.runtime.random_in(1..SERIES_COUNT);
+        let workers: Vec<_> = (crews.into_iter().zip(0..))
+            .map(|(crew, worker)| {
+                self.start(crew, Journal { series, worker, fates: Vec::new() }, rate, window)
+            })
+            .collect();
+
+        let timeline = self.follow(&workers, window, rate).await;
+        let measured = self.runtime.now().min(end) - measure_from;
+        self.wind_down(&workers, end).await;
+        drop(scope);
+        let mut tally = Tally::new(window);
+        for worker in workers {
+            let mut desk = worker.desk.lock();
+            desk.abandon(self.runtime.now());
+            tally.add(&desk.tally);
+            self.journals.push(desk.journal.clone());
+        }
+        Ok(Run::new(rate, measured, self.options.p99, &tally, timeline))
+    }
+
+    /// Opens every connection before the run begins. Instances that are down are left out.
+    async fn open_connections(&self, runtime: &Runtime) -> Result<Vec<Crew>> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let total = self.options.connections as usize;
+        let threads =
+            self.options.threads.map_or(cores.div_ceil(8).min(255), usize::from).min(total);
+        let host_count = self.dialer.target.hosts.len();
+        let crews = (0..threads).map(|thread| {
+            let (runtime, dialer) = (runtime.dedicated("bench"), self.dialer.clone());
+            let (form, full_mix) = (self.options.form, self.options.full_mix);
+            let numbers = total * thread / threads..total * (thread + 1) / threads;
+            runtime.clone().spawn_owned(async move {
+                let seats = stream::iter(numbers.enumerate()).map(|(index, number)| {
+                    let (seat, runtime, dialer) =
+                        (Seat { index, home: number % host_count }, &runtime, &dialer);
+                    async move { (seat, open(runtime, dialer, seat.home, form, full_mix).await) }
+                });
+                let seats = seats.buffer_unordered(LOGINS_AT_ONCE).collect().await;
+                Crew { runtime, hosts: Hosts::new(host_count), seats }
+            })
+        });
+        let crews = try_join_all(crews).await?;
+        let seats = || crews.iter().flat_map(|crew| &crew.seats);
+        for (host, address) in self.dialer.target.hosts.iter().enumerate() {
+            let outcomes =
+                || seats().filter(|(seat, _)| seat.home == host).map(|(_, outcome)| outcome);
+            let Some(failure) = outcomes().find_map(|outcome| outcome.as_ref().err()) else {
+                continue;
+            };
+            if outcomes().any(Result::is_ok) || seats().all(|(_, outcome)| outcome.is_err()) {
+                bail!("cannot open {total} connections: {address}: {failure}");
+            }
+            self.options.say(format_args!("starting without {address}: {failure}"));
+        }
+        Ok(crews)
+    }
+
+    async fn wait_for_start(&self) {
+        let Some(seconds) = self.options.start_at else { return };
+        let start = UNIX_EPOCH + Duration::from_secs(seconds);
+        match start.duration_since(self.runtime.wall_clock()) {
+            Ok(wait) => self.runtime.sleep(wait).await,
+            Err(late) => self.options.say(format_args!("starting {:.1?} late", late.duration())),
+        }
+    }
+
+    /// With one server there is nowhere else to go, so it is never given up.
+    fn watch_hosts(&self, runtime: &Runtime, crews: &[Crew]) {
+        let host_count = self.dialer.target.hosts.len();
+        for host in (0..host_count).filter(|_| host_count > 1) {
+            let copies: Vec<Hosts> = crews.iter().map(|crew| crew.hosts.clone()).collect();
+            let (own, dialer, patience) =
+                (runtime.clone(), self.dialer.clone(), self.options.patience);
+            runtime.spawn(async move { watch(&own, &dialer, host, patience, &copies).await });
+        }
+    }
+
+    fn start(
+        &self,
+        crew: Crew,
+        journal: Journal,
+        rate: Option<u32>,
+        window: Window,
+    ) -> Arc<Worker> {
+        let Crew { runtime, hosts, seats } = crew;
+        let share = seats.len() as f64 / f64::from(self.options.connections);
+        let has_report = self.options.full_mix && journal.worker == 0;
+        let brief = Brief {
+            workload: self.workload,
+            full_mix: self.options.full_mix,
+            rate: rate.map(|rate| f64::from(rate) * share),
+            hosts: self.dialer.target.hosts.len(),
+            connections: seats.len(),
+        };
+        let desk = Desk::new(brief, journal, window);
+        let worker = Worker::new(runtime.clone(), self.dialer.clone(), &self.options, hosts, desk);
+        let worker = Arc::new(worker);
+        for (seat, connection) in seats {
+            runtime.spawn(worker.clone().drive(seat, connection.ok()));
+        }
+        runtime.spawn(worker.clone().release_arrivals());
+        if has_report {
+            runtime.spawn(worker.clone().report(self.workload.accounts));
+        }
+        worker
+    }
+
+    /// Records the timeline and shows progress, until the end or until a search has seen enough.
+    async fn follow(
+        &self,
+        workers: &[Arc<Worker>],
+        window: Window,
+        rate: Option<u32>,
+    ) -> Vec<Point> {
+        let interval = Duration::from_secs(1) / POINTS_PER_SECOND;
+        let planned = f64::from(rate.unwrap_or(0)) * self.options.duration.as_secs_f64();
+        let (mut timeline, mut second, mut last) = (Vec::new(), no_latencies(), window.start);
+        for tick in 1.. {
+            self.runtime.sleep_until(window.end.min(window.start + interval * tick)).await;
+            let (now, mut recent, mut late) = (self.runtime.now(), no_latencies(), 0);
+            for worker in workers {
+                let tally = &mut worker.desk.lock().tally;
+                recent += &tally.recent;
+                tally.recent.reset();
+                late += tally.counts.late;
+            }
+            // After a hiccup here, a sliver of time would give a meaningless rate.
+            if now - last >= interval / 2 {
+                let at = (now - window.start).as_secs_f64() - self.options.warmup.as_secs_f64();
+                timeline.push(Point::new(at, now - last, &recent));
+            }
+            last = now;
+            second += recent;
+            if tick % POINTS_PER_SECOND == 0 && !self.options.search {
+                self.show_second(
+                    tick / POINTS_PER_SECOND,
+                    &second,
+                    now <= window.measure_from + interval / 2,
+                );
+                second.reset();
+            }
+            if now >= window.end || (self.options.search && late as f64 > planned / 50.0) {
+                break;
+            }
+        }
+        timeline
+    }
+
+    fn show_second(&self, second: u32, latencies: &Latencies, is_warmup: bool) {
+        let [median, p99, longest] = [0.5, 0.99, 1.0].map(|share| milliseconds(latencies, share));
+        self.options.say(format_args!(
+            "{second:>5} s {:>9} settled   p50 {median:>7.1} ms   p99 {p99:>7.1} ms   longest {longest:>7.1} ms{}",
+            grouped(latencies.len()),
+            if is_warmup { "   (warm-up)" } else { "" },
+        ));
+    }
+
+    async fn wind_down(&self, workers: &[Arc<Worker>], end: Instant) {
+        let ended = self.runtime.now();
+        let sending_grace = if ended < end { Duration::ZERO } else { SENDING_GRACE };
+        for grace in [sending_grace, ANSWERING_GRACE] {
+            loop {
+                self.runtime.sleep(Duration::from_millis(10)).await;
+                let is_idle = workers.iter().all(|worker| worker.desk.lock().is_idle());
+                if is_idle || self.runtime.now() >= ended + grace {
+                    break;
+                }
+            }
+            workers.iter().for_each(|worker| worker.desk.lock().close(self.runtime.now()));
+        }
+    }
+}
