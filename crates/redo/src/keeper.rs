@@ -1,0 +1,220 @@
+//! The control node's part: it alone starts, seals and retires logs, in each ring's directory.
+//!
+//! A request carries the epoch in which its sender saw who the control node is. That node keeps the
+//! role while it is a member, so once it has seen that epoch it is the only writer of directories.
+//! Every request may be repeated, which is what a sender does when the control node changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_cluster::Membership;
+use conclave_mesh::Channel;
+use conclave_runtime::Runtime;
+use conclave_storage::DiskGroup;
+use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
+
+use crate::block::Kind;
+use crate::ring::{Register, Ring};
+use crate::{Error, LogPosition, LogSpan, seal};
+
+/// A log with this many unretired predecessors takes no records, and is forgotten when it ends. So a
+/// node that restarts over and over cannot outgrow its directory's one block.
+pub(crate) const MOST_UNRETIRED: usize = 64;
+
+/// The logs of one ring.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Directory {
+    writes: u64,
+    /// Sealed and not retired, oldest first.
+    sealed: Vec<LogSpan>,
+    /// The life whose log is not sealed, if there is one.
+    open: Option<Incarnation>,
+    /// Where that log starts, or the next will.
+    next_start: LogPosition,
+}
+
+impl Register for Directory {
+    const KIND: Kind = Kind::Directory;
+    const PLACE: u64 = 0;
+
+    fn order(&self) -> impl Ord + use<> {
+        self.writes
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Request {
+    Start { capacity_bytes: u64 },
+    ListSealed,
+    Retire(Member),
+}
+
+type Reply = Result<Vec<LogSpan>, Error>;
+
+/// Starts the caller's log. Returns its node's unretired logs, oldest first, ending with the new one.
+pub(crate) async fn start(membership: &Membership, capacity_bytes: u64) -> Reply {
+    ask(membership, Request::Start { capacity_bytes }).await
+}
+
+pub(crate) async fn sealed_logs(membership: &Membership) -> Reply {
+    ask(membership, Request::ListSealed).await
+}
+
+pub(crate) async fn retire(membership: &Membership, member: Member) -> Result<(), Error> {
+    ask(membership, Request::Retire(member)).await.map(drop)
+}
+
+async fn ask(membership: &Membership, request: Request) -> Reply {
+    loop {
+        let view = membership.view();
+        let reply = membership.mesh().call(view.control, Channel::Redo, &codec::encode(&(view.epoch, request))).await;
+        match reply.map(|reply| codec::decode::<Reply>(&reply).expect("members speak one protocol")) {
+            // One of the two has been evicted, and the next view will tell which.
+            Err(_) | Ok(Err(Error::Evicted)) => drop(membership.view_after(view.epoch).await?),
+            Ok(reply) => return reply,
+        }
+    }
+}
+
+/// Answers requests, should this member be or become the control node.
+pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGroup) {
+    let keeper = Arc::new(Keeper {
+        runtime: runtime.clone(),
+        membership: membership.clone(),
+        group: group.clone(),
+        shelves: OnceCell::new(),
+    });
+    membership.mesh().serve_calls(Channel::Redo, move |from, request| {
+        let keeper = keeper.clone();
+        let (epoch, request) = codec::decode(&request).expect("members speak one protocol");
+        async move { codec::encode(&keeper.answer(from, epoch, request).await) }
+    });
+}
+
+struct Keeper {
+    runtime: Runtime,
+    membership: Membership,
+    group: DiskGroup,
+    shelves: OnceCell<parking_lot::Mutex<BTreeMap<NodeId, Shelf>>>,
+}
+
+/// One node's ring, once it has been loaded. Its lock is held through each request's writes, and
+/// each request runs to its end, so a directory's writes never overlap.
+type Shelf = Arc<Mutex<Option<Kept>>>;
+
+struct Kept {
+    ring: Ring,
+    /// As it is on every current copy.
+    directory: Directory,
+}
+
+impl Keeper {
+    async fn answer(&self, from: Member, epoch: Epoch, request: Request) -> Reply {
+        let mut view = self.membership.view();
+        while view.epoch < epoch {
+            view = self.membership.view_after(view.epoch).await?;
+        }
+        assert_eq!(view.control, self.membership.me(), "the control node changed while it was a member");
+        let shelves = self.shelves.get_or_try_init(async || {
+            let nodes = Ring::list(&self.group).await?;
+            Ok::<_, Error>(parking_lot::Mutex::new(nodes.into_iter().map(|node| (node, Shelf::default())).collect()))
+        });
+        let shelves = shelves.await?;
+        match request {
+            Request::Start { capacity_bytes } => {
+                let shelf = shelves.lock().entry(from.node).or_default().clone();
+                self.start(shelf.lock_owned().await, from, capacity_bytes).await
+            }
+            Request::ListSealed => {
+                let shelves = shelves.lock().clone();
+                let lists = join_all(shelves.into_iter().map(|(node, shelf)| self.tidy(node, shelf, None))).await;
+                Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+            }
+            Request::Retire(member) => {
+                let Some(shelf) = shelves.lock().get(&member.node).cloned() else { return Ok(Vec::new()) };
+                self.tidy(member.node, shelf, Some(member)).await
+            }
+        }
+    }
+
+    async fn start(&self, mut shelf: OwnedMutexGuard<Option<Kept>>, member: Member, capacity_bytes: u64) -> Reply {
+        let kept = match &mut *shelf {
+            Some(kept) => kept,
+            None => shelf.insert(self.load(Ring::create(&self.group, member.node, capacity_bytes).await?).await?),
+        };
+        // A late request must not start a log that a list of the dead has already left out.
+        if !self.membership.view().contains(member) {
+            return Err(Error::Evicted);
+        }
+        let mut directory = kept.directory.clone();
+        if directory.open != Some(member.incarnation) {
+            self.seal(&kept.ring, &mut directory).await?;
+            directory.open = Some(member.incarnation);
+            kept.store(directory).await?;
+        }
+        let start = kept.directory.next_start;
+        Ok([&kept.directory.sealed[..], &[LogSpan { member, start, end: start }]].concat())
+    }
+
+    /// Seals a node's log if its writer is gone, retires one if asked, and lists those that remain.
+    async fn tidy(&self, node: NodeId, shelf: Shelf, retired: Option<Member>) -> Reply {
+        let mut shelf = shelf.lock().await;
+        let kept = match &mut *shelf {
+            Some(kept) => kept,
+            None => match Ring::open(&self.group, node).await {
+                // Its creation failed.
+                Err(Error::Storage(conclave_storage::Error::NotFound(_))) => return Ok(Vec::new()),
+                ring => shelf.insert(self.load(ring?).await?),
+            },
+        };
+        let mut directory = kept.directory.clone();
+        // Whoever opened it was in this or an earlier view, so absence from this one is eviction.
+        if directory.open.is_some_and(|incarnation| !self.membership.view().contains(Member { node, incarnation })) {
+            self.seal(&kept.ring, &mut directory).await?;
+        }
+        directory.sealed.retain(|log| Some(log.member) != retired);
+        kept.store(directory).await?;
+        Ok(kept.directory.sealed.clone())
+    }
+
+    /// The last control node may have died while writing the directory. Whichever version is taken
+    /// now is put on every copy before it is used, so that no successor can take another.
+    async fn load(&self, ring: Ring) -> Result<Kept, Error> {
+        let (directory, equal) = ring.read_register::<Directory>().await?;
+        if !equal {
+            self.runtime.probe("redo: the copies of a directory are made equal");
+            ring.write_register(&directory).await?;
+        }
+        Ok(Kept { ring, directory })
+    }
+
+    async fn seal(&self, ring: &Ring, directory: &mut Directory) -> Result<(), Error> {
+        let Some(incarnation) = directory.open.take() else { return Ok(()) };
+        let member = Member { node: ring.node, incarnation };
+        self.runtime.probe("redo: sealing begins");
+        let span = seal::find_span(&self.runtime, ring, member, directory.next_start).await?;
+        tracing::info!(%member, start = %span.start, end = %span.end, "sealed a redo log");
+        directory.next_start = span.end;
+        if directory.sealed.len() < MOST_UNRETIRED {
+            directory.sealed.push(span);
+        } else {
+            self.runtime.probe("redo: an empty log is forgotten");
+            assert_eq!(span.start, span.end, "a log was written while its directory was full");
+        }
+        Ok(())
+    }
+}
+
+impl Kept {
+    async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
+        if directory != self.directory {
+            directory.writes += 1;
+            self.ring.write_register(&directory).await?;
+            self.directory = directory;
+        }
+        Ok(())
+    }
+}

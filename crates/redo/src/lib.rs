@@ -1,0 +1,249 @@
+//! Each instance's redo log: group commit, sealing after a death, and parallel reading.
+//!
+//! Each node has one file, a *ring* of blocks. Each of the node's lives writes one *log* of opaque
+//! records there, beginning where the last life's ended, so a restart needs no new space. When a
+//! life ends, the control node *seals* its log: it finds the end and writes it down. The log is
+//! *retired* once recovery no longer needs it. `block` describes the bytes.
+//!
+//! # Invariants
+//!
+//! 1. **A position is reported durable only when every block up to it is durable on every current
+//!    copy.** Several writes may be in flight, but they are acknowledged in order.
+//! 2. **A block of a log is written once.** A write closes its last block, however empty, and each
+//!    block names its life and its place. So a block that passes its checks is right, on whichever
+//!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
+//! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** Its
+//!    end is the first block that no copy has. If a later block shows that this one had been durable,
+//!    the log is damaged, and that is an error rather than a shorter log.
+//! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
+//!    fenced. It makes the copies equal and records the end before it tells anyone, and its successor
+//!    begins only when it too has been fenced.
+//! 5. **Space is reused only after its release is durable,** by a cut or a retirement. A reader that
+//!    is overtaken gets [`Error::Cut`], never other records.
+//! 6. **An append cannot fail or wait.** Its [`Reservation`] covers the most blocks that the record
+//!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
+
+mod block;
+mod keeper;
+mod log;
+mod pacing;
+mod read;
+mod ring;
+mod seal;
+mod tail;
+mod writer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::{Evicted, Membership};
+use conclave_runtime::Runtime;
+use conclave_storage::DiskGroup;
+use conclave_types::{HashMap, Member, NodeId, number_type};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use log::Log;
+pub use log::{Reservation, Usage};
+pub use read::{Chunk, Records};
+use ring::Ring;
+
+number_type! {
+    /// A place in one node's logs, in bytes of the ring since its first log began. A record is known
+    /// by the position of its end. The default comes before every record, and is always durable.
+    LogPosition(u64)
+}
+
+/// The records of one log that lie wholly between two positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSpan {
+    pub member: Member,
+    pub start: LogPosition,
+    pub end: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("this instance has been evicted from the cluster")]
+    Evicted,
+    #[error("a redo record of {bytes} bytes exceeds the limit of {limit}")]
+    TooLarge { bytes: usize, limit: usize },
+    #[error("that part of the redo log has been cut, and its space reused")]
+    Cut,
+    #[error("the redo log of node {node} is damaged: {detail}")]
+    Corrupt { node: NodeId, detail: String },
+    #[error(transparent)]
+    Storage(conclave_storage::Error),
+}
+
+impl From<Evicted> for Error {
+    fn from(_: Evicted) -> Self {
+        Self::Evicted
+    }
+}
+
+impl From<conclave_storage::Error> for Error {
+    fn from(error: conclave_storage::Error) -> Self {
+        match error {
+            conclave_storage::Error::Evicted => Self::Evicted,
+            other => Self::Storage(other),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The size of a node's ring, fixed at its first start. At least 64 KiB.
+    pub capacity_bytes: u64,
+    /// The most that may be reserved or appended and not yet durable.
+    pub buffer_bytes: u64,
+    /// A write takes at most this much, and does not wait for more once it has it.
+    pub write_bytes: usize,
+    pub writes_in_flight: usize,
+    /// Under steady load, a write begins no sooner than this after the last.
+    pub write_interval: Duration,
+    /// How often a restarted node asks whether its earlier logs have been retired.
+    pub retirement_poll: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            capacity_bytes: 256 << 20,
+            buffer_bytes: 128 << 20,
+            write_bytes: 256 << 10,
+            writes_in_flight: 4,
+            write_interval: Duration::from_millis(1),
+            retirement_poll: Duration::from_millis(100),
+        }
+    }
+}
+
+/// This member's own log, and its way to everyone else's. Cheap to clone.
+#[derive(Clone)]
+pub struct Redo(Arc<Shared>);
+
+struct Shared {
+    runtime: Runtime,
+    membership: Membership,
+    group: DiskGroup,
+    log: Arc<Log>,
+    /// Those opened for reading so far.
+    rings: Mutex<HashMap<NodeId, Ring>>,
+}
+
+impl Redo {
+    /// Starts this member's log, making the node's ring if it has none. Every member must call this,
+    /// once, since any of them may become the control node.
+    pub async fn open(runtime: Runtime, membership: Membership, group: DiskGroup, settings: Settings) -> Result<Self, Error> {
+        keeper::serve(&runtime, &membership, &group);
+        let me = membership.me();
+        let logs = keeper::start(&membership, settings.capacity_bytes).await?;
+        let (own, earlier) = logs.split_last().filter(|(own, _)| own.member == me).expect("its log is the latest");
+        let ring = Ring::open(&group, me.node).await?;
+        let log = Log::start(&runtime, &membership, ring.clone(), own.start, earlier, settings);
+        let rings = Mutex::new([(me.node, ring)].into_iter().collect());
+        let redo = Self(Arc::new(Shared { runtime, membership, group, log, rings }));
+        if !earlier.is_empty() {
+            let redo = redo.clone();
+            redo.0.runtime.clone().spawn(async move { redo.await_retirements().await });
+        }
+        Ok(redo)
+    }
+
+    /// The longest record that this log takes.
+    pub fn record_limit(&self) -> usize {
+        self.0.log.record_limit()
+    }
+
+    /// Sets aside room for one record of up to `bytes`, if there is room and nobody waits for it.
+    /// It may be called under any lock.
+    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        self.0.log.try_reserve(bytes)
+    }
+
+    /// Waits, in turn, for room for one record of up to `bytes`. That may need a cut.
+    pub async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
+        self.0.log.reserve(bytes).await
+    }
+
+    /// Adds a record, and returns the position of its end. It will be written without being asked.
+    pub fn append(&self, reservation: Reservation, record: &[u8]) -> LogPosition {
+        self.0.log.append(reservation, record)
+    }
+
+    /// The end of the last record appended, or else the start of the log.
+    pub fn end(&self) -> LogPosition {
+        self.0.log.end()
+    }
+
+    /// The end of the last record that is durable with all before it, or else the start of the log.
+    pub fn durable_position(&self) -> LogPosition {
+        self.0.log.durable_position()
+    }
+
+    /// Waits until the log is durable up to `position`, which must not lie beyond [`Redo::end`].
+    pub async fn durable(&self, position: LogPosition) -> Result<(), Evicted> {
+        self.0.log.durable(position).await
+    }
+
+    /// Gives up the records that end at or before `position`, which came from [`Redo::append`] or
+    /// [`Redo::end`]. If they could redo writes to other files, raise the disk group's stamp first.
+    pub async fn cut(&self, position: LogPosition) -> Result<(), Error> {
+        self.0.log.cut(position).await
+    }
+
+    /// This member's log, from the last cut to the durable position. Any member can read it.
+    pub fn span(&self) -> LogSpan {
+        self.0.log.span()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.0.log.usage()
+    }
+
+    /// Waits until about `fraction` of the ring is in use, or someone waits for room in it.
+    pub async fn wait_for_pressure(&self, fraction: f64) -> Result<(), Evicted> {
+        self.0.log.wait_for_pressure(fraction).await
+    }
+
+    /// The unretired logs of all who are absent from a view at least as new as the caller's, in
+    /// order of member. A log's span never changes once it has been given out here.
+    pub async fn sealed_logs(&self) -> Result<Vec<LogSpan>, Error> {
+        let logs = keeper::sealed_logs(&self.0.membership).await?;
+        self.0.log.note_unretired(&logs);
+        Ok(logs)
+    }
+
+    /// Gives up all of a sealed log, as [`Redo::cut`] does part of a live one. It may be repeated.
+    pub async fn retire(&self, member: Member) -> Result<(), Error> {
+        keeper::retire(&self.0.membership, member).await
+    }
+
+    /// Reads one chunk of any member's log. Many chunks may be read at once, by different members.
+    pub async fn read(&self, chunk: Chunk) -> Result<Records, Error> {
+        let node = chunk.member().node;
+        let known = self.0.rings.lock().get(&node).cloned();
+        let ring = match known {
+            Some(ring) => ring,
+            None => {
+                let ring = Ring::open(&self.0.group, node).await?;
+                self.0.rings.lock().insert(node, ring.clone());
+                ring
+            }
+        };
+        read::read(&self.0.runtime, &ring, chunk).await
+    }
+
+    /// Takes over the space of this node's earlier logs as they are retired.
+    async fn await_retirements(&self) {
+        while self.0.log.has_predecessors() {
+            self.0.runtime.sleep(self.0.log.settings.retirement_poll).await;
+            match self.sealed_logs().await {
+                Ok(_) => {}
+                Err(Error::Evicted) => return,
+                Err(error) => tracing::warn!(%error, "cannot list the sealed redo logs"),
+            }
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! A member's own log: room in it, appending to it, waiting for it and cutting it.
+//!
+//! No two of the synchronous locks here are ever held together.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::task::{Poll, Waker};
+
+use conclave_cluster::{Evicted, Membership};
+use conclave_runtime::{Instant, Runtime};
+use conclave_types::{BLOCK_SIZE, Member};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::keeper::MOST_UNRETIRED;
+use crate::ring::{CutMark, Ring};
+use crate::tail::{Tail, blocks_for};
+use crate::{Error, LogPosition, LogSpan, Settings, writer};
+
+/// Those who wait for pressure look again each time the log passes one of this many points a lap.
+const PRESSURE_STEPS: u64 = 64;
+
+/// Room for one record. Dropping it gives the room back.
+#[derive(Debug)]
+#[must_use]
+pub struct Reservation {
+    blocks: OwnedSemaphorePermit,
+    bytes: usize,
+}
+
+impl Reservation {
+    /// The length of the longest record that it covers.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+/// How full a node's ring is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    /// In bytes, counting the unretired logs of the node's earlier lives.
+    pub used: u64,
+    pub capacity: u64,
+    /// Whether someone waits for room that only a cut or a retirement can make.
+    pub waiting: bool,
+}
+
+pub(crate) struct Log {
+    pub(crate) runtime: Runtime,
+    pub(crate) me: Member,
+    pub(crate) ring: Ring,
+    pub(crate) settings: Settings,
+    /// A permit for each block below `Space::limit` that is neither opened nor reserved.
+    room: Arc<Semaphore>,
+    space: Mutex<Space>,
+    pub(crate) appended: Mutex<Appended>,
+    /// Wakes the writer.
+    pub(crate) work: Notify,
+    durable: AtomicU64,
+    /// `None` once the log is closed. `durable` changes only under this lock.
+    waiters: Mutex<Option<Vec<(LogPosition, Waker)>>>,
+    reservers_waiting: AtomicUsize,
+    pressure: Notify,
+    /// Held while the cut mark is written, so that two such writes are never in flight.
+    cutting: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub(crate) struct Appended {
+    pub(crate) tail: Tail,
+    /// The writer wants waking by the first append from this time on, or by one that fills a write.
+    pub(crate) wake_from: Option<Instant>,
+}
+
+struct Space {
+    /// The unretired logs of this node's earlier lives, oldest first.
+    predecessors: Vec<LogSpan>,
+    cut: LogPosition,
+    /// The blocks before this one are durable.
+    durable: u64,
+    /// The blocks before this one may be written. It never falls.
+    limit: u64,
+}
+
+impl Space {
+    /// The oldest block of the ring that must be kept.
+    fn floor(&self) -> u64 {
+        self.predecessors.first().map_or(self.cut, |log| log.start).block()
+    }
+
+    fn ring_limit(&self, ring: &Ring) -> u64 {
+        // Staying empty lets the directory forget this log, so that it never overflows.
+        if self.predecessors.len() >= MOST_UNRETIRED { self.limit } else { self.floor() + ring.blocks }
+    }
+}
+
+impl Log {
+    pub(crate) fn start(
+        runtime: &Runtime,
+        membership: &Membership,
+        ring: Ring,
+        start: LogPosition,
+        predecessors: &[LogSpan],
+        settings: Settings,
+    ) -> Arc<Self> {
+        let first = start.block();
+        let log = Arc::new(Self {
+            runtime: runtime.clone(),
+            me: membership.me(),
+            ring,
+            settings,
+            room: Arc::new(Semaphore::new(0)),
+            space: Mutex::new(Space { predecessors: predecessors.to_vec(), cut: start, durable: first, limit: first }),
+            appended: Mutex::new(Appended { tail: Tail::new(start), wake_from: None }),
+            work: Notify::new(),
+            durable: AtomicU64::new(start.0),
+            waiters: Mutex::new(Some(Vec::new())),
+            reservers_waiting: AtomicUsize::new(0),
+            pressure: Notify::new(),
+            cutting: Arc::default(),
+        });
+        log.change_space(|_| {});
+        runtime.spawn(writer::run(log.clone(), membership.clone()));
+        log
+    }
+
+    /// A quarter of the ring, so that a record fits beside what a checkpoint in progress must keep.
+    pub(crate) fn record_limit(&self) -> usize {
+        let blocks = (self.ring.blocks / 4).min(self.buffer_blocks() / 2);
+        (blocks as usize * BLOCK_SIZE).min(u32::MAX as usize)
+    }
+
+    pub(crate) fn write_blocks(&self) -> usize {
+        (self.settings.write_bytes / BLOCK_SIZE).max(1)
+    }
+
+    fn buffer_blocks(&self) -> u64 {
+        (self.settings.buffer_bytes / BLOCK_SIZE as u64).max(4)
+    }
+
+    pub(crate) fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        let count = (bytes <= self.record_limit()).then(|| blocks_for(bytes) as u32)?;
+        Some(Reservation { blocks: self.room.clone().try_acquire_many_owned(count).ok()?, bytes })
+    }
+
+    pub(crate) async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
+        if let Some(reservation) = self.try_reserve(bytes) {
+            return Ok(reservation);
+        }
+        if bytes > self.record_limit() {
+            return Err(Error::TooLarge { bytes, limit: self.record_limit() });
+        }
+        self.runtime.probe("redo: a record waits for room");
+        let _counted = Counted::new(&self.reservers_waiting);
+        self.pressure.notify_waiters();
+        let blocks = self.room.clone().acquire_many_owned(blocks_for(bytes) as u32).await;
+        Ok(Reservation { blocks: blocks.map_err(|_| Error::Evicted)?, bytes })
+    }
+
+    pub(crate) fn append(&self, mut reservation: Reservation, record: &[u8]) -> LogPosition {
+        assert!(record.len() <= reservation.bytes, "a record is longer than its reservation");
+        assert!(Arc::ptr_eq(reservation.blocks.semaphore(), &self.room), "a reservation is for another log");
+        let mut appended = self.appended.lock();
+        let before = appended.tail.blocks();
+        let position = appended.tail.append(record);
+        let after = appended.tail.blocks();
+        let is_wanted = |from: &mut Instant| after > self.write_blocks() || *from <= self.runtime.now();
+        let wake = appended.wake_from.take_if(is_wanted).is_some();
+        drop(appended);
+        if wake {
+            self.work.notify_one();
+        }
+        if after > before {
+            reservation.blocks.split(after - before).expect("a reservation covers its record").forget();
+        }
+        position
+    }
+
+    pub(crate) fn end(&self) -> LogPosition {
+        self.appended.lock().tail.end()
+    }
+
+    pub(crate) fn durable_position(&self) -> LogPosition {
+        LogPosition(self.durable.load(Ordering::Acquire))
+    }
+
+    pub(crate) async fn durable(&self, position: LogPosition) -> Result<(), Evicted> {
+        let mut registered: Option<Waker> = None;
+        poll_fn(|context| {
+            if position <= self.durable_position() {
+                return Poll::Ready(Ok(()));
+            }
+            let mut waiters = self.waiters.lock();
+            if position <= self.durable_position() {
+                return Poll::Ready(Ok(()));
+            }
+            let waiters = waiters.as_mut().ok_or(Evicted)?;
+            if !registered.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+                waiters.push((position, registered.insert(context.waker().clone()).clone()));
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Wakes exactly those who wait for `position` or less.
+    pub(crate) fn acknowledge(&self, position: LogPosition) {
+        let mut waiters = self.waiters.lock();
+        self.durable.fetch_max(position.0, Ordering::Release);
+        let is_due = |(awaited, _): &mut (LogPosition, Waker)| *awaited <= position;
+        let due: Vec<_> = waiters.iter_mut().flat_map(|waiters| waiters.extract_if(.., is_due)).collect();
+        drop(waiters);
+        due.into_iter().for_each(|(_, waker)| waker.wake());
+    }
+
+    /// Notes that the blocks before `next` are durable.
+    pub(crate) fn written(&self, next: u64) {
+        let before = self.change_space(|space| std::mem::replace(&mut space.durable, next));
+        let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
+        if before / step != next / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
+            self.pressure.notify_waiters();
+        }
+    }
+
+    pub(crate) async fn cut(self: &Arc<Self>, position: LogPosition) -> Result<(), Error> {
+        assert!(position <= self.end(), "a log cannot be cut beyond its end");
+        self.durable(position).await?;
+        let (log, turn) = (self.clone(), self.cutting.clone().lock_owned().await);
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        // As a task, so that a caller who gives up cannot end the turn while the write may yet land.
+        self.runtime.spawn(async move {
+            let _ = done.send(log.write_cut(position).await);
+            drop(turn);
+        });
+        outcome.await.unwrap_or(Err(Error::Evicted))
+    }
+
+    async fn write_cut(&self, position: LogPosition) -> Result<(), Error> {
+        if position > self.span().start {
+            self.ring.write_register(&CutMark { incarnation: self.me.incarnation, position }).await?;
+            self.change_space(|space| space.cut = position);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn span(&self) -> LogSpan {
+        let start = self.space.lock().cut;
+        LogSpan { member: self.me, start, end: self.durable_position() }
+    }
+
+    pub(crate) fn has_predecessors(&self) -> bool {
+        !self.space.lock().predecessors.is_empty()
+    }
+
+    /// Takes over the space of each earlier log that is missing from a list of the sealed ones.
+    pub(crate) fn note_unretired(&self, sealed: &[LogSpan]) {
+        self.change_space(|space| space.predecessors.retain(|log| sealed.contains(log)));
+    }
+
+    pub(crate) fn usage(&self) -> Usage {
+        let space = self.space.lock();
+        let (floor, ring_is_the_limit) = (space.floor(), space.limit == space.ring_limit(&self.ring));
+        drop(space);
+        Usage {
+            used: (self.end().next_block() - floor) * BLOCK_SIZE as u64,
+            capacity: self.ring.blocks * BLOCK_SIZE as u64,
+            waiting: ring_is_the_limit && self.reservers_waiting.load(Ordering::SeqCst) > 0,
+        }
+    }
+
+    pub(crate) async fn wait_for_pressure(&self, fraction: f64) -> Result<(), Evicted> {
+        loop {
+            let changed = self.pressure.notified();
+            if self.room.is_closed() {
+                return Err(Evicted);
+            }
+            let usage = self.usage();
+            if usage.waiting || usage.used as f64 >= fraction * usage.capacity as f64 {
+                return Ok(());
+            }
+            changed.await;
+        }
+    }
+
+    /// Fails everything that waits, or will.
+    pub(crate) fn close(&self) {
+        self.room.close();
+        self.pressure.notify_waiters();
+        let waiters = self.waiters.lock().take();
+        waiters.into_iter().flatten().for_each(|(_, waker)| waker.wake());
+    }
+
+    /// Makes a change, and hands out any room that results.
+    fn change_space<R>(&self, change: impl FnOnce(&mut Space) -> R) -> R {
+        let mut space = self.space.lock();
+        let result = change(&mut space);
+        let limit = space.ring_limit(&self.ring).min(space.durable + self.buffer_blocks());
+        let gained = limit - std::mem::replace(&mut space.limit, limit);
+        drop(space);
+        self.room.add_permits(gained as usize);
+        result
+    }
+}
+
+/// Adds one to a count for as long as it lives.
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::SeqCst);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::SeqCst);
+    }
+}

@@ -1,0 +1,165 @@
+//! One node's file, addressed by block number.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use conclave_storage::{DiskGroup, File, Options, Priority};
+use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
+use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::block::{self, Header, Kind};
+use crate::{Error, LogPosition};
+
+const NAME_PREFIX: &str = "db/redo-";
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// The directory and the cut mark.
+const LEADING_BLOCKS: u64 = 2;
+const FEWEST_BLOCKS: u64 = 16;
+
+/// See [`Ring::window`]. Changing this changes the format.
+const WIDEST_WINDOW: u64 = 256;
+
+/// A block at a fixed place, which has one writer at a time.
+pub(crate) trait Register: Serialize + DeserializeOwned + Default {
+    const KIND: Kind;
+    const PLACE: u64;
+
+    /// Rises with every write.
+    fn order(&self) -> impl Ord + use<Self>;
+}
+
+/// How far the node's latest life to cut its log has done so.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CutMark {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) position: LogPosition,
+}
+
+impl Register for CutMark {
+    const KIND: Kind = Kind::CutMark;
+    const PLACE: u64 = 1;
+
+    fn order(&self) -> impl Ord + use<> {
+        (self.incarnation, self.position)
+    }
+}
+
+/// What lies where a block of some log belongs.
+pub(crate) enum Found {
+    Block(Header, Bytes),
+    /// A block of a later lap.
+    Overwritten,
+    Nothing,
+}
+
+#[derive(Clone)]
+pub(crate) struct Ring {
+    pub(crate) node: NodeId,
+    file: File,
+    /// How many log blocks it holds.
+    pub(crate) blocks: u64,
+}
+
+impl Ring {
+    /// The nodes that have a ring.
+    pub(crate) async fn list(group: &DiskGroup) -> Result<Vec<NodeId>, Error> {
+        let node = |name: &str| name.strip_prefix(NAME_PREFIX)?.parse().ok().map(NodeId);
+        Ok(group.list().await?.iter().filter_map(|file| node(&file.name)).collect())
+    }
+
+    /// A new file reads as zeros, which is a ring with no logs.
+    pub(crate) async fn create(group: &DiskGroup, node: NodeId, capacity_bytes: u64) -> Result<Self, Error> {
+        let size = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS) * BLOCK_BYTES;
+        match group.create(&format!("{NAME_PREFIX}{node}"), size, Options::database()).await {
+            Err(conclave_storage::Error::AlreadyExists(_)) => Self::open(group, node).await,
+            created => Ok(Self::over(node, created?)),
+        }
+    }
+
+    pub(crate) async fn open(group: &DiskGroup, node: NodeId) -> Result<Self, Error> {
+        Ok(Self::over(node, group.open_file(&format!("{NAME_PREFIX}{node}")).await?))
+    }
+
+    fn over(node: NodeId, file: File) -> Self {
+        Self { node, blocks: file.size() / BLOCK_BYTES - LEADING_BLOCKS, file }
+    }
+
+    /// No block is written until the one this many before it is durable. So a log can have holes
+    /// only among this many blocks at its end.
+    pub(crate) fn window(&self) -> u64 {
+        (self.blocks / 4).min(WIDEST_WINDOW)
+    }
+
+    pub(crate) fn damage(&self, detail: String) -> Error {
+        tracing::error!(node = %self.node, "a redo log is damaged: {detail}");
+        Error::Corrupt { node: self.node, detail }
+    }
+
+    /// The newest value on any copy, and whether all copies surely hold it.
+    pub(crate) async fn read_register<R: Register>(&self) -> Result<(R, bool), Error> {
+        let copies = self.file.read_copies(R::PLACE * BLOCK_BYTES, BLOCK_SIZE, Priority::Redo).await?;
+        let values = copies.current.iter().filter_map(|copy| block::decode::<R>(R::KIND, self.node, copy));
+        let never_written = || copies.current.iter().all(|copy| copy.iter().all(|&byte| byte == 0));
+        match values.max_by_key(R::order) {
+            Some(value) => Ok((value, copies.agree())),
+            None if never_written() => Ok((R::default(), copies.agree())),
+            None => Err(self.damage(format!("no copy of its {:?} block is sound", R::KIND))),
+        }
+    }
+
+    pub(crate) async fn write_register<R: Register>(&self, value: &R) -> Result<(), Error> {
+        let block = block::encode(R::KIND, self.node, value);
+        Ok(self.file.write(R::PLACE * BLOCK_BYTES, block.into(), Priority::Redo).await?)
+    }
+
+    /// Writes log blocks durably, starting at block `first`.
+    pub(crate) async fn write(&self, first: u64, mut blocks: Bytes) -> Result<(), Error> {
+        let pieces = self.pieces(first..first + (blocks.len() / BLOCK_SIZE) as u64);
+        try_join_all(pieces.map(|(offset, length)| self.file.write(offset, blocks.split_to(length), Priority::Redo))).await?;
+        Ok(())
+    }
+
+    /// Looks for blocks of `member`'s log on whichever copy is handiest.
+    pub(crate) async fn read(&self, member: Member, numbers: Range<u64>) -> Result<Vec<Found>, Error> {
+        let reads = self.pieces(numbers.clone()).map(|(offset, length)| self.file.read(offset, length, Priority::Read));
+        let pieces = try_join_all(reads).await?;
+        let blocks = pieces.iter().flat_map(|piece| piece.chunks(BLOCK_SIZE).map(|block| piece.slice_ref(block)));
+        Ok(numbers.zip(blocks).map(|(number, block)| identify(member, number, [block])).collect())
+    }
+
+    /// Looks for them on every current copy, and says whether all copies are surely equal there.
+    pub(crate) async fn read_copies(&self, member: Member, numbers: Range<u64>) -> Result<(Vec<Found>, bool), Error> {
+        let read = |(offset, length)| self.file.read_copies(offset, length, Priority::Redo);
+        let pieces = try_join_all(self.pieces(numbers.clone()).map(read)).await?;
+        let places = pieces.iter().flat_map(|copies| {
+            let starts = (0..copies.current[0].len()).step_by(BLOCK_SIZE);
+            starts.map(|start| copies.current.iter().map(move |copy| copy.slice(start..start + BLOCK_SIZE)))
+        });
+        let found = numbers.zip(places).map(|(number, copies)| identify(member, number, copies)).collect();
+        Ok((found, pieces.iter().all(|copies| copies.agree())))
+    }
+
+    /// The offset and length in the file of each stretch of these blocks: two if they wrap.
+    fn pieces(&self, numbers: Range<u64>) -> impl Iterator<Item = (u64, usize)> + use<> {
+        let (start, count) = (numbers.start % self.blocks, numbers.end - numbers.start);
+        assert!(count <= self.blocks, "{numbers:?} would lap a ring of {} blocks", self.blocks);
+        let before_wrap = count.min(self.blocks - start);
+        let pieces = [(start, before_wrap), (0, count - before_wrap)].into_iter().filter(|&(_, count)| count > 0);
+        pieces.map(|(start, count)| ((LEADING_BLOCKS + start) * BLOCK_BYTES, count as usize * BLOCK_SIZE))
+    }
+}
+
+fn identify(member: Member, number: u64, copies: impl IntoIterator<Item = Bytes>) -> Found {
+    let mut found = Found::Nothing;
+    for block in copies {
+        match Header::read(&block, member.node) {
+            Some(header) if (header.member, header.number) == (member, number) => return Found::Block(header, block),
+            Some(header) if (header.member, header.number) > (member, number) => found = Found::Overwritten,
+            _ => {}
+        }
+    }
+    found
+}
