@@ -93,7 +93,12 @@ impl Header {
         let [used, first_start, last_end] = [(); 3].map(|()| usize::from(fields.get_u16_le()));
         let in_bounds = (HEADER_BYTES..=BLOCK_SIZE).contains(&used)
             && (first_start == 0 || (HEADER_BYTES..used).contains(&first_start));
-        in_bounds.then_some(Self { member, number, durable, marks: Marks { used, first_start, last_end } })
+        in_bounds.then_some(Self {
+            member,
+            number,
+            durable,
+            marks: Marks { used, first_start, last_end },
+        })
     }
 }
 

@@ -70,8 +70,12 @@ pub(crate) async fn retire(membership: &Membership, member: Member) -> Result<()
 async fn ask(membership: &Membership, request: Request) -> Reply {
     loop {
         let view = membership.view();
-        let reply = membership.mesh().call(view.control, Channel::Redo, &codec::encode(&(view.epoch, request))).await;
-        match reply.map(|reply| codec::decode::<Reply>(&reply).expect("members speak one protocol")) {
+        let reply = membership
+            .mesh()
+            .call(view.control, Channel::Redo, &codec::encode(&(view.epoch, request)))
+            .await;
+        match reply.map(|reply| codec::decode::<Reply>(&reply).expect("members speak one protocol"))
+        {
             // One of the two has been evicted, and the next view will tell which.
             Err(_) | Ok(Err(Error::Evicted)) => drop(membership.view_after(view.epoch).await?),
             Ok(reply) => return reply,
@@ -117,10 +121,16 @@ impl Keeper {
         while view.epoch < epoch {
             view = self.membership.view_after(view.epoch).await?;
         }
-        assert_eq!(view.control, self.membership.me(), "the control node changed while it was a member");
+        assert_eq!(
+            view.control,
+            self.membership.me(),
+            "the control node changed while it was a member"
+        );
         let shelves = self.shelves.get_or_try_init(async || {
             let nodes = Ring::list(&self.group).await?;
-            Ok::<_, Error>(parking_lot::Mutex::new(nodes.into_iter().map(|node| (node, Shelf::default())).collect()))
+            Ok::<_, Error>(parking_lot::Mutex::new(
+                nodes.into_iter().map(|node| (node, Shelf::default())).collect(),
+            ))
         });
         let shelves = shelves.await?;
         match request {
@@ -130,20 +140,31 @@ impl Keeper {
             }
             Request::ListSealed => {
                 let shelves = shelves.lock().clone();
-                let lists = join_all(shelves.into_iter().map(|(node, shelf)| self.tidy(node, shelf, None))).await;
+                let lists =
+                    join_all(shelves.into_iter().map(|(node, shelf)| self.tidy(node, shelf, None)))
+                        .await;
                 Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
             }
             Request::Retire(member) => {
-                let Some(shelf) = shelves.lock().get(&member.node).cloned() else { return Ok(Vec::new()) };
+                let Some(shelf) = shelves.lock().get(&member.node).cloned() else {
+                    return Ok(Vec::new());
+                };
                 self.tidy(member.node, shelf, Some(member)).await
             }
         }
     }
 
-    async fn start(&self, mut shelf: OwnedMutexGuard<Option<Kept>>, member: Member, capacity_bytes: u64) -> Reply {
+    async fn start(
+        &self,
+        mut shelf: OwnedMutexGuard<Option<Kept>>,
+        member: Member,
+        capacity_bytes: u64,
+    ) -> Reply {
         let kept = match &mut *shelf {
             Some(kept) => kept,
-            None => shelf.insert(self.load(Ring::create(&self.group, member.node, capacity_bytes).await?).await?),
+            None => shelf.insert(
+                self.load(Ring::create(&self.group, member.node, capacity_bytes).await?).await?,
+            ),
         };
         // A late request must not start a log that a list of the dead has already left out.
         if !self.membership.view().contains(member) {
@@ -172,7 +193,9 @@ impl Keeper {
         };
         let mut directory = kept.directory.clone();
         // Whoever opened it was in this or an earlier view, so absence from this one is eviction.
-        if directory.open.is_some_and(|incarnation| !self.membership.view().contains(Member { node, incarnation })) {
+        if directory.open.is_some_and(|incarnation| {
+            !self.membership.view().contains(Member { node, incarnation })
+        }) {
             self.seal(&kept.ring, &mut directory).await?;
         }
         directory.sealed.retain(|log| Some(log.member) != retired);

@@ -135,11 +135,17 @@ struct Shared {
 impl Redo {
     /// Starts this member's log, making the node's ring if it has none. Every member must call this,
     /// once, since any of them may become the control node.
-    pub async fn open(runtime: Runtime, membership: Membership, group: DiskGroup, settings: Settings) -> Result<Self, Error> {
+    pub async fn open(
+        runtime: Runtime,
+        membership: Membership,
+        group: DiskGroup,
+        settings: Settings,
+    ) -> Result<Self, Error> {
         keeper::serve(&runtime, &membership, &group);
         let me = membership.me();
         let logs = keeper::start(&membership, settings.capacity_bytes).await?;
-        let (own, earlier) = logs.split_last().filter(|(own, _)| own.member == me).expect("its log is the latest");
+        let (own, earlier) =
+            logs.split_last().filter(|(own, _)| own.member == me).expect("its log is the latest");
         let ring = Ring::open(&group, me.node).await?;
         let log = Log::start(&runtime, &membership, ring.clone(), own.start, earlier, settings);
         let rings = Mutex::new([(me.node, ring)].into_iter().collect());

@@ -90,7 +90,11 @@ impl Space {
 
     fn ring_limit(&self, ring: &Ring) -> u64 {
         // Staying empty lets the directory forget this log, so that it never overflows.
-        if self.predecessors.len() >= MOST_UNRETIRED { self.limit } else { self.floor() + ring.blocks }
+        if self.predecessors.len() >= MOST_UNRETIRED {
+            self.limit
+        } else {
+            self.floor() + ring.blocks
+        }
     }
 }
 
@@ -110,7 +114,12 @@ impl Log {
             ring,
             settings,
             room: Arc::new(Semaphore::new(0)),
-            space: Mutex::new(Space { predecessors: predecessors.to_vec(), cut: start, durable: first, limit: first }),
+            space: Mutex::new(Space {
+                predecessors: predecessors.to_vec(),
+                cut: start,
+                durable: first,
+                limit: first,
+            }),
             appended: Mutex::new(Appended { tail: Tail::new(start), wake_from: None }),
             work: Notify::new(),
             durable: AtomicU64::new(start.0),
@@ -159,19 +168,27 @@ impl Log {
 
     pub(crate) fn append(&self, mut reservation: Reservation, record: &[u8]) -> LogPosition {
         assert!(record.len() <= reservation.bytes, "a record is longer than its reservation");
-        assert!(Arc::ptr_eq(reservation.blocks.semaphore(), &self.room), "a reservation is for another log");
+        assert!(
+            Arc::ptr_eq(reservation.blocks.semaphore(), &self.room),
+            "a reservation is for another log"
+        );
         let mut appended = self.appended.lock();
         let before = appended.tail.blocks();
         let position = appended.tail.append(record);
         let after = appended.tail.blocks();
-        let is_wanted = |from: &mut Instant| after > self.write_blocks() || *from <= self.runtime.now();
+        let is_wanted =
+            |from: &mut Instant| after > self.write_blocks() || *from <= self.runtime.now();
         let wake = appended.wake_from.take_if(is_wanted).is_some();
         drop(appended);
         if wake {
             self.work.notify_one();
         }
         if after > before {
-            reservation.blocks.split(after - before).expect("a reservation covers its record").forget();
+            reservation
+                .blocks
+                .split(after - before)
+                .expect("a reservation covers its record")
+                .forget();
         }
         position
     }
@@ -208,7 +225,8 @@ impl Log {
         let mut waiters = self.waiters.lock();
         self.durable.fetch_max(position.0, Ordering::Release);
         let is_due = |(awaited, _): &mut (LogPosition, Waker)| *awaited <= position;
-        let due: Vec<_> = waiters.iter_mut().flat_map(|waiters| waiters.extract_if(.., is_due)).collect();
+        let due: Vec<_> =
+            waiters.iter_mut().flat_map(|waiters| waiters.extract_if(.., is_due)).collect();
         drop(waiters);
         due.into_iter().for_each(|(_, waker)| waker.wake());
     }
@@ -237,7 +255,9 @@ impl Log {
 
     async fn write_cut(&self, position: LogPosition) -> Result<(), Error> {
         if position > self.span().start {
-            self.ring.write_register(&CutMark { incarnation: self.me.incarnation, position }).await?;
+            self.ring
+                .write_register(&CutMark { incarnation: self.me.incarnation, position })
+                .await?;
             self.change_space(|space| space.cut = position);
         }
         Ok(())
@@ -259,7 +279,8 @@ impl Log {
 
     pub(crate) fn usage(&self) -> Usage {
         let space = self.space.lock();
-        let (floor, ring_is_the_limit) = (space.floor(), space.limit == space.ring_limit(&self.ring));
+        let (floor, ring_is_the_limit) =
+            (space.floor(), space.limit == space.ring_limit(&self.ring));
         drop(space);
         Usage {
             used: (self.end().next_block() - floor) * BLOCK_SIZE as u64,

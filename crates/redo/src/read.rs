@@ -83,7 +83,12 @@ pub(crate) async fn read(runtime: &Runtime, ring: &Ring, chunk: Chunk) -> Result
 }
 
 /// Reads from one copy, and turns to the others only if that one fails.
-async fn fetch(runtime: &Runtime, ring: &Ring, member: Member, numbers: Range<u64>) -> Result<Vec<(Header, Bytes)>, Error> {
+async fn fetch(
+    runtime: &Runtime,
+    ring: &Ring,
+    member: Member,
+    numbers: Range<u64>,
+) -> Result<Vec<(Header, Bytes)>, Error> {
     if numbers.end - numbers.start > ring.blocks {
         return Err(Error::Cut);
     }
@@ -137,7 +142,12 @@ impl Payloads {
 
     /// Adds the chunk's records that are here in full. Returns how many bytes the next one lacks at
     /// the least, or zero if the chunk has no more.
-    fn index(&self, chunk: &Chunk, cursor: &mut Cursor, index: &mut Vec<(LogPosition, Range<usize>)>) -> usize {
+    fn index(
+        &self,
+        chunk: &Chunk,
+        cursor: &mut Cursor,
+        index: &mut Vec<(LogPosition, Range<usize>)>,
+    ) -> usize {
         let Some(first_start) = self.first_start else { return 0 };
         cursor.offset = cursor.offset.max(first_start);
         while cursor.offset < self.bytes.len() {
@@ -145,7 +155,9 @@ impl Payloads {
             if start >= chunk.to {
                 break;
             }
-            let Some(length) = self.bytes[cursor.offset..].first_chunk() else { return LENGTH_BYTES };
+            let Some(length) = self.bytes[cursor.offset..].first_chunk() else {
+                return LENGTH_BYTES;
+            };
             let contents = cursor.offset + LENGTH_BYTES;
             let next = contents + u32::from_le_bytes(*length) as usize;
             if next > self.bytes.len() {

@@ -71,7 +71,11 @@ impl Ring {
     }
 
     /// A new file reads as zeros, which is a ring with no logs.
-    pub(crate) async fn create(group: &DiskGroup, node: NodeId, capacity_bytes: u64) -> Result<Self, Error> {
+    pub(crate) async fn create(
+        group: &DiskGroup,
+        node: NodeId,
+        capacity_bytes: u64,
+    ) -> Result<Self, Error> {
         let size = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS) * BLOCK_BYTES;
         match group.create(&format!("{NAME_PREFIX}{node}"), size, Options::database()).await {
             Err(conclave_storage::Error::AlreadyExists(_)) => Self::open(group, node).await,
@@ -100,8 +104,10 @@ impl Ring {
 
     /// The newest value on any copy, and whether all copies surely hold it.
     pub(crate) async fn read_register<R: Register>(&self) -> Result<(R, bool), Error> {
-        let copies = self.file.read_copies(R::PLACE * BLOCK_BYTES, BLOCK_SIZE, Priority::Redo).await?;
-        let values = copies.current.iter().filter_map(|copy| block::decode::<R>(R::KIND, self.node, copy));
+        let copies =
+            self.file.read_copies(R::PLACE * BLOCK_BYTES, BLOCK_SIZE, Priority::Redo).await?;
+        let values =
+            copies.current.iter().filter_map(|copy| block::decode::<R>(R::KIND, self.node, copy));
         let never_written = || copies.current.iter().all(|copy| copy.iter().all(|&byte| byte == 0));
         match values.max_by_key(R::order) {
             Some(value) => Ok((value, copies.agree())),
@@ -118,27 +124,45 @@ impl Ring {
     /// Writes log blocks durably, starting at block `first`.
     pub(crate) async fn write(&self, first: u64, mut blocks: Bytes) -> Result<(), Error> {
         let pieces = self.pieces(first..first + (blocks.len() / BLOCK_SIZE) as u64);
-        try_join_all(pieces.map(|(offset, length)| self.file.write(offset, blocks.split_to(length), Priority::Redo))).await?;
+        try_join_all(pieces.map(|(offset, length)| {
+            self.file.write(offset, blocks.split_to(length), Priority::Redo)
+        }))
+        .await?;
         Ok(())
     }
 
     /// Looks for blocks of `member`'s log on whichever copy is handiest.
-    pub(crate) async fn read(&self, member: Member, numbers: Range<u64>) -> Result<Vec<Found>, Error> {
-        let reads = self.pieces(numbers.clone()).map(|(offset, length)| self.file.read(offset, length, Priority::Read));
+    pub(crate) async fn read(
+        &self,
+        member: Member,
+        numbers: Range<u64>,
+    ) -> Result<Vec<Found>, Error> {
+        let reads = self
+            .pieces(numbers.clone())
+            .map(|(offset, length)| self.file.read(offset, length, Priority::Read));
         let pieces = try_join_all(reads).await?;
-        let blocks = pieces.iter().flat_map(|piece| piece.chunks(BLOCK_SIZE).map(|block| piece.slice_ref(block)));
+        let blocks = pieces
+            .iter()
+            .flat_map(|piece| piece.chunks(BLOCK_SIZE).map(|block| piece.slice_ref(block)));
         Ok(numbers.zip(blocks).map(|(number, block)| identify(member, number, [block])).collect())
     }
 
     /// Looks for them on every current copy, and says whether all copies are surely equal there.
-    pub(crate) async fn read_copies(&self, member: Member, numbers: Range<u64>) -> Result<(Vec<Found>, bool), Error> {
+    pub(crate) async fn read_copies(
+        &self,
+        member: Member,
+        numbers: Range<u64>,
+    ) -> Result<(Vec<Found>, bool), Error> {
         let read = |(offset, length)| self.file.read_copies(offset, length, Priority::Redo);
         let pieces = try_join_all(self.pieces(numbers.clone()).map(read)).await?;
         let places = pieces.iter().flat_map(|copies| {
             let starts = (0..copies.current[0].len()).step_by(BLOCK_SIZE);
-            starts.map(|start| copies.current.iter().map(move |copy| copy.slice(start..start + BLOCK_SIZE)))
+            starts.map(|start| {
+                copies.current.iter().map(move |copy| copy.slice(start..start + BLOCK_SIZE))
+            })
         });
-        let found = numbers.zip(places).map(|(number, copies)| identify(member, number, copies)).collect();
+        let found =
+            numbers.zip(places).map(|(number, copies)| identify(member, number, copies)).collect();
         Ok((found, pieces.iter().all(|copies| copies.agree())))
     }
 
@@ -147,8 +171,12 @@ impl Ring {
         let (start, count) = (numbers.start % self.blocks, numbers.end - numbers.start);
         assert!(count <= self.blocks, "{numbers:?} would lap a ring of {} blocks", self.blocks);
         let before_wrap = count.min(self.blocks - start);
-        let pieces = [(start, before_wrap), (0, count - before_wrap)].into_iter().filter(|&(_, count)| count > 0);
-        pieces.map(|(start, count)| ((LEADING_BLOCKS + start) * BLOCK_BYTES, count as usize * BLOCK_SIZE))
+        let pieces = [(start, before_wrap), (0, count - before_wrap)]
+            .into_iter()
+            .filter(|&(_, count)| count > 0);
+        pieces.map(|(start, count)| {
+            ((LEADING_BLOCKS + start) * BLOCK_BYTES, count as usize * BLOCK_SIZE)
+        })
     }
 }
 
@@ -156,8 +184,12 @@ fn identify(member: Member, number: u64, copies: impl IntoIterator<Item = Bytes>
     let mut found = Found::Nothing;
     for block in copies {
         match Header::read(&block, member.node) {
-            Some(header) if (header.member, header.number) == (member, number) => return Found::Block(header, block),
-            Some(header) if (header.member, header.number) > (member, number) => found = Found::Overwritten,
+            Some(header) if (header.member, header.number) == (member, number) => {
+                return Found::Block(header, block);
+            }
+            Some(header) if (header.member, header.number) > (member, number) => {
+                found = Found::Overwritten
+            }
             _ => {}
         }
     }

@@ -18,9 +18,15 @@ const PROBES: u64 = 32;
 
 /// The extent of the log that `member`, which has been fenced, began at `start`. On return every
 /// copy holds the blocks that were in flight and are part of it.
-pub(crate) async fn find_span(runtime: &Runtime, ring: &Ring, member: Member, start: LogPosition) -> Result<LogSpan, Error> {
+pub(crate) async fn find_span(
+    runtime: &Runtime,
+    ring: &Ring,
+    member: Member,
+    start: LogPosition,
+) -> Result<LogSpan, Error> {
     let (mark, _) = ring.read_register::<CutMark>().await?;
-    let start = if mark.incarnation == member.incarnation { start.max(mark.position) } else { start };
+    let start =
+        if mark.incarnation == member.incarnation { start.max(mark.position) } else { start };
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
     let known_durable = search.find_late_block().await?.map_or(0, |header| header.durable);
     let end = search.scan(known_durable.max(start.next_block())).await?;
@@ -40,9 +46,13 @@ impl Search<'_> {
         let (mut range, mut latest) = (self.lap.clone(), None);
         while range.end - range.start > self.ring.window() {
             let stride = (range.end - range.start).div_ceil(PROBES);
-            let probes = range.clone().step_by(stride as usize).map(|number| self.read(number..number + 1));
+            let probes =
+                range.clone().step_by(stride as usize).map(|number| self.read(number..number + 1));
             let found = try_join_all(probes).await?;
-            let Some(header) = found.iter().flat_map(|(found, _)| headers(found)).next_back() else { break };
+            let Some(header) = found.iter().flat_map(|(found, _)| headers(found)).next_back()
+            else {
+                break;
+            };
             range = header.number..range.end.min(header.number + stride);
             latest = Some(header);
         }
@@ -62,7 +72,9 @@ impl Search<'_> {
             let unbroken: Vec<&[u8]> = unbroken.collect();
             let end = from + unbroken.len() as u64;
             if unbroken.len() < found.len() && headers(&found).any(|header| header.durable > end) {
-                return Err(self.ring.damage(format!("block {end} was durable, and is now on no copy")));
+                return Err(self
+                    .ring
+                    .damage(format!("block {end} was durable, and is now on no copy")));
             }
             if !equal && !unbroken.is_empty() {
                 self.runtime.probe("redo: sealing makes the copies equal");
@@ -81,7 +93,9 @@ impl Search<'_> {
     async fn read(&self, numbers: Range<u64>) -> Result<(Vec<Found>, bool), Error> {
         let (found, equal) = self.ring.read_copies(self.member, numbers).await?;
         if found.iter().any(|found| matches!(found, Found::Overwritten)) {
-            return Err(self.ring.damage("it has been written beyond what its cut mark allows".into()));
+            return Err(self
+                .ring
+                .damage("it has been written beyond what its cut mark allows".into()));
         }
         Ok((found, equal))
     }

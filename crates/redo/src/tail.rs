@@ -65,7 +65,11 @@ impl Tail {
     pub(crate) fn take(&mut self, most: usize) -> Batch {
         let (first, count) = (self.first, most.min(self.blocks()));
         self.first += count as u64;
-        Batch { first, bytes: self.bytes.split_to(count * BLOCK_SIZE), marks: self.marks.drain(..count).collect() }
+        Batch {
+            first,
+            bytes: self.bytes.split_to(count * BLOCK_SIZE),
+            marks: self.marks.drain(..count).collect(),
+        }
     }
 
     fn put(&mut self, mut bytes: &[u8]) {
@@ -103,7 +107,9 @@ impl Batch {
 
     /// Fills in the headers and checksums. This is apart from `take` to keep it out of the lock.
     pub(crate) fn finish(mut self, member: Member, durable: u64) -> Bytes {
-        for ((number, marks), block) in (self.first..).zip(self.marks).zip(self.bytes.chunks_mut(BLOCK_SIZE)) {
+        for ((number, marks), block) in
+            (self.first..).zip(self.marks).zip(self.bytes.chunks_mut(BLOCK_SIZE))
+        {
             Header { member, number, durable, marks }.write(block);
         }
         self.bytes.freeze()

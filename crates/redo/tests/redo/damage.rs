@@ -1,0 +1,95 @@
+//! Blocks that rot, or go back in time, after they were acknowledged.
+
+use conclave_redo::{Error, LogPosition};
+use conclave_simulator::{Drive, simulate};
+use conclave_types::BLOCK_SIZE;
+
+use crate::{Cluster, SECOND, commit, read_all, restart, ring_of, start};
+
+const RECORDS: usize = 40;
+
+/// Commits records on node 2, each in a block of its own.
+async fn fill(cluster: &Cluster) -> Vec<(LogPosition, Vec<u8>)> {
+    let redo = cluster.next_life(2).await.layers.redo;
+    let mut written = Vec::new();
+    for number in 0..RECORDS {
+        let record = format!("record number {number:03}").into_bytes();
+        written.push((commit(&redo, &record).await.unwrap(), record));
+    }
+    written
+}
+
+/// The blocks that hold a record.
+fn copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
+    let mut copies = Vec::new();
+    for drive in (1..=cluster.shape.disks).map(|disk| cluster.drive(disk)) {
+        let holds_it = |&offset: &u64| {
+            drive.peek(offset, 64).windows(record.len()).any(|bytes| bytes == record)
+        };
+        copies.extend(
+            drive.used_blocks().into_iter().filter(holds_it).map(|offset| (drive.clone(), offset)),
+        );
+    }
+    assert_eq!(copies.len(), 2);
+    copies
+}
+
+#[test]
+fn one_sound_copy_of_each_block_is_enough() {
+    let coverage = simulate(0..8, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        for (_, record) in &written {
+            let copies = copies_of(&cluster, record);
+            let (drive, offset) = world.choose(&copies);
+            if world.chance(0.5) {
+                drive.corrupt(*offset)
+            } else {
+                drive.poke(*offset, &[0; BLOCK_SIZE])
+            }
+        }
+        let redo = restart(&cluster, 2).await.layers.redo;
+        let span = redo.sealed_logs().await.unwrap()[0];
+        assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+    });
+    coverage.assert_reached(&["redo: a reader turns to the other copies"]);
+}
+
+#[test]
+fn a_block_lost_on_every_copy_is_an_error_and_not_a_shorter_log() {
+    simulate(0..RECORDS as u64 - 1, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        // The loss of the very last block cannot be told from its never having been written.
+        let (_, victim) = &written[world.seed() as usize % (RECORDS - 1)];
+        copies_of(&cluster, victim).iter().for_each(|(drive, offset)| drive.corrupt(*offset));
+        cluster.node(2).kill();
+        cluster.members([1]).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        let recovery = async { read_all(&redo, redo.sealed_logs().await?[0], BLOCK_SIZE).await };
+        assert!(matches!(recovery.await, Err(Error::Corrupt { .. })));
+    });
+}
+
+#[test]
+fn a_disk_rolled_back_while_everything_was_down_loses_nothing() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, 2, 3, ring_of(1 << 20)).await;
+        let drive = cluster.drive(1 + world.seed() as u16 % 3);
+        let before = drive.snapshot();
+        let written = fill(&cluster).await;
+        cluster.nodes().iter().chain(&cluster.disks()).for_each(|process| process.cut_power());
+        drive.restore(before);
+        world.heal_and_demand(60 * SECOND, cluster.whole()).await;
+
+        let redo = cluster.next_life(1).await.layers.redo;
+        let span = redo
+            .sealed_logs()
+            .await
+            .unwrap()
+            .into_iter()
+            .find(|span| span.member.node.0 == 2)
+            .unwrap();
+        assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+    });
+}

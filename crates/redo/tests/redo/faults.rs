@@ -1,0 +1,268 @@
+//! Nodes append, cut, read, seal and retire while nodes, disks and links fail. A ledger kept outside
+//! the cluster says what each log must hold.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_redo::{Error, LogPosition, LogSpan, Settings};
+use conclave_runtime::Bug;
+use conclave_simulator::{Mayhem, Probe, World, catch_bug, simulate};
+use conclave_storage::Priority;
+use conclave_types::{BLOCK_SIZE, Member};
+use parking_lot::Mutex;
+
+use crate::{Cluster, Life, SECOND, read_all, start};
+
+const NODES: u16 = 3;
+
+#[derive(Default)]
+struct History {
+    /// Each record's end and length, in order.
+    appended: Vec<(LogPosition, usize)>,
+    acknowledged: LogPosition,
+    cut_asked: LogPosition,
+    cut_done: LogPosition,
+    published: Option<LogSpan>,
+    sealed: Option<LogSpan>,
+    retire_asked: bool,
+}
+
+type Ledger = Arc<Mutex<BTreeMap<Member, History>>>;
+
+/// Differs from life to life and from record to record, so that a stale block cannot pass for it.
+fn record(member: Member, number: usize, length: usize) -> Vec<u8> {
+    let pattern = format!("{member}:{number},");
+    let mut record = pattern.repeat(length / pattern.len() + 1).into_bytes();
+    record.truncate(length);
+    record
+}
+
+async fn append(life: Life, ledger: Ledger) -> Result<(), Error> {
+    let (runtime, redo, me) = (&life.runtime, &life.layers.redo, life.membership.me());
+    loop {
+        let mut position = LogPosition::default();
+        for _ in 0..runtime.random_in(1..6) {
+            let longest = [1, 300, 300, 2 * BLOCK_SIZE, redo.record_limit().min(60_000)];
+            let length =
+                runtime.random_in(0..longest[runtime.random_in(0..5) as usize] as u64 + 1) as usize;
+            let reservation = redo.reserve(length).await?;
+            let mut ledger = ledger.lock();
+            let history = ledger.entry(me).or_default();
+            position = redo.append(reservation, &record(me, history.appended.len(), length));
+            history.appended.push((position, length));
+        }
+        redo.durable(position).await?;
+        note(&ledger, me, |history| {
+            history.acknowledged = history.acknowledged.max(redo.durable_position());
+            history.published = Some(redo.span());
+        });
+        // Bursts, so that faults often strike writes in flight without the run being long.
+        if runtime.random_in(0..4) == 0 {
+            runtime.sleep(Duration::from_millis(runtime.random_in(0..1000))).await;
+        }
+    }
+}
+
+fn note<R>(ledger: &Ledger, member: Member, change: impl FnOnce(&mut History) -> R) -> R {
+    change(ledger.lock().entry(member).or_default())
+}
+
+async fn cut(life: Life, ledger: Ledger) -> Result<(), Error> {
+    let (redo, me) = (&life.layers.redo, life.membership.me());
+    loop {
+        redo.wait_for_pressure(0.7).await?;
+        let position = redo.end();
+        life.runtime.sleep(Duration::from_millis(life.runtime.random_in(1..50))).await;
+        note(&ledger, me, |history| history.cut_asked = position);
+        redo.cut(position).await?;
+        note(&ledger, me, |history| history.cut_done = position);
+    }
+}
+
+/// Reads a span, and returns the end of its last record unless its space has rightly been reused.
+async fn check_records(
+    life: &Life,
+    ledger: &Ledger,
+    span: LogSpan,
+) -> Result<Option<LogPosition>, Error> {
+    let chunk_bytes = BLOCK_SIZE << life.runtime.random_in(0..7);
+    let outcome = read_all(&life.layers.redo, span, chunk_bytes).await;
+    let mut ledger = ledger.lock();
+    let history = ledger.entry(span.member).or_default();
+    let found = match outcome {
+        Err(Error::Cut) if history.retire_asked || history.cut_asked > span.start => {
+            return Ok(None);
+        }
+        outcome => outcome?,
+    };
+    let numbered = history
+        .appended
+        .iter()
+        .enumerate()
+        .filter(|(_, (end, _))| span.start < *end && *end <= span.end);
+    let expected =
+        numbered.map(|(number, &(end, length))| (end, record(span.member, number, length)));
+    assert!(found.iter().cloned().eq(expected), "{span:?} does not hold what was appended");
+    Ok(Some(found.last().map_or(span.start, |(end, _)| *end)))
+}
+
+/// Whether the copies that can be read now are equal over a span.
+async fn copies_are_equal(life: &Life, span: LogSpan) -> Result<bool, Error> {
+    let file = life.layers.group.open_file(&format!("db/redo-{}", span.member.node)).await?;
+    let (block, ring) = (BLOCK_SIZE as u64, file.size() / BLOCK_SIZE as u64 - 2);
+    for number in (span.start.0 / block..span.end.0 / block).rev().take(20) {
+        let copies = file
+            .read_copies((2 + number % ring) * block, BLOCK_SIZE, Priority::Read)
+            .await?
+            .current;
+        if copies.iter().any(|copy| *copy != copies[0]) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+async fn check_sealed(life: &Life, ledger: &Ledger, span: LogSpan) -> Result<(), Error> {
+    note(ledger, span.member, |history| {
+        assert_eq!(*history.sealed.get_or_insert(span), span, "two recoveries disagree");
+        assert!(history.acknowledged <= span.end, "{span:?} has lost an acknowledged record");
+        assert!(history.cut_done <= span.start, "{span:?} has forgotten a cut");
+        let first = history.appended.iter().find(|(end, _)| *end > history.cut_asked);
+        assert!(first.is_none_or(|(end, _)| span.start < *end), "{span:?} starts too late");
+    });
+    check_records(life, ledger, span).await?;
+    let equal = copies_are_equal(life, span).await?;
+    assert!(
+        equal || note(ledger, span.member, |history| history.retire_asked),
+        "the copies of {span:?} differ"
+    );
+    Ok(())
+}
+
+async fn recover(life: Life, ledger: Ledger) -> Result<(), Error> {
+    let (runtime, redo) = (&life.runtime, &life.layers.redo);
+    loop {
+        let epoch = life.membership.view().epoch;
+        let sealed = redo.sealed_logs().await?;
+        for &span in &sealed {
+            check_sealed(&life, &ledger, span).await?;
+            if runtime.random_in(0..2) == 0 {
+                note(&ledger, span.member, |history| history.retire_asked = true);
+                redo.retire(span.member).await?;
+            }
+        }
+        let peer = *life.membership.view().members.last().expect("there is this one");
+        if let Some(span) = note(&ledger, peer, |history| history.published) {
+            check_records(&life, &ledger, span).await?;
+        }
+        let rest = if sealed.is_empty() { 3 * SECOND } else { SECOND / 2 };
+        let _ = runtime.timeout(rest, life.membership.view_after(epoch)).await;
+    }
+}
+
+fn spawn(life: &Life, work: impl Future<Output = Result<(), Error>> + Send + 'static) {
+    life.runtime.spawn(async move { assert_eq!(work.await, Err(Error::Evicted)) });
+}
+
+/// Puts each new life of each node to work.
+async fn employ(cluster: Cluster, ledger: Ledger) {
+    let mut employed = Vec::new();
+    loop {
+        for life in (1..=NODES).filter_map(|node| cluster.life(node)) {
+            if !employed.contains(&life.membership.me()) {
+                employed.push(life.membership.me());
+                (0..2).for_each(|_| spawn(&life, append(life.clone(), ledger.clone())));
+                spawn(&life, cut(life.clone(), ledger.clone()));
+                spawn(&life, recover(life.clone(), ledger.clone()));
+            }
+        }
+        cluster.world.sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Kills nodes at the worst moments: with their writes in flight, and while they seal.
+fn ambush(cluster: &Cluster, until: Duration) {
+    let kill_soon = {
+        let world = cluster.world.clone();
+        move |victim: conclave_simulator::Process, chance: f64, within: Duration| {
+            if world.elapsed() < until && world.chance(chance) {
+                let world = world.clone();
+                world.runtime().spawn(async move {
+                    let strike = world.elapsed() + world.random_duration(Duration::ZERO..within);
+                    while world.elapsed() < strike {
+                        world.runtime().yield_now().await;
+                    }
+                    // With no power, what it has sent to one copy may never reach the other.
+                    victim.cut_power();
+                    world.sleep(world.random_duration(Duration::ZERO..SECOND)).await;
+                    victim.restart();
+                });
+            }
+        }
+    };
+    let (kill_writer, writers) = (kill_soon.clone(), cluster.clone());
+    cluster.world.observe(move |_, event: &conclave_disk::Event| {
+        if let conclave_disk::Event::Written { member, .. } = event {
+            kill_writer(writers.node(member.node.0), 0.002, Duration::from_micros(200));
+        }
+    });
+    cluster.world.observe(move |origin, probe: &Probe| {
+        if probe.0 == "redo: sealing begins" {
+            kill_soon(origin.process.clone(), 0.2, Duration::from_millis(8));
+        }
+    });
+}
+
+async fn logs_survive_faults(world: World) {
+    let settings = Settings {
+        capacity_bytes: *world.choose(&[72 << 10, 300 << 10, 2 << 20]),
+        buffer_bytes: *world.choose(&[64 << 10, 1 << 20]),
+        write_bytes: *world.choose(&[4 << 10, 16 << 10, 256 << 10]),
+        writes_in_flight: *world.choose(&[1, 4, 8]),
+        write_interval: *world.choose(&[Duration::ZERO, Duration::from_millis(1)]),
+        ..Settings::default()
+    };
+    let cluster = start(&world, NODES, 4, settings).await;
+    let ledger = Ledger::default();
+    world.runtime().spawn(employ(cluster.clone(), ledger.clone()));
+    ambush(&cluster, world.elapsed() + 15 * SECOND);
+    let victims = if world.chance(0.5) {
+        cluster.nodes()
+    } else {
+        [cluster.nodes(), cluster.disks()].concat()
+    };
+    Mayhem::new(&victims).run(&world, 15 * SECOND).await;
+    if world.chance(0.5) {
+        cluster.nodes().iter().chain(&cluster.disks()).for_each(|process| process.cut_power());
+    }
+    world.sleep(SECOND).await;
+
+    let view = world.heal_and_demand(60 * SECOND, cluster.whole()).await;
+    let before: Vec<_> =
+        view.members.iter().map(|&member| note(&ledger, member, |log| log.acknowledged)).collect();
+    let all_is_settled = || {
+        let Some(view) = cluster.life(1).map(|life| life.membership.view()) else { return false };
+        let progressed = |(&member, before)| note(&ledger, member, |log| log.acknowledged > before);
+        view.members.iter().zip(before.iter().copied()).all(progressed)
+            && ledger.lock().iter().all(|(&member, log)| {
+                view.contains(member) || log.retire_asked || log.appended.is_empty()
+            })
+    };
+    world.until(60 * SECOND, all_is_settled).await;
+}
+
+#[test]
+fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
+    simulate(0..60, logs_survive_faults).assert_reached(&[
+        "redo: a record waits for room",
+        "redo: sealing makes the copies equal",
+        "redo: sealing drops blocks beyond a hole",
+        "redo: the copies of a directory are made equal",
+    ]);
+}
+
+#[test]
+fn acknowledging_before_the_write_is_caught() {
+    catch_bug(Bug::AcknowledgeBeforeDurable, 0..60, logs_survive_faults);
+}

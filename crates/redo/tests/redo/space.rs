@@ -1,0 +1,133 @@
+//! Room in the ring, and the bounds of records and chunks.
+
+use conclave_redo::{Error, LogSpan};
+use conclave_simulator::simulate;
+use conclave_types::BLOCK_SIZE;
+
+use crate::{SECOND, commit, read_all, restart, ring_of, start};
+
+#[test]
+fn each_record_is_in_one_chunk_wherever_its_ends_fall() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 1, 2, ring_of(8 << 20)).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        let mut written = Vec::new();
+        // After a commit a record starts a block, so these end at every offset near a block's end.
+        for length in
+            (BLOCK_SIZE - 48..BLOCK_SIZE - 24).chain(3 * BLOCK_SIZE - 112..3 * BLOCK_SIZE - 88)
+        {
+            for record in [vec![length as u8; length], vec![], vec![1; 5]] {
+                written
+                    .push((redo.append(redo.try_reserve(record.len()).unwrap(), &record), record));
+            }
+            redo.durable(redo.end()).await.unwrap();
+        }
+        for chunk_bytes in [1, 2 * BLOCK_SIZE, 7 * BLOCK_SIZE, usize::MAX] {
+            assert!(read_all(&redo, redo.span(), chunk_bytes).await.unwrap() == written);
+        }
+        for first in 0..written.len() {
+            let last = (first + world.random_in(0..5) as usize).min(written.len() - 1);
+            let span = LogSpan { start: written[first].0, end: written[last].0, ..redo.span() };
+            assert!(read_all(&redo, span, BLOCK_SIZE).await.unwrap() == written[first + 1..=last]);
+        }
+    });
+}
+
+#[test]
+fn a_full_ring_waits_for_a_cut_and_an_overtaken_reader_is_told() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 1, 2, ring_of(256 << 10)).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        let limit = redo.record_limit();
+        assert_eq!(
+            redo.reserve(limit + 1).await.unwrap_err(),
+            Error::TooLarge { bytes: limit + 1, limit }
+        );
+        while redo.try_reserve(1).is_some() {
+            commit(&redo, b"a").await.unwrap();
+        }
+        let (old, usage) = (redo.span(), redo.usage());
+        assert!(usage.used == usage.capacity && !usage.waiting);
+
+        let make_room = async {
+            redo.wait_for_pressure(2.0).await.unwrap();
+            redo.cut(redo.end()).await.unwrap();
+        };
+        let record = vec![9; limit];
+        let ((), committed) = world
+            .within(SECOND, async { tokio::join!(biased; make_room, commit(&redo, &record)) })
+            .await;
+        assert!(
+            read_all(&redo, redo.span(), BLOCK_SIZE).await.unwrap()
+                == [(committed.unwrap(), record)]
+        );
+        assert_eq!(read_all(&redo, old, BLOCK_SIZE).await, Err(Error::Cut));
+    });
+}
+
+#[test]
+fn a_new_life_gets_a_full_ring_back_when_the_old_log_is_retired() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(256 << 10)).await;
+        let old = cluster.next_life(2).await.layers.redo;
+        while old.try_reserve(1).is_some() {
+            commit(&old, b"old").await.unwrap();
+        }
+        let new = restart(&cluster, 2).await.layers.redo;
+        assert!(world.runtime().timeout(5 * SECOND, commit(&new, b"new")).await.is_err());
+
+        let survivor = cluster.next_life(1).await.layers.redo;
+        let [sealed] = survivor.sealed_logs().await.unwrap()[..] else {
+            panic!("one life has ended")
+        };
+        assert_eq!(read_all(&survivor, sealed, BLOCK_SIZE).await.unwrap().len(), 62);
+        survivor.retire(sealed.member).await.unwrap();
+        survivor.retire(sealed.member).await.unwrap();
+        assert!(world.within(SECOND, commit(&new, b"new")).await.unwrap() > sealed.end);
+        assert_eq!(new.sealed_logs().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_node_may_restart_any_number_of_times_before_recovery() {
+    let coverage = simulate(0..1, |world| async move {
+        let cluster = start(&world, 1, 2, ring_of(2 << 20)).await;
+        let mut redo = cluster.next_life(1).await.layers.redo;
+        let mut committed = 0;
+        for _ in 0..70 {
+            if redo.try_reserve(4).is_some() {
+                commit(&redo, b"kept").await.unwrap();
+                committed += 1;
+            }
+            redo = restart(&cluster, 1).await.layers.redo;
+        }
+        for span in redo.sealed_logs().await.unwrap() {
+            committed -= read_all(&redo, span, BLOCK_SIZE).await.unwrap().len();
+            redo.retire(span.member).await.unwrap();
+        }
+        assert_eq!(committed, 0);
+        world.within(SECOND, commit(&redo, b"at last")).await.unwrap();
+    });
+    coverage.assert_reached(&["redo: an empty log is forgotten"]);
+}
+
+#[test]
+fn eviction_fails_whoever_waits() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2, 3, ring_of(256 << 10)).await;
+        let redo = cluster.next_life(2).await.layers.redo;
+        world.isolate(&cluster.node(2));
+        let position = redo.append(redo.try_reserve(4).unwrap(), b"lost");
+        let _all: Vec<_> = std::iter::from_fn(|| redo.try_reserve(1)).collect();
+        let heal_after_eviction = async {
+            cluster.members([1]).await;
+            world.heal();
+        };
+        let waits = async {
+            tokio::join!(biased; redo.durable(position), redo.reserve(1), heal_after_eviction)
+        };
+        let (durable, reserved, ()) = world.within(60 * SECOND, waits).await;
+        assert!(durable.is_err() && reserved.unwrap_err() == Error::Evicted);
+        assert!(redo.wait_for_pressure(2.0).await.is_err());
+    });
+}
