@@ -1,16 +1,19 @@
 //! The frames that hold pages, and the way from a page's id to its frame.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use conclave_redo::LogPosition;
 use conclave_types::HashMap;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::LogPosition;
-use crate::page::{BODY_SIZE, Body, Mode, PageId, Version};
+use crate::checkpoint::Round;
+use crate::page::{BLANK, Body, Mode, PageId, Version};
 
 const TABLE_SHARDS: usize = 256;
 const NO_PAGE: u64 = u64::MAX;
+const NEVER: u64 = u64::MAX;
 
 /// How often a thread that waits for a latch looks whether the frame still holds its page. If not,
 /// it would be waiting out of page order, and could be part of a deadlock.
@@ -21,19 +24,26 @@ const LATCH_RECHECK: Duration = Duration::from_millis(1);
 pub(crate) struct FrameId(u32);
 
 /// Room for one page. It fills a cache line, so that neighbours' latches do not disturb it.
+///
+/// The atomics can be read without the latch, by those who scan the cache.
 #[repr(align(64))]
 pub(crate) struct Frame {
-    /// Changed only under the latch.
+    /// Changes only while there is no access.
     page: AtomicU64,
+    /// What latches may do. Changes only under the exclusive latch.
+    access: AtomicU8,
     referenced: AtomicBool,
+    /// The earliest round in which a change was made that no write has picked up. Changes only
+    /// under the exclusive latch.
+    dirty_since: AtomicU64,
+    /// The same for the changes in the write that is in flight.
+    writing_since: AtomicU64,
     pub contents: RwLock<Contents>,
 }
 
 /// What a frame's latch protects.
 #[derive(Default)]
 pub(crate) struct Contents {
-    /// What latches may do.
-    pub access: Option<Mode>,
     pub version: Version,
     /// The end of the page's last change in this instance's log.
     pub logged_at: LogPosition,
@@ -47,19 +57,92 @@ impl Contents {
     }
 
     pub fn body_mut(&mut self) -> &mut Body {
-        self.body.get_or_insert_with(|| Box::new([0; BODY_SIZE]))
+        self.body.get_or_insert_with(|| Box::new(BLANK))
     }
 }
 
 impl Frame {
+    fn new() -> Self {
+        Self {
+            page: AtomicU64::new(NO_PAGE),
+            access: AtomicU8::new(0),
+            referenced: AtomicBool::new(false),
+            dirty_since: AtomicU64::new(NEVER),
+            writing_since: AtomicU64::new(NEVER),
+            contents: RwLock::default(),
+        }
+    }
+
     pub fn page(&self) -> Option<PageId> {
-        Some(self.page.load(Ordering::Acquire)).filter(|&page| page != NO_PAGE).map(PageId)
+        Some(self.page.load(Acquire)).filter(|&page| page != NO_PAGE).map(PageId)
+    }
+
+    pub fn access(&self) -> Option<Mode> {
+        [None, Some(Mode::Shared), Some(Mode::Exclusive)][usize::from(self.access.load(Acquire))]
+    }
+
+    pub fn set_access(&self, _latched: &mut Contents, access: Option<Mode>) {
+        self.access.store(access.map_or(0, |mode| mode as u8 + 1), Release);
     }
 
     pub fn touch(&self) {
-        if !self.referenced.load(Ordering::Relaxed) {
-            self.referenced.store(true, Ordering::Relaxed);
+        if !self.referenced.load(Relaxed) {
+            self.referenced.store(true, Relaxed);
         }
+    }
+
+    pub fn is_referenced(&self) -> bool {
+        self.referenced.load(Relaxed)
+    }
+
+    /// Whether the page was used since the last call.
+    pub fn take_referenced(&self) -> bool {
+        self.is_referenced() && self.referenced.swap(false, Relaxed)
+    }
+
+    pub fn dirty_since(&self) -> Option<Round> {
+        Some(self.dirty_since.load(SeqCst)).filter(|&round| round != NEVER).map(Round)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing_since.load(SeqCst) != NEVER
+    }
+
+    /// The earliest round with a change that may not be on disk.
+    pub fn unwritten_since(&self) -> Option<Round> {
+        // In this order, because `begin_write` moves the mark the other way.
+        let dirty = self.dirty_since.load(SeqCst);
+        Some(dirty.min(self.writing_since.load(SeqCst))).filter(|&round| round != NEVER).map(Round)
+    }
+
+    /// Whether a change from before `round` may not be on disk.
+    pub fn is_behind(&self, round: Round) -> bool {
+        self.unwritten_since().is_some_and(|since| since < round)
+    }
+
+    pub fn mark_dirty(&self, round: Round) {
+        if round.0 < self.dirty_since.load(Relaxed) {
+            self.dirty_since.store(round.0, SeqCst);
+        }
+    }
+
+    /// Gives up the duty to write the page, which goes with it to another instance.
+    pub fn take_dirty(&self) -> Option<Round> {
+        let since = self.dirty_since();
+        self.dirty_since.store(NEVER, SeqCst);
+        since
+    }
+
+    /// Starts a write of the page as it is now, if it needs one and none is in flight.
+    pub fn begin_write(&self, _latched: &mut Contents) -> bool {
+        let Some(since) = self.dirty_since().filter(|_| !self.is_writing()) else { return false };
+        self.writing_since.store(since.0, SeqCst);
+        self.dirty_since.store(NEVER, SeqCst);
+        true
+    }
+
+    pub fn end_write(&self) {
+        self.writing_since.store(NEVER, SeqCst);
     }
 
     /// The shared latch, if the frame holds `page` and it may be read.
@@ -68,7 +151,7 @@ impl Frame {
         while guard.is_none() && self.page() == Some(page) {
             guard = self.contents.try_read_for(LATCH_RECHECK);
         }
-        guard.filter(|contents| self.allows(contents, page, Mode::Shared))
+        guard.filter(|_| self.allows(page, Mode::Shared))
     }
 
     /// The exclusive latch, if the frame holds `page` and it may be changed.
@@ -77,15 +160,16 @@ impl Frame {
         while guard.is_none() && self.page() == Some(page) {
             guard = self.contents.try_write_for(LATCH_RECHECK);
         }
-        guard.filter(|contents| self.allows(contents, page, Mode::Exclusive))
+        guard.filter(|_| self.allows(page, Mode::Exclusive))
     }
 
     pub fn try_write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
-        self.contents.try_write().filter(|contents| self.allows(contents, page, Mode::Exclusive))
+        self.contents.try_write().filter(|_| self.allows(page, Mode::Exclusive))
     }
 
-    fn allows(&self, contents: &Contents, page: PageId, mode: Mode) -> bool {
-        self.page() == Some(page) && contents.access >= Some(mode)
+    /// Exact under the latch, and a good guess without it.
+    pub fn allows(&self, page: PageId, mode: Mode) -> bool {
+        self.access() >= Some(mode) && self.page() == Some(page)
     }
 }
 
@@ -99,18 +183,30 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub fn new(frame_count: u32) -> Self {
-        let empty = |_| Frame {
-            page: AtomicU64::new(NO_PAGE),
-            referenced: AtomicBool::new(false),
-            contents: RwLock::default(),
-        };
         let hint_count = (2 * frame_count as usize).next_power_of_two();
         Self {
-            frames: (0..frame_count).map(empty).collect(),
+            frames: (0..frame_count).map(|_| Frame::new()).collect(),
             hints: (0..hint_count).map(|_| AtomicU32::new(0)).collect(),
             table: (0..TABLE_SHARDS).map(|_| Mutex::default()).collect(),
             free: Mutex::new((0..frame_count).rev().map(FrameId).collect()),
         }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.frames.len()
+    }
+
+    /// The most frames that waves may pin. The rest can always be made free in the end.
+    pub fn pin_limit(&self) -> usize {
+        self.capacity() / 2
+    }
+
+    pub fn free_count(&self) -> usize {
+        self.free.lock().len()
+    }
+
+    pub fn frames(&self) -> &[Frame] {
+        &self.frames
     }
 
     pub fn frame(&self, id: FrameId) -> &Frame {
@@ -119,26 +215,40 @@ impl Cache {
 
     /// The frame that held `page` a moment ago.
     pub fn find(&self, page: PageId) -> Option<&Frame> {
-        let hint = &self.hints[page.0 as usize & (self.hints.len() - 1)];
-        let hinted = self.frame(FrameId(hint.load(Ordering::Relaxed)));
+        let hinted = self.frame(FrameId(self.hint_of(page).load(Relaxed)));
         if hinted.page() == Some(page) {
             return Some(hinted);
         }
         let id = *self.table_of(page).lock().get(&page)?;
-        hint.store(id.0, Ordering::Relaxed);
+        self.hint_of(page).store(id.0, Relaxed);
         Some(self.frame(id))
     }
 
-    pub fn bind_blank(&self, page: PageId) {
-        let mut table = self.table_of(page).lock();
-        table.entry(page).or_insert_with(|| {
-            let id = self.free.lock().pop().expect("the cache has room");
-            let mut contents = self.frame(id).contents.write();
-            contents.body_mut();
-            contents.access = Some(Mode::Exclusive);
-            self.frame(id).page.store(page.0, Ordering::Release);
-            id
-        });
+    /// Sets a free frame aside for `page`, and says how many are left.
+    pub fn bind(&self, page: PageId) -> Option<(FrameId, usize)> {
+        let (id, left) = {
+            let mut free = self.free.lock();
+            (free.pop()?, free.len())
+        };
+        self.frame(id).page.store(page.0, Release);
+        let previous = self.table_of(page).lock().insert(page, id);
+        assert_eq!(previous, None, "page {page} has two frames");
+        self.hint_of(page).store(id.0, Relaxed);
+        Some((id, left))
+    }
+
+    pub fn unbind(&self, page: PageId, id: FrameId) {
+        let frame = self.frame(id);
+        assert_eq!(frame.access(), None, "page {page} loses its frame while in use");
+        assert_eq!(frame.unwritten_since(), None, "page {page} loses its frame while dirty");
+        assert_eq!(self.table_of(page).lock().remove(&page), Some(id));
+        frame.page.store(NO_PAGE, Release);
+        frame.referenced.store(false, Relaxed);
+        self.free.lock().push(id);
+    }
+
+    fn hint_of(&self, page: PageId) -> &AtomicU32 {
+        &self.hints[page.0 as usize & (self.hints.len() - 1)]
     }
 
     fn table_of(&self, page: PageId) -> &Mutex<HashMap<PageId, FrameId>> {

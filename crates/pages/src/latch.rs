@@ -1,10 +1,11 @@
 //! Short, local holds on cached pages.
 
+use conclave_redo::LogPosition;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 
-use crate::cache::Contents;
+use crate::Pages;
+use crate::cache::{Contents, Frame};
 use crate::page::{Body, PageId, Version};
-use crate::{LogPosition, Pages};
 
 /// Keeps a page here and unchanged.
 pub struct ReadLatch<'a> {
@@ -15,6 +16,7 @@ pub struct ReadLatch<'a> {
 /// Keeps a page here, and lets a [`Record`](crate::Record) change it.
 pub struct WriteLatch<'a> {
     page: PageId,
+    pub(crate) frame: &'a Frame,
     pub(crate) contents: RwLockWriteGuard<'a, Contents>,
     /// Whether the page has a change that is not yet in the log.
     pub(crate) unlogged: bool,
@@ -70,7 +72,7 @@ impl Pages {
         let frame = self.0.cache.find(page)?;
         let contents = frame.write(page)?;
         frame.touch();
-        Some(WriteLatch { page, contents, unlogged: false })
+        Some(WriteLatch { page, frame, contents, unlogged: false })
     }
 
     /// Like [`Pages::write`], but gives up if the page is latched, so it may be called in any order.
@@ -78,6 +80,6 @@ impl Pages {
         let frame = self.0.cache.find(page)?;
         let contents = frame.try_write(page)?;
         frame.touch();
-        Some(WriteLatch { page, contents, unlogged: false })
+        Some(WriteLatch { page, frame, contents, unlogged: false })
     }
 }

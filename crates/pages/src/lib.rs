@@ -1,56 +1,108 @@
-//! The page cache, its global locks, checkpoints and recovery. (The interface, over memory alone.)
+//! The page cache, its global locks, checkpoints and recovery. It knows nothing of what pages hold.
+//!
+//! A page is used under a *latch*, which is local and short, and can be had only while this instance
+//! has the page's *global lock*. Locks stay where they are until another instance asks. A directory,
+//! hashed over the members, knows who holds what, and dirty pages go from cache to cache.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `cache`, `latch`, `record` | using and changing the pages that are here |
+//! | `claim`, `borrow` | getting those that are not |
+//! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
+//! | `load`, `write`, `evict` | the disk |
+//! | `generation`, `recovery`, `scan`, `checkpoint` | changes of membership, and the logs |
+//!
+//! # Invariants
+//!
+//! 1. **Among the members, a page that is held exclusively is held by nobody else, and every held
+//!    copy is current.** The directory runs one operation on a page at a time, and after a change of
+//!    membership serves no page of which it is unsure until every member has said what it holds. An
+//!    evicted instance may go on with old copies, so answers must wait for [`Pages::confirm`] or for
+//!    a write to the log, both of which it is refused.
+//! 2. **A version leaves its instance, for a peer or a disk, only once its redo is durable.** So the
+//!    logs hold, without gaps, every version that anyone else has seen, and no number is used twice.
+//! 3. **Only a page's owner writes it, once at a time, and stays its owner until the write has
+//!    ended.** A late write can therefore never land on a newer one. A dead owner's are fenced.
+//! 4. **A page without an owner is current on every mirror, or else is a suspect of its directory
+//!    share.** An owner drops a page only when it is clean, and passes on the duty to write it
+//!    otherwise. A page becomes a suspect when its owner or its share's director dies, or any member
+//!    dies while the page is in transit. A suspect is granted to nobody until the logs have been read.
+//! 5. **Redo is kept until its version of the page, or a later one, is on every mirror,** wherever
+//!    the page has gone since; see `checkpoint`. With 2, any sound copy on disk plus the logs gives a
+//!    lost page's last durable version. A gap is reported as corruption, never skipped.
+//! 6. **No safety argument mentions time.** Timers only decide how long claims keep pages, when
+//!    checkpoints run, and when a blocked request gives up.
+//! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
+//!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
+//!
+//! Mutexes are taken in the order: gate; a directory share or a holder, never both; latches in rising
+//! order of page; anything else.
 
-#![allow(unused_variables)]
-
+mod borrow;
 mod cache;
+mod check;
+mod checkpoint;
+mod claim;
 mod clock;
+mod directory;
+mod entry;
+mod error;
+mod event;
+mod evict;
+mod generation;
+mod holder;
+mod inbox;
 mod latch;
+mod load;
+mod message;
 mod page;
+mod queue;
+mod recall;
 mod record;
+mod recovery;
+mod roster;
+mod scan;
+mod settings;
+mod statistics;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod write;
 
 use std::sync::Arc;
 
-use conclave_runtime::Runtime;
-use conclave_types::{Member, number_type};
+use conclave_cluster::Membership;
+use conclave_mesh::Channel;
+use conclave_redo::Redo;
+use conclave_runtime::{Runtime, Watched};
+use conclave_storage::{DiskGroup, File, Options};
+use conclave_types::Member;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, Semaphore};
 
+pub use check::{CheckReport, Flaw, Problem};
+pub use claim::Claim;
 pub use clock::Clock;
+pub use conclave_redo::{LogPosition, Reservation};
+use directory::Directory;
+pub use error::Error;
+pub use event::{Event, Observation};
+use holder::Holder;
 pub use latch::{ReadLatch, WriteLatch};
-pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
+pub use page::{Age, Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
+use queue::Queue;
 pub use record::{Record, record_size};
+pub use roster::NODE_MAX;
+use roster::{Roster, Share};
+pub use settings::Settings;
+pub use statistics::Statistics;
 
-number_type! {
-    /// A place in this instance's log. The default is always durable.
-    LogPosition(u64)
-}
+/// The file of the disk group in which page `n` is block `n`.
+pub const DATA_FILE: &str = "db/pages";
 
-number_type! {
-    /// A claim's priority in the whole cluster: the smaller is the older, and wins.
-    Age(u64)
-}
-
-/// Room in the log for one record. Dropping it gives the room back.
-#[derive(Debug)]
-pub struct Reservation(usize);
-
-impl Reservation {
-    pub fn bytes(&self) -> usize {
-        self.0
-    }
-}
-
-/// None of these changes any page.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    #[error("this instance is no longer a member of the cluster")]
-    Evicted,
-    #[error("a failure has blocked the request for too long")]
-    Unavailable,
-    #[error("the disk group is full")]
-    NoSpace,
-    #[error("the request needs more than the cache or the log can hold")]
-    TooLarge,
-    #[error("page {0} has no sound copy")]
-    Corrupt(PageId),
+/// Makes an empty data file in a new disk group.
+pub async fn format(group: &DiskGroup) -> Result<(), Error> {
+    group.create(DATA_FILE, group.extent_size(), Options::database()).await?;
+    Ok(())
 }
 
 /// One incarnation's view of the database's pages. A cheap handle.
@@ -59,109 +111,186 @@ pub struct Pages(Arc<Instance>);
 
 struct Instance {
     runtime: Runtime,
-    cache: cache::Cache,
+    settings: Settings,
+    me: Member,
+    membership: Membership,
+    group: DiskGroup,
+    file: File,
+    redo: Redo,
     apply: Apply,
-    clock: Clock,
-    log_end: Clock,
-}
+    counters: statistics::Counters,
 
-/// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
-/// `acquire`, and then the page must be acquired again. Never use or drop a claim under a latch.
-pub struct Claim(Pages);
+    cache: cache::Cache,
+    /// Frames that waves may still pin. Closed by an eviction from the cluster.
+    pins: Arc<Semaphore>,
+    eviction: evict::Eviction,
+    loads: Queue<(PageId, load::Job)>,
+    overdue_writes: Queue<PageId>,
+    batch_written: Notify,
+    growing: tokio::sync::Mutex<()>,
 
-impl Claim {
-    /// Fetches all of `wanted` in parallel, and returns when they are here together. Repeats are
-    /// allowed. Pages of earlier calls stay kept, but are not fetched again if they were lost.
-    pub async fn acquire(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
-        wanted.iter().for_each(|&(page, _)| self.0.0.cache.bind_blank(page));
-        Ok(())
-    }
+    post: message::Post,
+    gate: inbox::Gate,
+    directories: Box<[Mutex<Directory>]>,
+    holders: Box<[Mutex<Holder>]>,
+    deferred_recalls: Queue<PageId>,
+    undurable_recalls: Queue<(LogPosition, PageId)>,
+    tickets: borrow::Tickets,
 
-    /// Lets go of every page. The claim keeps its age and can be used again.
-    pub fn release(&mut self) {}
+    inbox: Watched<inbox::Inbox>,
+    /// Whether a generation's recovery has got far enough for every page to be served.
+    is_open: Watched<bool>,
+    rounds: checkpoint::Rounds,
 }
 
 impl Pages {
-    /// A single node whose pages all begin blank, and whose log is durable at once.
-    pub fn in_memory(runtime: Runtime, apply: Apply) -> Self {
-        let cache = cache::Cache::new(1 << 19);
-        let (clock, log_end) = Default::default();
-        Self(Arc::new(Instance { runtime, cache, apply, clock, log_end }))
-    }
-
-    /// The age of work that begins now.
-    pub fn age_now(&self) -> Age {
-        Age(self.0.runtime.now().as_nanos())
-    }
-
-    /// A claim on nothing yet. It costs nothing until it is used.
-    pub fn claim(&self, age: Age) -> Claim {
-        Claim(self.clone())
-    }
-
-    /// Locks pages exclusively without reading the disk. They must never have been changed.
-    pub async fn acquire_blank(&self, pages: &[PageId]) -> Result<(), Error> {
-        pages.iter().for_each(|&page| self.0.cache.bind_blank(page));
-        Ok(())
-    }
-
-    /// A durable copy that was current at some instant during the call. It leaves the page's lock
-    /// where it is, and takes no room in the cache.
-    pub async fn borrow(&self, page: PageId) -> Result<PageCopy, Error> {
-        Ok(match self.read(page) {
-            Some(latch) => {
-                PageCopy { page, version: latch.version(), body: Box::new(*latch.body()) }
-            }
-            None => PageCopy { page, version: Version(0), body: Box::new([0; BODY_SIZE]) },
-        })
-    }
-
-    /// Room in the log, if there is some now. May be called under latches. See [`record_size`].
-    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        Some(Reservation(bytes))
-    }
-
-    /// Waits for room in the log.
-    pub async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
-        Ok(Reservation(bytes))
-    }
-
-    /// Waits until the log is durable up to `position`. After an error, whether it is is unknown.
-    pub async fn durable(&self, position: LogPosition) -> Result<(), Error> {
-        Ok(())
-    }
-
-    /// How far the log is durable now.
-    pub fn durable_position(&self) -> LogPosition {
-        self.log_end()
-    }
-
-    /// The end of the last record appended.
-    pub fn log_end(&self) -> LogPosition {
-        LogPosition(self.0.log_end.now())
+    /// Starts this incarnation's log and joins the lock protocol, then waits for any recovery that is
+    /// under way. Every member must call it soon after it joins: a share of the directory waits for it.
+    pub async fn open(
+        runtime: &Runtime,
+        membership: &Membership,
+        group: &DiskGroup,
+        settings: Settings,
+        apply: Apply,
+    ) -> Result<Self, Error> {
+        let redo =
+            Redo::open(runtime.clone(), membership.clone(), group.clone(), settings.redo.clone());
+        let (redo, file) = tokio::join!(biased; redo, group.open_file(DATA_FILE));
+        let me = membership.me();
+        let cache = cache::Cache::new(settings.frame_count());
+        let nobody = Arc::new(Roster::default());
+        let directory = |share| Mutex::new(Directory::new(share, me.node, nobody.clone()));
+        let instance = Arc::new(Instance {
+            runtime: runtime.clone(),
+            settings,
+            me,
+            membership: membership.clone(),
+            group: group.clone(),
+            file: file?,
+            redo: redo?,
+            apply,
+            counters: statistics::Counters::default(),
+            pins: Arc::new(Semaphore::new(cache.pin_limit())),
+            cache,
+            eviction: evict::Eviction::default(),
+            loads: Queue::default(),
+            overdue_writes: Queue::default(),
+            batch_written: Notify::new(),
+            growing: tokio::sync::Mutex::default(),
+            post: message::Post { mesh: membership.mesh().clone(), clock: Clock::default() },
+            gate: inbox::Gate::default(),
+            directories: Share::all().map(directory).collect(),
+            holders: Share::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
+            deferred_recalls: Queue::default(),
+            undurable_recalls: Queue::default(),
+            tickets: borrow::Tickets::default(),
+            inbox: Watched::default(),
+            is_open: Watched::new(false),
+            rounds: checkpoint::Rounds::default(),
+        });
+        instance.start()?;
+        tokio::select! {
+            biased;
+            () = membership.evicted() => Err(Error::Evicted),
+            _ = instance.is_open.wait_until(|&is_open| is_open) => Ok(Self(instance.clone())),
+        }
     }
 
     /// Confirms that this instance was still a member at some instant after the call began.
     pub async fn confirm(&self) -> Result<(), Error> {
-        Ok(())
+        Ok(self.0.membership.confirm().await?)
     }
 
     pub fn clock(&self) -> &Clock {
-        &self.0.clock
+        &self.0.post.clock
     }
 
-    /// The notes in the records of `dead`'s sealed log that end after `since`, or `None` if some of
-    /// those records have been discarded.
-    pub async fn notes_of(
-        &self,
-        dead: Member,
-        since: LogPosition,
-    ) -> Result<Option<Vec<Vec<u8>>>, Error> {
-        Ok(None)
+    pub fn membership(&self) -> &Membership {
+        &self.0.membership
     }
 
-    /// Makes sure that the pages below `page_count` exist.
-    pub async fn ensure_capacity(&self, page_count: u64) -> Result<(), Error> {
+    pub fn runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+}
+
+impl Instance {
+    fn start(self: &Arc<Self>) -> Result<(), Error> {
+        let view = self.membership.view();
+        if !view.contains(self.me) {
+            return Err(Error::Evicted);
+        }
+        let roster = Arc::new(Roster::of(&view));
+        self.adopt(&roster);
+
+        // The mesh drops its handlers when it closes, which frees the instance.
+        let instance = self.clone();
+        self.post.mesh.serve(Channel::Pages, move |from, bytes| instance.receive(from, bytes));
+        let instance = self.clone();
+        self.post.mesh.serve_calls(Channel::Recovery, move |_, bytes| {
+            instance.receive_findings(&bytes);
+            std::future::ready(Vec::new())
+        });
+
+        let closer = CloseOnDrop(self.clone());
+        self.spawn(|instance| async move {
+            let _closer = closer;
+            instance.follow_membership(roster).await
+        });
+        self.spawn(Self::start_reads);
+        self.spawn(Self::write_overdue);
+        self.spawn(Self::keep_frames_free);
+        self.spawn(Self::reconsider_recalls);
+        self.spawn(Self::send_when_durable);
         Ok(())
+    }
+
+    /// Starts a task that ends quietly on eviction. The layers below ride out every other failure.
+    fn spawn<F>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
+        let task = task(self.clone());
+        self.runtime.spawn(async move {
+            match task.await {
+                Ok(()) | Err(Error::Evicted) => {}
+                Err(error) => panic!("the page cache cannot go on: {error}"),
+            }
+        });
+    }
+
+    async fn unless_blocked<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let result = self.runtime.timeout(self.settings.blocked_limit, work).await;
+        result.unwrap_or(Err(Error::Unavailable))
+    }
+
+    fn directory(&self, share: Share) -> MutexGuard<'_, Directory> {
+        self.directories[share.index()].lock()
+    }
+
+    fn holder_of(&self, share: Share) -> MutexGuard<'_, Holder> {
+        self.holders[share.index()].lock()
+    }
+
+    fn holder(&self, page: PageId) -> MutexGuard<'_, Holder> {
+        self.holder_of(Share::of(page))
+    }
+
+    fn observe(&self, event: impl FnOnce() -> Event) {
+        self.runtime.observe(|| Observation { member: self.me, event: event() });
+    }
+}
+
+/// Fails everyone who waits for a page, when the instance is evicted or its scope is dropped.
+struct CloseOnDrop(Arc<Instance>);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.pins.close();
+        Share::all().for_each(|share| self.0.holder_of(share).fail_all(&Error::Evicted));
+        self.0.tickets.cancel_all();
     }
 }

@@ -1,4 +1,14 @@
-//! What a page is.
+//! What a page is, and how it lies on disk.
+//!
+//! | bytes  | field                                               |
+//! |--------|-----------------------------------------------------|
+//! | 0..4   | CRC-32C of the rest of the block                    |
+//! | 4..8   | format, now 1; 0 marks a page that is lost for good |
+//! | 8..16  | the page's id                                       |
+//! | 16..24 | its version                                         |
+//! | 24..   | its body                                            |
+//!
+//! Numbers are little-endian. A block of zeros is a page that was never written.
 
 use conclave_types::{BLOCK_SIZE, number_type};
 use serde::{Deserialize, Serialize};
@@ -12,6 +22,14 @@ number_type! {
     /// Counts the changes that a page has ever had. A page that was never written is at 0.
     Version(u64)
 }
+
+number_type! {
+    /// A claim's priority in the whole cluster: the smaller is the older, and wins.
+    Age(u64)
+}
+
+const FORMAT: u32 = 1;
+const FORMAT_CONDEMNED: u32 = 0;
 
 /// Bytes of each block that hold its checksum, format, identity and version.
 const HEADER_SIZE: usize = 24;
@@ -42,6 +60,10 @@ pub struct PageCopy {
 }
 
 impl PageCopy {
+    pub(crate) fn new(page: PageId, version: Version, body: &Body) -> Self {
+        Self { page, version, body: Box::new(*body) }
+    }
+
     pub fn page(&self) -> PageId {
         self.page
     }
@@ -56,5 +78,108 @@ impl PageCopy {
 
     pub fn into_body(self) -> Box<Body> {
         self.body
+    }
+}
+
+/// The body of a page that was never written.
+pub(crate) static BLANK: Body = [0; BODY_SIZE];
+
+/// What one copy of a page turned out to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Block<'a> {
+    Sound(Version, &'a Body),
+    /// Never written, unless a mirror says otherwise: damage can leave zeros too.
+    Zeros,
+    Damaged,
+}
+
+impl<'a> Block<'a> {
+    pub fn parse(page: PageId, block: &'a [u8]) -> Self {
+        let (header, body) = block.split_at(HEADER_SIZE);
+        let body: &Body = body.try_into().expect("a whole block");
+        let version = Version(u64::from_le_bytes(header[16..].try_into().expect("eight bytes")));
+        let is_sound = header[4..8] == FORMAT.to_le_bytes()
+            && header[8..16] == page.0.to_le_bytes()
+            && header[..4] == crc32c::crc32c(&block[4..]).to_le_bytes();
+        if is_sound {
+            Self::Sound(version, body)
+        } else if header == [0; HEADER_SIZE] && *body == BLANK {
+            Self::Zeros
+        } else {
+            Self::Damaged
+        }
+    }
+
+    /// The newest sound one of a page's copies. Zeros count only if every copy has them.
+    pub fn best(copies: &[Self]) -> Option<(Version, &'a Body)> {
+        let sound = copies.iter().filter_map(|copy| match *copy {
+            Self::Sound(version, body) => Some((version, body)),
+            Self::Zeros | Self::Damaged => None,
+        });
+        let is_blank = copies.iter().all(|copy| *copy == Self::Zeros);
+        sound.max_by_key(|(version, _)| *version).or(is_blank.then_some((Version(0), &BLANK)))
+    }
+}
+
+/// Appends a block that [`set_checksum`] has yet to finish, which it can do outside the latch.
+pub(crate) fn append_block(blocks: &mut Vec<u8>, page: PageId, version: Version, body: &Body) {
+    blocks.extend([0; 4]);
+    blocks.extend(FORMAT.to_le_bytes());
+    blocks.extend(page.0.to_le_bytes());
+    blocks.extend(version.0.to_le_bytes());
+    blocks.extend(body);
+}
+
+pub(crate) fn set_checksum(block: &mut [u8]) {
+    let checksum = crc32c::crc32c(&block[4..]);
+    block[..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// A block that always reads as damaged, but keeps what was known of the page for a post-mortem.
+pub(crate) fn condemned_block(page: PageId, version: Version, body: &Body) -> Vec<u8> {
+    let mut block = Vec::with_capacity(BLOCK_SIZE);
+    append_block(&mut block, page, version, body);
+    block[..4].fill(0xFF);
+    block[4..8].copy_from_slice(&FORMAT_CONDEMNED.to_le_bytes());
+    block
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn block(page: u64, version: u64) -> Vec<u8> {
+        let mut block = Vec::new();
+        append_block(&mut block, PageId(page), Version(version), &[7; BODY_SIZE]);
+        set_checksum(&mut block);
+        block
+    }
+
+    #[test]
+    fn any_changed_byte_is_noticed() {
+        let sound = block(5, 9);
+        assert_eq!(Block::parse(PageId(5), &sound), Block::Sound(Version(9), &[7; BODY_SIZE]));
+        for offset in 0..BLOCK_SIZE {
+            let mut damaged = sound.clone();
+            damaged[offset] ^= 1;
+            assert_eq!(Block::parse(PageId(5), &damaged), Block::Damaged);
+        }
+    }
+
+    #[test]
+    fn misplaced_and_condemned_blocks_are_damaged() {
+        assert_eq!(Block::parse(PageId(6), &block(5, 9)), Block::Damaged);
+        let condemned = condemned_block(PageId(0), Version(0), &BLANK);
+        assert_eq!(Block::parse(PageId(0), &condemned), Block::Damaged);
+    }
+
+    #[test]
+    fn the_newest_sound_copy_is_best() {
+        let sound = |version| Block::Sound(Version(version), &BLANK);
+        let best = |copies: &[Block]| Block::best(copies).map(|(version, _)| version.0);
+        assert_eq!(best(&[sound(3), sound(4), Block::Damaged]), Some(4));
+        assert_eq!(best(&[Block::Zeros, sound(3)]), Some(3));
+        assert_eq!(best(&[Block::Zeros, Block::Zeros]), Some(0));
+        assert_eq!(best(&[Block::Zeros, Block::Damaged]), None);
     }
 }

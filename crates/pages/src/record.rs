@@ -1,43 +1,73 @@
 //! The one way in which pages change.
 
-use crate::latch::WriteLatch;
-use crate::{LogPosition, Pages, Reservation};
+use conclave_redo::{LogPosition, Reservation};
 
-/// The most that a change or a note adds to a record beyond its own bytes.
-const ENTRY_OVERHEAD_MAX: usize = 10 + 10 + 5;
+use crate::latch::WriteLatch;
+use crate::{Error, Event, Instance, Pages, entry};
 
 /// Enough log space for a record of `entries` changes and notes, which have `bytes` bytes in all.
 pub const fn record_size(entries: usize, bytes: usize) -> usize {
-    entries * ENTRY_OVERHEAD_MAX + bytes
+    entries * entry::OVERHEAD_MAX + bytes
 }
 
 /// Changes that survive a crash together or not at all. Nothing in it can fail, and once it has
 /// changed a page it must be committed.
 pub struct Record<'a> {
-    pages: &'a Pages,
+    instance: &'a Instance,
     reservation: Reservation,
-    bytes: usize,
+    entries: Vec<u8>,
     changed_pages: usize,
 }
 
 impl Pages {
+    /// Room in the log, if there is some now. May be called under latches. See [`record_size`].
+    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        self.0.redo.try_reserve(bytes)
+    }
+
+    /// Waits for room in the log.
+    pub async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
+        self.0.unless_blocked(async { Ok(self.0.redo.reserve(bytes).await?) }).await
+    }
+
     pub fn record(&self, reservation: Reservation) -> Record<'_> {
-        Record { pages: self, reservation, bytes: 0, changed_pages: 0 }
+        let entries = Vec::with_capacity(reservation.bytes());
+        Record { instance: &self.0, reservation, entries, changed_pages: 0 }
+    }
+
+    /// Waits until the log is durable up to `position`. After an error, whether it is is unknown.
+    pub async fn durable(&self, position: LogPosition) -> Result<(), Error> {
+        Ok(self.0.redo.durable(position).await?)
+    }
+
+    /// How far the log is durable now.
+    pub fn durable_position(&self) -> LogPosition {
+        self.0.redo.durable_position()
+    }
+
+    /// The end of the last record appended.
+    pub fn log_end(&self) -> LogPosition {
+        self.0.redo.end()
     }
 }
 
 impl Record<'_> {
     /// Applies `change` to the page at once, and raises its version.
     pub fn change(&mut self, latch: &mut WriteLatch<'_>, change: &[u8]) {
-        (self.pages.0.apply)(latch.contents.body_mut(), change);
-        latch.contents.version = latch.contents.version.next();
-        self.changed_pages += usize::from(!std::mem::replace(&mut latch.unlogged, true));
-        self.bytes += change.len() + 7;
+        (self.instance.apply)(latch.contents.body_mut(), change);
+        latch.contents.version = latch.version().next();
+        entry::append_change(&mut self.entries, latch.page(), latch.version(), change);
+        if !latch.unlogged {
+            latch.unlogged = true;
+            self.changed_pages += 1;
+            // Before the append, so that a round that covers the record also finds the page.
+            latch.frame.mark_dirty(self.instance.rounds.current());
+        }
     }
 
     /// Adds bytes that change no page, for [`Pages::notes_of`].
     pub fn note(&mut self, note: &[u8]) {
-        self.bytes += note.len() + 2;
+        entry::append_note(&mut self.entries, note);
     }
 
     /// Appends the record to the log, and returns the position to wait for. `latches` must include
@@ -46,13 +76,14 @@ impl Record<'_> {
         self,
         latches: impl IntoIterator<Item = &'l mut WriteLatch<'p>>,
     ) -> LogPosition {
-        assert!(self.bytes <= self.reservation.bytes(), "a record outgrew its reservation");
-        let position = LogPosition(self.pages.0.log_end.tick());
+        let position = self.instance.redo.append(self.reservation, &self.entries);
         let mut logged_pages = 0;
         for latch in latches.into_iter().filter(|latch| latch.unlogged) {
             latch.unlogged = false;
             latch.contents.logged_at = position;
             logged_pages += 1;
+            let (page, version) = (latch.page(), latch.version());
+            self.instance.observe(|| Event::Changed { page, version, position });
         }
         assert_eq!(logged_pages, self.changed_pages, "a record commits with the pages it changed");
         position

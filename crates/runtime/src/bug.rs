@@ -38,6 +38,16 @@ bugs! {
     AcknowledgeBeforeDurable,
 
     // Pages.
+    /// A page is sent to another instance before its redo is durable.
+    ShipBeforeRedo,
+    /// A page is written to disk before its redo is durable.
+    WriteBeforeRedo,
+    /// A page is sent to another instance while its disk write is in flight.
+    ShipWhileWriting,
+    /// A checkpoint cuts the logs without writing the dirty pages.
+    CutLogEarly,
+    /// A checkpoint overlooks dirty pages that move between instances during it.
+    OverlookMovingPages,
 
     // Trees.
 

@@ -35,7 +35,7 @@ impl From<conclave_pages::Error> for Error {
             Pages::Evicted | Pages::Unavailable => Self::Unavailable,
             Pages::NoSpace => Self::NoSpace,
             Pages::TooLarge => Self::TooLarge,
-            Pages::Corrupt(_) => Self::Corrupt(error.to_string()),
+            Pages::Corrupt(_) | Pages::Storage(_) => Self::Corrupt(error.to_string()),
         }
     }
 }

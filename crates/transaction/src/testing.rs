@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use conclave_cluster::Membership;
-pub use conclave_cluster::testing::{Cluster, Life, Shape};
 use conclave_pages::Pages;
+pub use conclave_pages::testing::{Cluster, Life, Setup, Shape};
 use conclave_runtime::Runtime;
 use conclave_simulator::World;
 use conclave_tree::Forest;
@@ -22,10 +21,10 @@ where
     T: Clone + Send + 'static,
     Opening: Future<Output = T> + Send,
 {
-    let open = move |runtime: Runtime, membership: Membership| {
+    let open = move |pages: Pages| {
         let (settings, open) = (settings.clone(), open.clone());
         async move {
-            let pages = Pages::in_memory(runtime.clone(), conclave_tree::apply);
+            let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
             let small = conclave_tree::Settings::small();
             let forest =
                 Forest::open(runtime.clone(), pages.clone(), membership.me(), small).await?;
@@ -33,7 +32,8 @@ where
             Result::<T>::Ok(open(runtime, database).await)
         }
     };
-    Cluster::start(world, Shape::new(nodes, 3), |_, _| async {}, open).await
+    let (shape, setup) = (Shape::new(nodes, 3), Setup::varied(world, 1024));
+    conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open).await
 }
 
 impl Settings {

@@ -54,7 +54,7 @@ async fn write(forest: &Forest, tree: TreeId, batch: &Batch) {
 fn a_tree_holds_what_a_map_holds() {
     simulate(0..24, |world| async move {
         let runtime = world.runtime();
-        let forest = open(runtime.clone(), Settings::small()).await;
+        let forest = open(&world, Settings::small()).await;
         let tree = forest.create_tree().await.unwrap();
         let padding = [0, 200, MAX_KEY_SIZE - 2][runtime.random_in(0..3) as usize];
         let mut model = BTreeMap::new();
@@ -96,7 +96,7 @@ fn a_tree_holds_what_a_map_holds() {
 #[test]
 fn a_queue_reuses_its_pages() {
     simulate(0..2, |world| async move {
-        let forest = open(world.runtime(), Settings::small()).await;
+        let forest = open(&world, Settings::small()).await;
         let row = |number: u64| [vec![0; 300], number.to_be_bytes().to_vec()].concat();
         for number in (0..12_000).step_by(10) {
             let added = (number + 200..number + 210).map(|n| (row(n), Some(vec![1; 400])));
@@ -112,7 +112,7 @@ fn a_queue_reuses_its_pages() {
 #[test]
 fn built_trees_are_dense_and_destroyed_ones_are_reused() {
     simulate(0..2, |world| async move {
-        let forest = open(world.runtime(), Settings { batch_pages: 16, ..Settings::small() }).await;
+        let forest = open(&world, Settings { batch_pages: 16, ..Settings::small() }).await;
         let (mut ids, mut pages) = (Vec::new(), Vec::new());
         for _ in 0..3 {
             let mut builder = forest.builder(forest.create_tree().await.unwrap());

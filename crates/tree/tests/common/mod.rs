@@ -1,15 +1,16 @@
 //! What the tests of whole trees share.
 
-use conclave_pages::Pages;
-use conclave_runtime::Runtime;
+use conclave_pages::testing::{self, Setup, Shape};
+use conclave_simulator::World;
 use conclave_tree::{Direction, Forest, Settings, TreeId};
-use conclave_types::{Incarnation, Member, NodeId};
 
 pub type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
-pub async fn open(runtime: Runtime, settings: Settings) -> Forest {
-    let pages = Pages::in_memory(runtime.clone(), conclave_tree::apply);
-    let me = Member { node: NodeId(1), incarnation: Incarnation(1) };
+pub async fn open(world: &World, settings: Settings) -> Forest {
+    let (shape, setup) = (Shape::new(1, 3), Setup::small(4096));
+    let pages =
+        testing::start(world, shape, setup, conclave_tree::apply).await.life(1).unwrap().layers;
+    let (runtime, me) = (pages.runtime().clone(), pages.membership().me());
     Forest::open(runtime, pages, me, settings).await.unwrap()
 }
 

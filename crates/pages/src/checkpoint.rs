@@ -1,0 +1,391 @@
+//! Checkpoint rounds, which let the logs be cut.
+//!
+//! A dirty page carries the round in which it became so, wherever it goes. In round `r` each member
+//! notes the end of its log and then writes the pages that it finds dirty from before `r`, at the
+//! pace that the coordinator sets. A page could dodge that for ever by moving, so the round then
+//! *closes*: a member says that it will pass on no such page unwritten, and once all have said so, it
+//! writes those that it has left. When all have done that, every change up to the noted ends is on
+//! disk, and so is everything in the dead logs, since recovery marks what it rebuilds as dirty.
+//!
+//! A round belongs to one generation and begins only after its recovery, so no log is cut while it
+//! is being read.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use conclave_redo::{LogPosition, LogSpan};
+use conclave_runtime::{Bug, Watched};
+use conclave_storage::Priority;
+use conclave_types::{Epoch, number_type};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::message::{Message, ToMember};
+use crate::page::PageId;
+use crate::roster::{Roster, Share};
+use crate::{Error, Instance, Pages, Settings};
+
+/// How often in a round a member looks afresh at which pages it has, since they move.
+const STEPS: usize = 32;
+/// Frames that are looked at before other tasks get a turn.
+const SCAN_FRAMES: usize = 16_384;
+
+number_type! {
+    /// Numbers the checkpoint rounds. A generation's are above those of all earlier ones.
+    Round(u64)
+}
+
+impl Round {
+    /// The mark of a page that has been dirty since nobody knows when.
+    pub const BEFORE_ALL: Self = Self(0);
+
+    fn start_of(generation: Epoch) -> Self {
+        Self(generation.0 * (1 << 28))
+    }
+}
+
+number_type! {
+    /// How much of a round should be done, in ten-thousandths.
+    Progress(u16)
+}
+
+impl Progress {
+    const ALL: Self = Self(10_000);
+
+    fn of(fraction: f64) -> Self {
+        Self((fraction.clamp(0.0, 1.0) * f64::from(Self::ALL.0)) as u16)
+    }
+}
+
+/// A member's report on its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    /// The last round for which it has cut its log.
+    finished: Round,
+    used: u64,
+    capacity: u64,
+    /// Whether it has logged anything since that round began.
+    has_news: bool,
+    /// Whether somebody is waiting for a checkpoint.
+    is_urgent: bool,
+}
+
+/// This instance's place in the rounds.
+#[derive(Default)]
+pub(crate) struct Rounds {
+    current: AtomicU64,
+    /// Pages that are dirty from before this round must be written before they leave.
+    closed: AtomicU64,
+    /// Held while the log is being cut.
+    pub cutting: Arc<tokio::sync::Mutex<()>>,
+    /// The last round finished here, and the end of the log when it began.
+    finished: Watched<(Round, LogPosition)>,
+    /// Somebody is waiting for a round later than this one to finish.
+    awaited: parking_lot::Mutex<Option<Round>>,
+}
+
+impl Rounds {
+    pub fn current(&self) -> Round {
+        Round(self.current.load(Ordering::SeqCst))
+    }
+
+    pub fn is_closed(&self, dirty_since: Round) -> bool {
+        dirty_since.0 < self.closed.load(Ordering::SeqCst)
+    }
+
+    pub fn enter(&self, generation: Epoch) {
+        self.current.store(Round::start_of(generation).0, Ordering::SeqCst);
+        self.closed.store(Round::BEFORE_ALL.0, Ordering::SeqCst);
+    }
+}
+
+impl Pages {
+    /// Returns once everything that this instance has logged is on disk, and cut from its log.
+    pub async fn checkpoint(&self) -> Result<(), Error> {
+        let rounds = &self.0.rounds;
+        let (end, current) = (self.log_end(), rounds.current());
+        {
+            let mut awaited = rounds.awaited.lock();
+            *awaited = (*awaited).max(Some(current));
+        }
+        tokio::select! {
+            biased;
+            _ = rounds.finished.wait_until(|&(round, covered)| round > current && covered >= end) => {
+                Ok(())
+            }
+            () = self.0.membership.evicted() => Err(Error::Evicted),
+        }
+    }
+}
+
+/// Every member's part.
+impl Instance {
+    pub(crate) async fn run_checkpoints(
+        self: &Arc<Self>,
+        roster: &Roster,
+        dead_logs: Vec<LogSpan>,
+    ) -> Result<(), Error> {
+        let is_coordinator = roster.coordinator() == self.me.node;
+        tokio::select! {
+            biased;
+            result = self.take_part(roster) => result,
+            result = self.report_usage(roster) => result,
+            result = self.coordinate(roster, dead_logs), if is_coordinator => result,
+        }
+    }
+
+    async fn report_usage(&self, roster: &Roster) -> Result<(), Error> {
+        let mut reported = None;
+        loop {
+            let (finished, covered) = self.rounds.finished.get();
+            let log = self.redo.usage();
+            let is_awaited = self.rounds.awaited.lock().is_some_and(|round| round >= finished);
+            let usage = Usage {
+                finished,
+                used: log.used,
+                capacity: log.capacity,
+                has_news: self.redo.end() > covered,
+                is_urgent: is_awaited || log.waiting,
+            };
+            if reported.replace(usage) != Some(usage) {
+                self.tell_coordinator(roster, ToMember::Usage(usage));
+            }
+            self.runtime.sleep(self.settings.checkpoint_tick).await;
+        }
+    }
+
+    fn tell_coordinator(&self, roster: &Roster, message: ToMember) {
+        self.post.send(roster, roster.coordinator(), Message::ToMember(message));
+    }
+
+    async fn take_part(self: &Arc<Self>, roster: &Roster) -> Result<(), Error> {
+        let batches = Arc::new(Semaphore::new(self.settings.write_batches));
+        let mut round = Round::start_of(roster.generation);
+        loop {
+            round = round.next();
+            self.await_inbox(|inbox| inbox.pace.0 == round).await;
+            // In this order: whoever appended up to here had marked its pages with an earlier round.
+            let covered = self.redo.end();
+            self.rounds.current.store(round.0, Ordering::SeqCst);
+
+            if !self.runtime.planted(Bug::CutLogEarly) {
+                self.write_at_pace(round, &batches).await;
+                if !self.runtime.planted(Bug::OverlookMovingPages) {
+                    self.close(roster, round).await;
+                }
+                self.write_all(self.pages_behind(round).await, round, &batches).await;
+            }
+            self.tell_coordinator(roster, ToMember::Written(round));
+            self.await_inbox(|inbox| inbox.cut == round).await;
+            self.cut_log(round, covered).await;
+        }
+    }
+
+    /// Writes in order of page, like everyone else, so that few pages slip past by moving.
+    async fn write_at_pace(self: &Arc<Self>, round: Round, batches: &Arc<Semaphore>) {
+        let progress = || self.inbox.read(|inbox| inbox.pace.1);
+        for step in (0..STEPS).take_while(|_| progress() < Progress::ALL) {
+            let await_part = |part: f64| {
+                let due = Progress::of((step as f64 + part) / STEPS as f64);
+                self.await_inbox(move |inbox| inbox.pace.1 >= due)
+            };
+            let mut pages = self.pages_behind(round).await;
+            let quota = pages.len().div_ceil(STEPS - step);
+            if quota < pages.len() {
+                pages.select_nth_unstable(quota);
+                pages.truncate(quota);
+            }
+            pages.sort_unstable();
+            let size = self.settings.write_batch_pages;
+            for (index, batch) in pages.chunks(size).enumerate() {
+                await_part((index * size) as f64 / quota as f64).await;
+                self.start_writes(batch, Priority::Background, batches).await;
+            }
+            await_part(1.0).await;
+        }
+        // What is left at the close delays those who ask for it, so leave little.
+        for _ in 0..2 {
+            let mut pages = self.pages_behind(round).await;
+            if pages.len() <= self.settings.write_batch_pages {
+                return;
+            }
+            pages.sort_unstable();
+            self.write_all(pages, round, batches).await;
+        }
+    }
+
+    async fn pages_behind(&self, round: Round) -> Vec<PageId> {
+        let mut pages = Vec::new();
+        for frames in self.cache.frames().chunks(SCAN_FRAMES) {
+            pages.extend(frames.iter().filter(|it| it.is_behind(round)).filter_map(|it| it.page()));
+            self.runtime.yield_now().await;
+        }
+        pages
+    }
+
+    /// Returns once no page that is dirty from before `round` can arrive or leave.
+    async fn close(&self, roster: &Roster, round: Round) {
+        self.rounds.closed.store(round.0, Ordering::SeqCst);
+        // Whoever looked before the store sends under one of these locks, and so before the message.
+        Share::all().for_each(|share| drop(self.holder_of(share)));
+        self.tell_all(roster, ToMember::Closing(round));
+        let has_closed =
+            |inbox: &crate::inbox::Inbox, node| inbox.closing.get(&node) >= Some(&round);
+        self.await_inbox(|inbox| roster.nodes().iter().all(|node| has_closed(inbox, node))).await;
+    }
+
+    /// The cut is a task of its own, so that a new generation waits for it instead of cancelling it.
+    async fn cut_log(self: &Arc<Self>, round: Round, covered: LogPosition) {
+        let cutting = self.rounds.cutting.clone().lock_owned().await;
+        self.spawn(|instance| async move {
+            instance.redo.durable(covered).await?;
+            instance.redo.cut(covered).await?;
+            instance.counters.checkpoints.add(1);
+            instance.rounds.finished.set((round, covered));
+            drop(cutting);
+            Ok(())
+        });
+    }
+}
+
+/// When rounds begin, and how fast they go. Every round writes every dirty page, so they should be
+/// rare; but they bound the redo that a recovery reads, and must end before a log is full.
+struct Policy {
+    target_bytes: f64,
+    interval: Duration,
+    duration: Duration,
+}
+
+impl Policy {
+    /// A round begins at this part of the target, or of a log's capacity.
+    const BEGIN_AT: f64 = 0.6;
+    /// It is paced to end when this part of what was left has been used.
+    const END_AT: f64 = 0.7;
+
+    fn new(settings: &Settings, member_count: usize) -> Self {
+        // What the survivors of one failure can recover in one pass.
+        let recoverable = settings.recovery_bytes.saturating_mul(member_count as u64 - 1);
+        let limit = if member_count > 1 { recoverable } else { u64::MAX };
+        Self {
+            target_bytes: settings.redo_target_bytes.min(limit) as f64,
+            interval: settings.checkpoint_interval,
+            duration: settings.checkpoint_duration,
+        }
+    }
+
+    fn is_due(&self, logs: &[Usage], waited: Duration) -> bool {
+        let is_pressing = |log: &Usage| {
+            let is_filling = log.used as f64 >= Self::BEGIN_AT * log.capacity as f64;
+            log.is_urgent || log.has_news && (is_filling || waited >= self.interval)
+        };
+        let is_large = total(logs) >= Self::BEGIN_AT * self.target_bytes;
+        logs.iter().any(is_pressing) || is_large && logs.iter().any(|log| log.has_news)
+    }
+
+    fn progress(&self, at_start: &[Usage], logs: &[Usage], elapsed: Duration) -> Progress {
+        let of_log = |(before, log): (&Usage, &Usage)| {
+            let room = Self::END_AT * before.capacity.saturating_sub(before.used) as f64;
+            let growth = log.used.saturating_sub(before.used) as f64;
+            if log.is_urgent { 1.0 } else { growth / room.max(1.0) }
+        };
+        let room = (1.0 - Self::BEGIN_AT) * self.target_bytes;
+        let fractions = [
+            elapsed.div_duration_f64(self.duration),
+            (total(logs) - total(at_start)) / room,
+            // Rounds that changes of membership keep cancelling must hurry in the end.
+            (total(logs) - self.target_bytes) / room,
+        ];
+        Progress::of(at_start.iter().zip(logs).map(of_log).chain(fractions).fold(0.0, f64::max))
+    }
+}
+
+fn total(logs: &[Usage]) -> f64 {
+    logs.iter().map(|log| log.used as f64).sum()
+}
+
+/// The coordinator's part.
+impl Instance {
+    async fn coordinate(&self, roster: &Roster, mut dead_logs: Vec<LogSpan>) -> Result<(), Error> {
+        let policy = Policy::new(&self.settings, roster.members.len());
+        let usage = || self.inbox.read(|inbox| inbox.usage.values().copied().collect::<Vec<_>>());
+        let mut round = Round::start_of(roster.generation);
+        self.await_inbox(|inbox| inbox.usage.len() == roster.members.len()).await;
+        loop {
+            let idle_since = self.runtime.now();
+            while dead_logs.is_empty() && !policy.is_due(&usage(), self.runtime.now() - idle_since)
+            {
+                self.runtime.sleep(self.settings.checkpoint_tick).await;
+            }
+
+            round = round.next();
+            let (started, at_start) = (self.runtime.now(), usage());
+            let mut progress = Progress(0);
+            while progress < Progress::ALL {
+                let elapsed = self.runtime.now() - started;
+                progress = progress.max(policy.progress(&at_start, &usage(), elapsed));
+                self.tell_all(roster, ToMember::Pace(round, progress));
+                if progress < Progress::ALL {
+                    self.runtime.sleep(self.settings.checkpoint_tick).await;
+                }
+            }
+            self.finish_round(roster, round, std::mem::take(&mut dead_logs)).await?;
+            let (elapsed, bytes) = (self.runtime.now() - started, total(&at_start));
+            tracing::info!(bytes, ?elapsed, "finished a checkpoint");
+        }
+    }
+
+    async fn finish_round(
+        &self,
+        roster: &Roster,
+        round: Round,
+        dead_logs: Vec<LogSpan>,
+    ) -> Result<(), Error> {
+        let everyone = roster.members.len();
+        self.await_inbox(|it| it.written.values().filter(|&&it| it == round).count() == everyone)
+            .await;
+        // Once the redo is gone, a disk that comes back without these writes must be recognised.
+        self.group.raise_stamp().await?;
+        // Before the cut, since a log that shares its ring with older ones frees nothing until then.
+        for log in dead_logs {
+            self.runtime.probe("pages: a dead log was retired");
+            self.persist(|| self.redo.retire(log.member)).await?;
+        }
+        self.tell_all(roster, ToMember::Cut(round));
+        self.await_inbox(|inbox| inbox.usage.values().all(|usage| usage.finished == round)).await;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn policy() -> Policy {
+        Policy { target_bytes: 1000.0, interval: 100 * SECOND, duration: 10 * SECOND }
+    }
+
+    fn log(used: u64, capacity: u64) -> Usage {
+        Usage { used, capacity, has_news: used > 0, ..Usage::default() }
+    }
+
+    #[test]
+    fn a_round_is_due_by_volume_by_a_filling_log_or_by_age() {
+        assert!(!policy().is_due(&[log(290, 9000), log(290, 9000)], SECOND));
+        assert!(policy().is_due(&[log(310, 9000), log(310, 9000)], SECOND));
+        assert!(policy().is_due(&[log(0, 100), log(61, 100)], SECOND));
+        assert!(policy().is_due(&[log(1, 9000)], 100 * SECOND));
+        assert!(!policy().is_due(&[log(0, 9000)], 100 * SECOND));
+    }
+
+    #[test]
+    fn a_round_ends_before_the_target_or_a_log_is_reached() {
+        let progress = |before, after| policy().progress(&[before], &[after], Duration::ZERO);
+        assert_eq!(progress(log(600, 9000), log(800, 9000)), Progress(5000));
+        assert_eq!(progress(log(600, 9000), log(1000, 9000)), Progress::ALL);
+        assert_eq!(progress(log(60, 100), log(90, 100)), Progress::ALL);
+        assert_eq!(progress(log(1, 100), Usage { is_urgent: true, ..log(1, 100) }), Progress::ALL);
+    }
+}

@@ -1,0 +1,334 @@
+//! Bringing several pages here together, and keeping them long enough to use them.
+//!
+//! A claim asks for its pages in one *wave*. Those that have arrived are kept from younger claims
+//! while it waits for the rest, and yielded to older ones, so the oldest claim always finishes. Once
+//! it has them all it waits for nobody, and gets a short turn even against older claims: that is how
+//! every waiter is served at one visit of a busy page. A wave that outlasts the claim's patience is
+//! probably waiting for a failed node. It then lets go of everything until the stragglers arrive.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::page::{Age, Mode, PageId};
+use crate::roster::NODE_MAX;
+use crate::{Error, Instance, Pages};
+
+/// A wave's right to pin as many frames as it has pages.
+pub(crate) type Pins = Arc<OwnedSemaphorePermit>;
+
+/// What a claim shares with its keepers.
+struct Claimant {
+    age: Age,
+    /// Whether its pages are known never to have been changed.
+    is_blank: bool,
+    wave: Mutex<Wave>,
+}
+
+#[derive(Default)]
+struct Wave {
+    /// Rises when a wave ends, so the keepers of earlier waves can tell.
+    number: u32,
+    /// Pages of this wave that are not here.
+    missing: usize,
+    is_stalled: bool,
+    patience: Duration,
+    pins: Option<Pins>,
+    failure: Option<Error>,
+    waker: Option<Waker>,
+}
+
+impl Wave {
+    fn count_arrival(&mut self) {
+        self.missing -= 1;
+        if self.missing == 0 {
+            self.wake();
+        }
+    }
+
+    fn wake(&mut self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn end(&mut self) {
+        self.number += 1;
+        self.missing = 0;
+        self.pins = None;
+    }
+}
+
+/// One claim's interest in one page.
+pub(crate) struct Keeper {
+    claimant: Arc<Claimant>,
+    wave: u32,
+    mode: Mode,
+    /// Whether the page is here in that mode.
+    is_satisfied: bool,
+    /// Whether it came before the recall. Later ones get no turn, or the page might never leave.
+    has_turn: bool,
+}
+
+impl Keeper {
+    /// Notes what latches may now do with the page. Returns whether the interest goes on.
+    fn update(&mut self, access: Option<Mode>) -> bool {
+        let is_satisfied = access >= Some(self.mode);
+        if is_satisfied == std::mem::replace(&mut self.is_satisfied, is_satisfied) {
+            return true;
+        }
+        let mut wave = self.claimant.wave.lock();
+        match (wave.number == self.wave, is_satisfied) {
+            (false, _) => false,
+            (true, true) => {
+                wave.count_arrival();
+                !wave.is_stalled
+            }
+            (true, false) if wave.is_stalled => false,
+            (true, false) => {
+                wave.missing += 1;
+                true
+            }
+        }
+    }
+}
+
+/// The claims that are interested in one page.
+#[derive(Default)]
+pub(crate) struct Keepers {
+    keepers: SmallVec<[Keeper; 2]>,
+}
+
+impl Keepers {
+    pub fn is_empty(&self) -> bool {
+        self.keepers.is_empty()
+    }
+
+    pub fn insert(&mut self, keeper: Keeper) {
+        self.remove(&keeper.claimant, |_| true);
+        self.keepers.push(keeper);
+    }
+
+    fn remove(&mut self, claimant: &Arc<Claimant>, condition: impl Fn(&Keeper) -> bool) {
+        let found = self.keepers.iter().position(|it| Arc::ptr_eq(&it.claimant, claimant));
+        if let Some(index) = found.filter(|&index| condition(&self.keepers[index])) {
+            self.keepers.remove(index);
+        }
+    }
+
+    pub fn update(&mut self, access: Option<Mode>) {
+        self.keepers.retain(|keeper| keeper.update(access));
+    }
+
+    /// The strongest lock that is being waited for, and the oldest claim that is waiting.
+    pub fn want(&self) -> Option<(Mode, Age)> {
+        let waiting = self.keepers.iter().filter(|keeper| !keeper.is_satisfied);
+        waiting.map(|it| (it.mode, it.claimant.age)).reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
+    }
+
+    pub fn expect_blank(&self) -> bool {
+        self.keepers.iter().any(|keeper| keeper.claimant.is_blank)
+    }
+
+    pub fn grant_turns(&mut self) {
+        self.keepers.iter_mut().for_each(|keeper| keeper.has_turn = true);
+    }
+
+    /// For how long a recall of this age may be put off, if at all.
+    pub fn grace(&self, age: Age, stays_readable: bool, turn: Duration) -> Option<Duration> {
+        let would_lose = |keeper: &&Keeper| !stays_readable || keeper.mode == Mode::Exclusive;
+        let grace = |keeper: &Keeper| {
+            let wave = keeper.claimant.wave.lock();
+            let has_turn = keeper.has_turn && wave.missing == 0;
+            if keeper.claimant.age < age { Some(wave.patience) } else { has_turn.then_some(turn) }
+        };
+        let satisfied = self.keepers.iter().filter(|keeper| keeper.is_satisfied);
+        satisfied.filter(would_lose).filter_map(grace).max()
+    }
+
+    /// The pins of a wave that is still under way, and so needs the page to stay in the cache.
+    pub fn pins(&self) -> Option<Pins> {
+        self.keepers.iter().find_map(|keeper| {
+            let wave = keeper.claimant.wave.lock();
+            wave.pins.clone().filter(|_| wave.number == keeper.wave)
+        })
+    }
+
+    pub fn fail(&mut self, error: &Error) {
+        for keeper in self.keepers.drain(..) {
+            let mut wave = keeper.claimant.wave.lock();
+            if wave.number == keeper.wave {
+                wave.failure = Some(error.clone());
+                wave.wake();
+            }
+        }
+    }
+}
+
+/// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
+/// `acquire`, and then the page must be acquired again. Never use or drop a claim under a latch.
+pub struct Claim {
+    instance: Arc<Instance>,
+    age: Age,
+    /// Made at the first miss.
+    claimant: Option<Arc<Claimant>>,
+    is_first_call: bool,
+    /// The pages that may have one of its keepers.
+    kept: Vec<PageId>,
+}
+
+impl Pages {
+    /// The age of work that begins now. No two are equal, in the whole cluster.
+    pub fn age_now(&self) -> Age {
+        Age(self.clock().tick() * u64::from(NODE_MAX) + u64::from(self.0.me.node.0 - 1))
+    }
+
+    /// A claim on nothing yet.
+    pub fn claim(&self, age: Age) -> Claim {
+        let instance = self.0.clone();
+        Claim { instance, age, claimant: None, is_first_call: true, kept: Vec::new() }
+    }
+
+    /// Locks pages exclusively without reading the disk. They must never have been changed.
+    pub async fn acquire_blank(&self, pages: &[PageId]) -> Result<(), Error> {
+        let mut claim = self.claim(self.age_now());
+        claim.claimant = Some(claim.new_claimant(true));
+        for wave in pages.chunks(self.0.cache.pin_limit()) {
+            let wanted: Vec<_> = wave.iter().map(|&page| (page, Mode::Exclusive)).collect();
+            claim.acquire(&wanted).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Claim {
+    /// Fetches all of `wanted` in parallel, and returns when they are here together. Repeats are
+    /// allowed. Pages of earlier calls stay kept, but are not fetched again if they were lost. If
+    /// the first call finds everything here it keeps nothing, and costs almost nothing.
+    pub async fn acquire(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
+        let cache = &self.instance.cache;
+        let is_here = |&(page, mode)| cache.find(page).is_some_and(|it| it.allows(page, mode));
+        if std::mem::take(&mut self.is_first_call) && wanted.iter().all(is_here) {
+            return Ok(());
+        }
+        let mut wanted: SmallVec<[_; 8]> = SmallVec::from_slice(wanted);
+        wanted.sort_unstable_by_key(|&(page, mode)| (page, std::cmp::Reverse(mode)));
+        wanted.dedup_by_key(|(page, _)| *page);
+        if wanted.len() > self.instance.cache.pin_limit() {
+            return Err(Error::TooLarge);
+        }
+        let fetching = Fetching(self);
+        fetching.0.fetch(&wanted).await?;
+        std::mem::forget(fetching);
+        Ok(())
+    }
+
+    /// Lets go of every page. The claim keeps its age and can be used again.
+    pub fn release(&mut self) {
+        let Some(claimant) = &self.claimant else { return };
+        claimant.wave.lock().end();
+        self.remove_keepers(claimant, |_| true);
+        self.kept.clear();
+    }
+
+    async fn fetch(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
+        let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(false));
+        self.claimant = Some(claimant.clone());
+        self.note_kept(wanted);
+        let (instance, runtime) = (&self.instance, &self.instance.runtime);
+        let deadline = runtime.now() + instance.settings.blocked_limit;
+
+        // Waves pin their pages, so together they may have only part of the cache.
+        let pins = instance.pins.clone().acquire_many_owned(wanted.len() as u32);
+        let pins = runtime.timeout_at(deadline, pins).await.map_err(|_| Error::Unavailable)?;
+        let pins = Arc::new(pins.map_err(|_| Error::Evicted)?);
+        loop {
+            let patience = self.begin_wave(&claimant, wanted, &pins)?;
+            if let Ok(result) = runtime.timeout(patience, claimant.end_of_wave()).await {
+                return result;
+            }
+            runtime.probe("pages: a wave outlasted its patience");
+            claimant.wave.lock().is_stalled = true;
+            self.remove_keepers(&claimant, |keeper| keeper.is_satisfied);
+            let stragglers = runtime.timeout_at(deadline, claimant.end_of_wave()).await;
+            stragglers.ok().filter(|_| runtime.now() < deadline).ok_or(Error::Unavailable)??;
+            claimant.wave.lock().patience = 2 * patience;
+        }
+    }
+
+    fn new_claimant(&self, is_blank: bool) -> Arc<Claimant> {
+        let wave = Wave { patience: self.instance.settings.patience, ..Wave::default() };
+        Arc::new(Claimant { age: self.age, is_blank, wave: Mutex::new(wave) })
+    }
+
+    fn note_kept(&mut self, wanted: &[(PageId, Mode)]) {
+        // Tidying only when the list would grow keeps a long life's cost linear.
+        if self.kept.len() + wanted.len() > self.kept.capacity() {
+            self.kept.sort_unstable();
+            self.kept.dedup();
+            self.kept.reserve(self.kept.len() + wanted.len());
+        }
+        self.kept.extend(wanted.iter().map(|&(page, _)| page));
+    }
+
+    fn begin_wave(
+        &self,
+        claimant: &Arc<Claimant>,
+        wanted: &[(PageId, Mode)],
+        pins: &Pins,
+    ) -> Result<Duration, Error> {
+        let (wave, patience) = {
+            let mut wave = claimant.wave.lock();
+            (wave.missing, wave.is_stalled, wave.failure) = (wanted.len(), false, None);
+            wave.pins = Some(pins.clone());
+            (wave.number, wave.patience)
+        };
+        for &(page, mode) in wanted {
+            let claimant = claimant.clone();
+            let keeper = Keeper { claimant, wave, mode, is_satisfied: false, has_turn: false };
+            self.instance.holder(page).keep(&self.instance, page, keeper);
+        }
+        // An eviction closes the pins and then fails all keepers, so one or the other is noticed.
+        if self.instance.pins.is_closed() { Err(Error::Evicted) } else { Ok(patience) }
+    }
+
+    fn remove_keepers(&self, claimant: &Arc<Claimant>, condition: impl Fn(&Keeper) -> bool) {
+        for &page in &self.kept {
+            let remove = |keepers: &mut Keepers| keepers.remove(claimant, &condition);
+            self.instance.holder(page).with_keepers(&self.instance, page, remove);
+        }
+    }
+}
+
+impl Claimant {
+    async fn end_of_wave(&self) -> Result<(), Error> {
+        poll_fn(|context| {
+            let mut wave = self.wave.lock();
+            if wave.missing > 0 && wave.failure.is_none() {
+                wave.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            wave.end();
+            Poll::Ready(wave.failure.take().map_or(Ok(()), Err))
+        })
+        .await
+    }
+}
+
+/// Releases a claim whose wave failed or was abandoned.
+struct Fetching<'a>(&'a mut Claim);
+
+impl Drop for Fetching<'_> {
+    fn drop(&mut self) {
+        self.0.release();
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.release();
+    }
+}

@@ -1,0 +1,27 @@
+//! What the simulator's checkers are shown.
+
+use conclave_redo::LogPosition;
+use conclave_types::{Epoch, Member};
+
+use crate::page::{Mode, PageId, Version};
+
+/// The type that is given to [`conclave_runtime::Runtime::observe`].
+#[derive(Clone, Debug)]
+pub struct Observation {
+    pub member: Member,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The member has entered a generation.
+    Adopted { generation: Epoch, members: Vec<Member> },
+    /// What the member's latches may do with the page has changed.
+    Access { page: PageId, access: Option<Mode>, version: Version },
+    /// The page reached `version` through a record that ends at `position`.
+    Changed { page: PageId, version: Version, position: LogPosition },
+    /// A copy of the page went to a disk or a peer, when the member's log was durable to `durable`.
+    Left { page: PageId, version: Version, durable: LogPosition },
+    /// A disk write of the page began or ended.
+    Writing { page: PageId, is_in_flight: bool },
+}

@@ -1,0 +1,198 @@
+//! Reading pages from disk, and rebuilding lost ones.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_storage::Priority;
+use conclave_types::BLOCK_SIZE;
+use tokio::sync::oneshot;
+
+use crate::holder::Loaded;
+use crate::page::{self, Apply, BLANK, Block, PageCopy, PageId, Version};
+use crate::{Error, Instance, entry};
+
+/// The most pages in one read.
+const READ_PAGES_MAX: u64 = 32;
+/// The most unwanted pages that are read to join two reads into one.
+const GAP_PAGES_MAX: u64 = 3;
+
+pub(crate) enum Job {
+    /// Fill the page's frame.
+    Load,
+    /// Fill it after applying these entries from the logs.
+    Rebuild(Bytes),
+    Borrow(oneshot::Sender<PageCopy>),
+}
+
+pub(crate) fn offset_of(page: PageId) -> u64 {
+    page.0 * BLOCK_SIZE as u64
+}
+
+impl Instance {
+    /// Starts the reads that have been asked for, joining those of neighbouring pages.
+    pub(crate) async fn start_reads(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            let mut jobs = self.loads.take().await;
+            jobs.sort_by_key(|&(page, _)| page);
+            let mut jobs = jobs.into_iter().peekable();
+            while let Some(job) = jobs.next() {
+                let (first, mut last) = (job.0.0, job.0.0);
+                let mut run = vec![job];
+                while let Some(job) = jobs.next_if(|(PageId(page), _)| {
+                    page - last <= GAP_PAGES_MAX + 1 && page - first < READ_PAGES_MAX
+                }) {
+                    last = job.0.0;
+                    run.push(job);
+                }
+                self.spawn(|instance| instance.read_run(run));
+            }
+        }
+    }
+
+    async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
+        let (first, last) = (run[0].0, run[run.len() - 1].0);
+        let length = (offset_of(last.next()) - offset_of(first)) as usize;
+        let blocks = self.file.read(offset_of(first), length, Priority::Read).await;
+        self.counters.pages_read.add(run.len());
+        for (page, job) in run {
+            let start = (offset_of(page) - offset_of(first)) as usize;
+            match blocks.as_ref().map(|blocks| Block::parse(page, &blocks[start..][..BLOCK_SIZE])) {
+                Ok(Block::Sound(version, body)) => {
+                    self.finish(page, job, Loaded { version, body, is_dirty: false });
+                }
+                _ => self.spawn(|instance| instance.read_all_copies(page, job)),
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_all_copies(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
+        let copies = match self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await
+        {
+            Ok(copies) => copies,
+            Err(conclave_storage::Error::Evicted) => return Err(Error::Evicted),
+            Err(error) => return self.fail(page, job, None, error.into()).await,
+        };
+        let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
+        let Some((version, body)) = Block::best(&blocks) else {
+            return self.fail(page, job, None, Error::Corrupt(page)).await;
+        };
+        let is_dirty = blocks.iter().any(|block| *block != blocks[0]);
+        if is_dirty && matches!(job, Job::Borrow(_)) {
+            // Only the owner may repair it. The borrower will come back for the lock.
+            return Ok(());
+        }
+        if is_dirty && matches!(job, Job::Load) {
+            tracing::warn!(%page, "a copy of a page is damaged, and will be repaired");
+            self.runtime.probe("pages: a damaged copy was repaired");
+            self.counters.repaired_pages.add(1);
+            self.finish(page, job, Loaded { version, body, is_dirty });
+            self.overdue_writes.push(page);
+        } else {
+            self.finish(page, job, Loaded { version, body, is_dirty });
+        }
+        Ok(())
+    }
+
+    fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>) {
+        let copy = || PageCopy::new(page, loaded.version, loaded.body);
+        match job {
+            Job::Load => self.holder(page).finish_load(self, page, Ok(loaded)),
+            Job::Rebuild(ref redo) => {
+                let mut copy = copy();
+                if replay(self.apply, &mut copy, redo) {
+                    self.counters.rebuilt_pages.add(1);
+                    // Dirty even if nothing was replayed: its owner may have died between mirrors.
+                    let loaded = Loaded { version: copy.version, body: &copy.body, is_dirty: true };
+                    self.holder(page).finish_load(self, page, Ok(loaded));
+                } else {
+                    self.spawn(|it| it.rebuild_from_newest_copy(page, job, copy));
+                }
+            }
+            Job::Borrow(borrower) => drop(borrower.send(copy())),
+        }
+    }
+
+    /// The logs do not reach back to the copy that was read. A mirror may be newer.
+    async fn rebuild_from_newest_copy(
+        self: Arc<Self>,
+        page: PageId,
+        job: Job,
+        stuck: PageCopy,
+    ) -> Result<(), Error> {
+        let copies = self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await?;
+        let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
+        match Block::best(&blocks).filter(|&(version, _)| version > stuck.version) {
+            Some((version, body)) => {
+                self.finish(page, job, Loaded { version, body, is_dirty: true });
+                Ok(())
+            }
+            None => self.fail(page, job, Some(stuck), Error::Corrupt(page)).await,
+        }
+    }
+
+    async fn fail(
+        self: Arc<Self>,
+        page: PageId,
+        job: Job,
+        remains: Option<PageCopy>,
+        error: Error,
+    ) -> Result<(), Error> {
+        if matches!(job, Job::Borrow(_)) {
+            return Ok(());
+        }
+        tracing::error!(%page, %error, "a page cannot be read");
+        self.runtime.probe("pages: a page has no sound copy");
+        if matches!(job, Job::Rebuild(_)) {
+            // Its redo is about to go, and then an old copy would pass for the current one.
+            let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
+            let block = page::condemned_block(page, remains.version, &remains.body);
+            self.file.write(offset_of(page), block.into(), Priority::Read).await?;
+        }
+        self.holder(page).finish_load(&self, page, Err(error));
+        Ok(())
+    }
+}
+
+/// Applies the changes in `redo` that `copy` lacks. Returns false if one of them is missing.
+fn replay(apply: Apply, copy: &mut PageCopy, redo: &[u8]) -> bool {
+    let newer = entry::changes(redo).filter(|change| change.version > copy.version);
+    let mut changes: Vec<_> = newer.map(|change| (change.version, change.bytes)).collect();
+    // Each log's part is in order already, which the stable sort makes use of.
+    changes.sort_by_key(|&(version, _)| version);
+    for (version, change) in changes {
+        assert_ne!(version, copy.version, "page {} has two versions {version}", copy.page);
+        if version != copy.version.next() {
+            return false;
+        }
+        apply(&mut copy.body, change);
+        copy.version = version;
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn replayed(on_disk: u64, logged: &[u8]) -> Option<Vec<u8>> {
+        let mut redo = Vec::new();
+        for &version in logged {
+            entry::append_change(&mut redo, PageId(1), Version(version.into()), &[version]);
+        }
+        let push: Apply = |body, change| {
+            body[0] += 1;
+            body[usize::from(body[0])] = change[0];
+        };
+        let mut copy = PageCopy::new(PageId(1), Version(on_disk), &BLANK);
+        replay(push, &mut copy, &redo).then(|| copy.body[1..=usize::from(copy.body[0])].to_vec())
+    }
+
+    #[test]
+    fn logs_merge_by_version_and_a_gap_is_never_skipped() {
+        assert_eq!(replayed(2, &[5, 1, 3, 4]), Some(vec![3, 4, 5]));
+        assert_eq!(replayed(9, &[5, 1]), Some(vec![]));
+        assert_eq!(replayed(2, &[3, 5]), None);
+        assert_eq!(replayed(2, &[4]), None);
+    }
+}

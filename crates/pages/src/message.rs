@@ -1,0 +1,227 @@
+//! What instances say to each other. All of it travels on one ordered channel, which the protocols
+//! rely on; only the redo found by recovery takes another.
+
+use conclave_mesh::{Channel, Mesh};
+use conclave_redo::LogSpan;
+use conclave_types::{Epoch, Member, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{Progress, Round, Usage};
+use crate::clock::Clock;
+use crate::page::{Age, Body, Mode, PageId, Version};
+use crate::roster::{Roster, Share};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub generation: Epoch,
+    pub clock: u64,
+    pub message: Message,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    ToDirectory(PageId, ToDirectory),
+    ToHolder(PageId, ToHolder),
+    ToShare(Share, ToShare),
+    /// The answer to a [`ToDirectory::Borrow`] with this ticket.
+    ToBorrower(u64, Loan),
+    ToMember(ToMember),
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToDirectory {
+    /// `holds` says whether the sender has the page already, under a weaker lock.
+    Request {
+        mode: Mode,
+        age: Age,
+        holds: bool,
+    },
+    /// An older claim has come to wait for the sender's request.
+    Urge(Age),
+    /// The page that was recalled for the sender has arrived.
+    Received,
+    /// The answer to a recall that sent the page to nobody: the sender does not hold it now.
+    Dropped,
+    /// The sender has evicted the page, which it had no duty to write.
+    Evicted,
+    Borrow {
+        ticket: u64,
+    },
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToHolder {
+    /// The exclusive lock, on the page as it is on disk.
+    GrantFromDisk,
+    /// The exclusive lock, on the page that the receiver has.
+    Upgrade,
+    /// The lock and the page, whose image follows. With an exclusive lock goes the duty to write.
+    Transfer {
+        mode: Mode,
+        version: Version,
+        dirty_since: Option<Round>,
+    },
+    Recall(Demand, Age),
+    /// An older claim has come to wait for the recall.
+    Urge(Age),
+    Lend {
+        ticket: u64,
+        borrower: NodeId,
+    },
+}
+
+/// What a recall asks of a holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Demand {
+    Drop,
+    Send(NodeId, Mode),
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToShare {
+    /// From the share's last director: a page that nobody owns is on disk, unless it is listed.
+    Vouch {
+        suspects: Vec<PageId>,
+    },
+    Holdings(Vec<Holding>),
+    /// From the director's own instance: it has the redo of these lost pages, and now owns them. The
+    /// share's other suspects are on disk.
+    Recovered(Vec<PageId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub page: PageId,
+    pub is_owner: bool,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Loan {
+    /// The page's image follows.
+    Copy(Version),
+    OnDisk,
+    /// The page is on the move, or being recovered.
+    Refused,
+}
+
+/// Some or all of the pages of one share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Selection {
+    Pages(Vec<PageId>),
+    Everything,
+}
+
+/// The steps of a generation, in their order.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToMember {
+    /// Asks for the receiver's holdings among these pages.
+    Query(Share, Selection),
+    /// The sender will send nothing more of an earlier generation, and has no more queries.
+    Begun,
+    /// The sender has answered every query. This much of its log may be needed by recovery.
+    Answered(LogSpan),
+    /// Asks, in a numbered pass over the logs, for the redo of these pages.
+    Want(u32, Share, Selection),
+    /// The sender wants no more in this pass.
+    Asked { pass: u32, needs_another: bool },
+    /// All that the sender found in its part of this pass has been delivered.
+    Scanned { pass: u32 },
+    /// To the coordinator, once the sender has rebuilt all its lost pages.
+    Usage(Usage),
+    /// From the coordinator: this round has begun, and this much of it should be done by now.
+    Pace(Round, Progress),
+    /// The sender will send no more pages that were dirty before this round.
+    Closing(Round),
+    /// To the coordinator: the sender has no such pages left.
+    Written(Round),
+    /// From the coordinator: nobody has, so redo from before the round can go.
+    Cut(Round),
+}
+
+/// Sends messages, each with its generation and the clock.
+pub(crate) struct Post {
+    pub mesh: Mesh,
+    pub clock: Clock,
+}
+
+impl Post {
+    pub fn send(&self, roster: &Roster, to: NodeId, message: Message) {
+        self.send_to(roster.generation, roster.member(to), message, None);
+    }
+
+    pub fn send_to_directory(&self, roster: &Roster, page: PageId, message: ToDirectory) {
+        let director = roster.director(Share::of(page)).expect("the instance has joined");
+        self.send(roster, director, Message::ToDirectory(page, message));
+    }
+
+    pub fn broadcast(&self, roster: &Roster, message: Message) {
+        let envelope = codec::encode(&self.envelope(roster.generation, message));
+        for &member in &roster.members {
+            self.mesh.send(member, Channel::Pages, |buffer| buffer.extend_from_slice(&envelope));
+        }
+    }
+
+    pub fn send_to(&self, generation: Epoch, to: Member, message: Message, image: Option<&Body>) {
+        let envelope = self.envelope(generation, message);
+        self.mesh.send(to, Channel::Pages, |buffer| {
+            codec::encode_into(&envelope, buffer);
+            if let Some(body) = image {
+                append_image(buffer, body);
+            }
+        });
+    }
+
+    fn envelope(&self, generation: Epoch, message: Message) -> Envelope {
+        Envelope { generation, clock: self.clock.now(), message }
+    }
+}
+
+const LINE_SIZE: usize = 64;
+
+/// An image is a mask of the body's lines that are not all zeros, and then those lines.
+fn append_image(buffer: &mut Vec<u8>, body: &Body) {
+    let mask_at = buffer.len();
+    let mut mask = 0u64;
+    buffer.reserve(size_of::<u64>() + body.len());
+    buffer.extend(mask.to_le_bytes());
+    for (index, line) in body.chunks(LINE_SIZE).enumerate() {
+        if line.iter().fold(0, |all, byte| all | byte) != 0 {
+            mask |= 1 << index;
+            buffer.extend_from_slice(line);
+        }
+    }
+    buffer[mask_at..][..size_of::<u64>()].copy_from_slice(&mask.to_le_bytes());
+}
+
+pub(crate) fn unpack_image(image: &[u8], body: &mut Body) {
+    let (mask, mut lines) = image.split_first_chunk().expect("an image begins with its mask");
+    let mask = u64::from_le_bytes(*mask);
+    for (index, line) in body.chunks_mut(LINE_SIZE).enumerate() {
+        if mask & (1 << index) == 0 {
+            line.fill(0);
+        } else {
+            line.copy_from_slice(lines.split_off(..line.len()).expect("an image has its lines"));
+        }
+    }
+    assert!(lines.is_empty(), "an image ends with its last line");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::page::{BLANK, BODY_SIZE};
+
+    #[test]
+    fn an_image_leaves_out_zeros_and_loses_nothing() {
+        for offset in [0, 63, 64, 2000, BODY_SIZE - 1] {
+            let mut body = BLANK;
+            body[offset] = 1;
+            let mut image = Vec::new();
+            append_image(&mut image, &body);
+            assert!(image.len() <= 8 + LINE_SIZE);
+            let mut unpacked = [0xAA; BODY_SIZE];
+            unpack_image(&image, &mut unpacked);
+            assert_eq!(unpacked, body);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Who is in the cluster, and who directs the locks of which pages.
+
+use conclave_cluster::View;
+use conclave_types::{Epoch, Member, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::page::PageId;
+
+/// The directory is divided into this many shares.
+pub(crate) const SHARE_COUNT: usize = 1024;
+
+/// Neighbouring pages fall in one share, so that recovery can read them together.
+pub(crate) const RUN_PAGES: u64 = 16;
+
+/// One part of the lock directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Share(pub u16);
+
+impl Share {
+    pub fn of(page: PageId) -> Self {
+        Self((scramble(page.0 / RUN_PAGES) % SHARE_COUNT as u64) as u16)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..SHARE_COUNT as u16).map(Self)
+    }
+
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// The SplitMix64 finaliser. Every member must compute the same, whatever its build.
+fn scramble(mut value: u64) -> u64 {
+    value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    value ^ (value >> 31)
+}
+
+/// The highest node number that can hold pages.
+pub const NODE_MAX: u16 = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct NodeSet(u64);
+
+impl NodeSet {
+    pub fn of(node: NodeId) -> Self {
+        Self(1 << (node.0 - 1))
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn contains(self, node: NodeId) -> bool {
+        self.0 & Self::of(node).0 != 0
+    }
+
+    pub fn insert(&mut self, node: NodeId) {
+        self.0 |= Self::of(node).0;
+    }
+
+    #[must_use]
+    pub fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
+    pub fn first(self) -> Option<NodeId> {
+        (!self.is_empty()).then(|| NodeId(self.0.trailing_zeros() as u16 + 1))
+    }
+
+    pub fn iter(mut self) -> impl Iterator<Item = NodeId> {
+        std::iter::from_fn(move || {
+            self.first().inspect(|&node| self = self.without(Self::of(node)))
+        })
+    }
+}
+
+impl FromIterator<NodeId> for NodeSet {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
+        Self(nodes.into_iter().fold(0, |all, node| all | Self::of(node).0))
+    }
+}
+
+/// The members during one *generation*: the time from one change of membership to the next.
+#[derive(Debug, Default)]
+pub(crate) struct Roster {
+    /// The epoch at which the generation began.
+    pub generation: Epoch,
+    /// In order of node.
+    pub members: Vec<Member>,
+    directors: Vec<NodeId>,
+}
+
+impl Roster {
+    pub fn of(view: &View) -> Self {
+        Self::new(view.members_since, view.members.iter().copied().collect())
+    }
+
+    /// Each share goes to the node that scores highest on it, so a change of membership moves only
+    /// the shares of the nodes that came or went.
+    pub fn new(generation: Epoch, mut members: Vec<Member>) -> Self {
+        members.sort_unstable();
+        assert!(members.iter().all(|member| (1..=NODE_MAX).contains(&member.node.0)));
+        let director = |share: Share| {
+            let score = |node: &NodeId| scramble(u64::from(share.0) << 16 | u64::from(node.0));
+            members.iter().map(|member| member.node).max_by_key(score).expect("a member")
+        };
+        Self { generation, directors: Share::all().map(director).collect(), members }
+    }
+
+    /// The node that keeps `share` of the directory. Only the empty roster has none.
+    pub fn director(&self, share: Share) -> Option<NodeId> {
+        self.directors.get(share.index()).copied()
+    }
+
+    pub fn member(&self, node: NodeId) -> Member {
+        *self.members.iter().find(|member| member.node == node).expect("the node is a member")
+    }
+
+    pub fn contains(&self, member: Member) -> bool {
+        self.members.contains(&member)
+    }
+
+    pub fn nodes(&self) -> NodeSet {
+        self.members.iter().map(|member| member.node).collect()
+    }
+
+    /// The member that leads checkpoint rounds.
+    pub fn coordinator(&self) -> NodeId {
+        self.members[0].node
+    }
+
+    /// The nodes whose life in this roster has ended by `next`, even if they have begun another.
+    pub fn departed_by(&self, next: &Self) -> NodeSet {
+        let departed = self.members.iter().filter(|&&member| !next.contains(member));
+        departed.map(|member| member.node).collect()
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use conclave_types::Incarnation;
+
+    use super::*;
+
+    pub fn roster(generation: u64, nodes: &[u16]) -> Roster {
+        let member = |&node| Member { node: NodeId(node), incarnation: Incarnation(1) };
+        Roster::new(Epoch(generation), nodes.iter().map(member).collect())
+    }
+
+    #[test]
+    fn only_the_shares_of_a_departed_node_move() {
+        let before = roster(1, &[1, 2, 3, 4, 5, 6, 7, 64]);
+        let after = roster(2, &[1, 2, 4, 5, 6, 7, 64]);
+        assert_eq!(before.departed_by(&after).iter().collect::<Vec<_>>(), [NodeId(3)]);
+        for share in Share::all() {
+            let moved = before.director(share) != after.director(share);
+            assert_eq!(moved, before.director(share) == Some(NodeId(3)));
+        }
+    }
+
+    #[test]
+    fn shares_are_spread_evenly() {
+        let roster = roster(1, &[1, 2, 3, 4, 5, 6, 7, 8]);
+        for node in roster.nodes().iter() {
+            let count = Share::all().filter(|&share| roster.director(share) == Some(node)).count();
+            assert!((96..=160).contains(&count), "node {node} has {count} shares");
+        }
+    }
+}

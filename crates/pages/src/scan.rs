@@ -1,0 +1,202 @@
+//! One instance's part in a pass over the logs.
+
+use std::sync::Arc;
+
+use conclave_mesh::Channel;
+use conclave_redo::{Chunk, LogSpan, Records};
+use conclave_types::{Epoch, NodeId, codec};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::message::{Selection, ToMember};
+use crate::page::PageId;
+use crate::roster::{Roster, SHARE_COUNT, Share};
+use crate::{Error, Instance, entry};
+
+/// Chunks in progress at once: enough to overlap reading, sorting and sending.
+const WORKERS_MIN: usize = 4;
+const WORKERS_MAX: usize = 8;
+
+/// The pages whose changes are wanted, and perhaps a few more.
+struct Filter {
+    shares: Vec<Wish>,
+    /// A bit for each named page. Ids are dense, so their low bits are hash enough.
+    named: Vec<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Wish {
+    Nothing,
+    Named,
+    Everything,
+}
+
+impl Filter {
+    fn new(wanted: Vec<(Share, Selection)>) -> Self {
+        let count = |(_, selection): &(Share, Selection)| match selection {
+            Selection::Pages(pages) => pages.len(),
+            Selection::Everything => 0,
+        };
+        let words = (wanted.iter().map(count).sum::<usize>() / 2).next_power_of_two();
+        let mut filter = Self { shares: vec![Wish::Nothing; SHARE_COUNT], named: vec![0; words] };
+        for (share, selection) in wanted {
+            filter.shares[share.index()] = match selection {
+                Selection::Everything => Wish::Everything,
+                Selection::Pages(pages) => {
+                    for page in pages {
+                        let (word, bit) = filter.bit_of(page);
+                        filter.named[word] |= bit;
+                    }
+                    Wish::Named
+                }
+            };
+        }
+        filter
+    }
+
+    fn bit_of(&self, page: PageId) -> (usize, u64) {
+        ((page.0 / 64) as usize & (self.named.len() - 1), 1 << (page.0 % 64))
+    }
+
+    fn wants(&self, share: Share, page: PageId) -> bool {
+        match self.shares[share.index()] {
+            Wish::Nothing => false,
+            Wish::Everything => true,
+            Wish::Named => {
+                let (word, bit) = self.bit_of(page);
+                self.named[word] & bit != 0
+            }
+        }
+    }
+}
+
+struct Scan {
+    instance: Arc<Instance>,
+    roster: Arc<Roster>,
+    pass: u32,
+    filter: Filter,
+    chunks: Mutex<Vec<Chunk>>,
+}
+
+/// Entries that have yet to be sent, by share.
+struct Findings {
+    shares: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Scan {
+    async fn work(self: Arc<Self>) -> Result<(), Error> {
+        let limit = self.instance.settings.scan_chunk_bytes;
+        let mut findings = Findings { shares: vec![Vec::new(); SHARE_COUNT], bytes: 0 };
+        loop {
+            let Some(chunk) = self.chunks.lock().pop() else { break };
+            let Some(records) = self.read(chunk).await? else { continue };
+            self.instance.counters.scanned_bytes.add(records.buffer().len());
+            for (_, record) in records.iter() {
+                for change in entry::changes(record) {
+                    let share = Share::of(change.page);
+                    if self.filter.wants(share, change.page) {
+                        findings.shares[share.index()].extend_from_slice(change.encoded);
+                        findings.bytes += change.encoded.len();
+                        if findings.bytes >= limit {
+                            self.deliver(&mut findings).await;
+                        }
+                    }
+                }
+            }
+        }
+        self.deliver(&mut findings).await;
+        Ok(())
+    }
+
+    async fn read(&self, chunk: Chunk) -> Result<Option<Records>, Error> {
+        let attempt = || async {
+            match self.instance.redo.read(chunk).await {
+                // An earlier generation's checkpoint has just retired the whole log.
+                Err(conclave_redo::Error::Cut) if !self.roster.contains(chunk.member()) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        self.instance.persist(attempt).await
+    }
+
+    /// A delivery is the generation and the pass, and then pairs of a share and a run of entries.
+    async fn deliver(&self, findings: &mut Findings) {
+        let deliver_to = |node: NodeId| {
+            let mut message = codec::encode(&(self.roster.generation, self.pass));
+            let header_length = message.len();
+            for share in Share::all().filter(|&share| self.roster.director(share) == Some(node)) {
+                let entries = &mut findings.shares[share.index()];
+                if !entries.is_empty() {
+                    entry::append_number(&mut message, share.0.into());
+                    entry::append_bytes(&mut message, entries);
+                    entries.clear();
+                }
+            }
+            let (mesh, to) = (&self.instance.post.mesh, self.roster.member(node));
+            (message.len() > header_length).then(|| mesh.call(to, Channel::Recovery, &message))
+        };
+        let calls: Vec<_> = self.roster.nodes().iter().filter_map(deliver_to).collect();
+        findings.bytes = 0;
+        if try_join_all(calls).await.is_err() {
+            // A member has gone, so a new generation is about to cancel this pass.
+            std::future::pending::<()>().await;
+        }
+    }
+}
+
+impl Instance {
+    pub(crate) fn scan_workers(&self) -> usize {
+        self.runtime.parallelism().clamp(WORKERS_MIN, WORKERS_MAX)
+    }
+
+    /// Returns once every member has read its part of `logs`, and delivered what is `wanted`.
+    pub(crate) async fn scan(
+        self: &Arc<Self>,
+        roster: &Arc<Roster>,
+        pass: u32,
+        wanted: Vec<(Share, Selection)>,
+        logs: &[LogSpan],
+    ) -> Result<(), Error> {
+        // Each log is dealt out by itself, since members may differ on whether one is retired.
+        let reader = |log: &LogSpan, index: usize| {
+            roster.members[(index + usize::from(log.member.node.0)) % roster.members.len()]
+        };
+        let mut chunks = Vec::new();
+        for log in logs {
+            let all = log.chunks(self.settings.scan_chunk_bytes).enumerate();
+            let mine = all.filter(|&(index, _)| reader(log, index) == self.me);
+            chunks.extend(mine.map(|(_, chunk)| chunk));
+        }
+        chunks.reverse();
+
+        let (instance, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
+        let scan = Arc::new(Scan { instance, roster: roster.clone(), pass, filter, chunks });
+        let start = |_| self.runtime.spawn_owned(scan.clone().work());
+        let workers: Vec<_> = (0..self.scan_workers()).map(start).collect();
+        for worker in workers {
+            worker.await.map_err(|_| Error::Evicted)??;
+        }
+
+        self.tell_all(roster, ToMember::Scanned { pass });
+        let everyone = roster.nodes();
+        self.await_inbox(|inbox| inbox.passes[&pass].scanned == everyone).await;
+        Ok(())
+    }
+
+    pub(crate) fn receive_findings(&self, message: &[u8]) {
+        let ((generation, pass), mut rest): ((Epoch, u32), _) =
+            codec::decode_prefix(message).expect("members speak one version of the protocol");
+        let mut runs = Vec::new();
+        while !rest.is_empty() {
+            let share = Share(entry::take_number(&mut rest) as u16);
+            runs.push((share, entry::take_bytes(&mut rest).to_vec()));
+        }
+        self.inbox.update(|inbox| {
+            if inbox.generation == generation {
+                let found = &mut inbox.pass(pass).found;
+                runs.into_iter().for_each(|(share, run)| found.entry(share).or_default().push(run));
+            }
+        });
+    }
+}

@@ -1,0 +1,82 @@
+//! Sizes and timeouts. None of them matters for safety.
+
+use std::time::Duration;
+
+use conclave_types::BLOCK_SIZE;
+
+const MIB: u64 = 1 << 20;
+
+/// A frame, its entries in the tables, and its share of the lock directory.
+const BYTES_PER_FRAME: u64 = BLOCK_SIZE as u64 + 256;
+const FRAME_COUNT_MIN: u64 = 16;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Memory for cached pages and all that describes them.
+    pub cache_bytes: u64,
+    pub redo: conclave_redo::Settings,
+
+    /// How long a claim that has all its pages may hold up an older one.
+    pub turn: Duration,
+    /// How long a claim keeps pages from younger ones, while it waits for others or works. It
+    /// doubles each time that it runs out.
+    pub patience: Duration,
+    /// How long a request may be blocked before it fails.
+    pub blocked_limit: Duration,
+
+    /// The most redo that the cluster aims to keep, and so that a recovery has to read.
+    pub redo_target_bytes: u64,
+    /// The longest that redo waits for a checkpoint round to begin.
+    pub checkpoint_interval: Duration,
+    /// The longest that a round spreads its writes.
+    pub checkpoint_duration: Duration,
+    /// How often members report their logs' sizes, and are told how far to have written.
+    pub checkpoint_tick: Duration,
+    /// Pages that are written and flushed together. They cannot leave the instance meanwhile.
+    pub write_batch_pages: usize,
+    /// Such batches in flight, for a checkpoint and again for eviction.
+    pub write_batches: usize,
+
+    /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
+    pub recovery_bytes: u64,
+    /// How much of a log recovery reads at once.
+    pub scan_chunk_bytes: usize,
+    /// Lost pages that are rebuilt at once without having been asked for.
+    pub sweep_pages: usize,
+    /// The most by which the data file grows beyond what is needed.
+    pub growth_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 1024 * MIB,
+            redo: conclave_redo::Settings::default(),
+            turn: Duration::from_millis(4),
+            patience: Duration::from_millis(40),
+            blocked_limit: Duration::from_secs(10),
+            redo_target_bytes: 1024 * MIB,
+            checkpoint_interval: Duration::from_secs(300),
+            checkpoint_duration: Duration::from_secs(30),
+            checkpoint_tick: Duration::from_millis(25),
+            write_batch_pages: 256,
+            write_batches: 4,
+            recovery_bytes: 320 * MIB,
+            scan_chunk_bytes: 2 << 20,
+            sweep_pages: 1024,
+            growth_bytes: 256 * MIB,
+        }
+    }
+}
+
+impl Settings {
+    /// The `cache_bytes` that gives room for `pages` pages.
+    pub const fn cache_bytes_for(pages: u64) -> u64 {
+        pages * BYTES_PER_FRAME
+    }
+
+    pub(crate) fn frame_count(&self) -> u32 {
+        let count = (self.cache_bytes / BYTES_PER_FRAME).max(FRAME_COUNT_MIN);
+        count.try_into().unwrap_or(u32::MAX)
+    }
+}

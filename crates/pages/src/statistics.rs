@@ -1,0 +1,71 @@
+//! Counts for operators and benchmarks.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::Pages;
+
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Ordering::Relaxed);
+    }
+}
+
+macro_rules! counters {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $(pub $name: Counter,)*
+        }
+
+        /// What one incarnation has done so far, and its present state.
+        #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+        pub struct Statistics {
+            /// Pages that the cache has room for.
+            pub cache_capacity: u64,
+            pub cached_pages: u64,
+            /// Bytes of this instance's log that are not yet covered by a checkpoint.
+            pub redo_bytes: u64,
+            $($(#[$attribute])* pub $name: u64,)*
+        }
+
+        impl Pages {
+            pub fn statistics(&self) -> Statistics {
+                let cache = &self.0.cache;
+                Statistics {
+                    cache_capacity: cache.capacity() as u64,
+                    cached_pages: (cache.capacity() - cache.free_count()) as u64,
+                    redo_bytes: self.0.redo.usage().used,
+                    $($name: self.0.counters.$name.0.load(Ordering::Relaxed),)*
+                }
+            }
+        }
+    };
+}
+
+counters! {
+    /// Locks asked of the directory: the misses.
+    lock_requests,
+    /// Pages received from another cache.
+    transfers_in,
+    /// Pages sent to another cache.
+    transfers_out,
+    /// Copies borrowed from another cache or from disk.
+    borrowed_pages,
+    pages_read,
+    pages_written,
+    /// Writes to the data file, each of one or more neighbouring pages.
+    disk_writes,
+    evicted_pages,
+    /// Pages with a damaged copy that was replaced from its mirror.
+    repaired_pages,
+    /// Lost pages that were rebuilt from the logs.
+    rebuilt_pages,
+    /// Bytes of logs read for recovery.
+    scanned_bytes,
+    /// Checkpoint rounds completed.
+    checkpoints,
+}

@@ -1,0 +1,213 @@
+//! Clusters with a page cache in the simulator, for the tests of this layer and those above it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::Membership;
+pub use conclave_cluster::testing::{Cluster, Life, PATIENCE, Shape};
+use conclave_redo::LogPosition;
+use conclave_runtime::Runtime;
+use conclave_simulator::World;
+use conclave_storage::DiskGroup;
+use conclave_types::{Epoch, HashMap, Member};
+
+use crate::{Apply, Error, Event, Mode, Observation, PageId, Pages, Settings, Version};
+
+const KIB: u64 = 1 << 10;
+
+/// The settings of the layers from storage up to this one.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub storage: conclave_storage::Settings,
+    pub pages: Settings,
+}
+
+impl Setup {
+    /// Sizes that suit the simulator: a cache of `cache_pages` pages, and logs of 4 MiB.
+    pub fn small(cache_pages: u64) -> Self {
+        let storage = conclave_storage::Settings {
+            extent_size: 256 * KIB,
+            metadata_size_max: 4096 * KIB,
+            checkpoint_after_bytes: 64 * KIB,
+            ..Default::default()
+        };
+        let pages = Settings {
+            cache_bytes: Settings::cache_bytes_for(cache_pages),
+            redo: conclave_redo::Settings { capacity_bytes: 4096 * KIB, ..Default::default() },
+            checkpoint_duration: Duration::from_secs(2),
+            scan_chunk_bytes: 128 << 10,
+            growth_bytes: 1024 * KIB,
+            ..Settings::default()
+        };
+        Self { storage, pages }
+    }
+
+    /// As [`Setup::small`], with the timings, batch sizes and checkpoint policy drawn from the seed.
+    pub fn varied(world: &World, cache_pages: u64) -> Self {
+        let millis = |choices: &[u64]| Duration::from_millis(*world.choose(choices));
+        let small = Self::small(cache_pages);
+        let pages = Settings {
+            turn: millis(&[0, 4, 20]),
+            patience: millis(&[2, 40, 200]),
+            redo_target_bytes: *world.choose(&[64, 1024, 16_384]) * KIB,
+            checkpoint_interval: millis(&[100, 2000, 300_000]),
+            checkpoint_duration: millis(&[1, 300, 5000]),
+            checkpoint_tick: millis(&[10, 50]),
+            write_batch_pages: *world.choose(&[1, 8, 256]),
+            write_batches: *world.choose(&[1, 4]),
+            recovery_bytes: *world.choose(&[256, 16_384]) * KIB,
+            scan_chunk_bytes: *world.choose(&[8 << 10, 128 << 10]),
+            sweep_pages: *world.choose(&[1, 1024]),
+            ..small.pages
+        };
+        Self { pages, ..small }
+    }
+
+    /// Lays out the disk group and the data file, through the formatter's membership.
+    pub async fn format(&self, runtime: &Runtime, membership: &Membership) {
+        let group = conclave_storage::format(runtime, membership, self.storage.clone()).await;
+        crate::format(&group.expect("blank disks")).await.expect("an empty disk group");
+    }
+
+    pub async fn open(
+        &self,
+        runtime: &Runtime,
+        membership: &Membership,
+        apply: Apply,
+    ) -> Result<Pages, Error> {
+        let group = DiskGroup::open(runtime, membership, self.storage.clone()).await?;
+        Pages::open(runtime, membership, &group, self.pages.clone(), apply).await
+    }
+}
+
+/// Starts a cluster whose nodes open their pages, with this layer's checkers watching.
+pub async fn start(world: &World, shape: Shape, setup: Setup, apply: Apply) -> Cluster<Pages> {
+    start_with(world, shape, setup, apply, |pages| std::future::ready(Ok::<_, Error>(pages))).await
+}
+
+/// As [`start`], but each incarnation goes on to `open` the layers above. That may fail only because
+/// the node was evicted meanwhile.
+pub async fn start_with<T, E, Opening>(
+    world: &World,
+    shape: Shape,
+    setup: Setup,
+    apply: Apply,
+    open: impl Fn(Pages) -> Opening + Send + Sync + 'static,
+) -> Cluster<T>
+where
+    T: Clone + Send + 'static,
+    E: std::fmt::Display,
+    Opening: Future<Output = Result<T, E>> + Send,
+{
+    let mut checker = Checker::default();
+    world.observe(move |_, Observation { member, event }| checker.check(*member, event));
+    let (its_setup, open) = (setup.clone(), Arc::new(open));
+    let format = |runtime, membership| async move { its_setup.format(&runtime, &membership).await };
+    let open = move |runtime: Runtime, membership: Membership| {
+        let (setup, open) = (setup.clone(), open.clone());
+        async move {
+            let pages = setup.open(&runtime, &membership, apply).await;
+            let pages = pages.map_err(|error| error.to_string())?;
+            open(pages).await.map_err(|error| error.to_string())
+        }
+    };
+    Cluster::start(world, shape, format, open).await
+}
+
+/// The crate's first three invariants, watched from outside.
+#[derive(Default)]
+struct Checker {
+    newest: (Epoch, Vec<Member>),
+    generations: HashMap<Member, Epoch>,
+    pages: HashMap<PageId, PageState>,
+}
+
+#[derive(Default)]
+struct PageState {
+    access: BTreeMap<Member, Mode>,
+    /// Each member's changes that are not known to be durable, oldest first.
+    changes: BTreeMap<Member, Vec<(Version, LogPosition)>>,
+    /// The newest version that has left an instance.
+    published: Version,
+    writer: Option<Member>,
+}
+
+impl Checker {
+    /// An evicted instance may do as it likes with its own memory.
+    fn is_evicted(&self, member: Member) -> bool {
+        self.generations[&member] < self.newest.0 && !self.newest.1.contains(&member)
+    }
+
+    fn check(&mut self, member: Member, event: &Event) {
+        let page = match *event {
+            Event::Adopted { generation, ref members } => {
+                self.generations.insert(member, generation);
+                self.newest = self.newest.clone().max((generation, members.clone()));
+                return;
+            }
+            _ if self.is_evicted(member) => return,
+            Event::Access { page, .. }
+            | Event::Changed { page, .. }
+            | Event::Left { page, .. }
+            | Event::Writing { page, .. } => page,
+        };
+        let mut state = self.pages.remove(&page).unwrap_or_default();
+        state.access.retain(|&holder, _| !self.is_evicted(holder));
+        state.writer.take_if(|writer| self.is_evicted(*writer));
+        state.check(member, page, event);
+        self.pages.insert(page, state);
+    }
+}
+
+impl PageState {
+    fn check(&mut self, member: Member, page: PageId, event: &Event) {
+        match *event {
+            Event::Adopted { .. } => {}
+            Event::Access { access: None, .. } => drop(self.access.remove(&member)),
+            Event::Access { access: Some(mode), version, .. } => {
+                self.access.insert(member, mode);
+                let is_exclusive = self.access.values().any(|&mode| mode == Mode::Exclusive);
+                assert!(
+                    !is_exclusive || self.access.len() == 1,
+                    "page {page} has an exclusive holder and others: {:?}",
+                    self.access
+                );
+                let published = self.published;
+                assert!(
+                    version >= published,
+                    "{member} has page {page} stale: {version} < {published}"
+                );
+                assert!(
+                    mode == Mode::Shared || self.writer.is_none_or(|writer| writer == member),
+                    "page {page} changed owners while it was being written"
+                );
+            }
+            Event::Changed { version, position, .. } => {
+                assert_eq!(
+                    self.access.get(&member),
+                    Some(&Mode::Exclusive),
+                    "page {page} is not locked"
+                );
+                self.changes.entry(member).or_default().push((version, position));
+            }
+            Event::Left { version, durable, .. } => {
+                let changes = self.changes.entry(member).or_default();
+                changes.retain(|&(_, position)| position > durable);
+                assert!(
+                    changes.first().is_none_or(|&(changed, _)| changed > version),
+                    "version {version} of page {page} left {member} ahead of its redo"
+                );
+                self.published = self.published.max(version);
+            }
+            Event::Writing { is_in_flight: false, .. } => self.writer = None,
+            Event::Writing { is_in_flight: true, .. } => {
+                assert_eq!(
+                    self.writer.replace(member),
+                    None,
+                    "page {page} has two writes in flight"
+                );
+            }
+        }
+    }
+}

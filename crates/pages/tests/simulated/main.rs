@@ -1,0 +1,7 @@
+//! The page cache on whole simulated clusters.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod faults;
+mod rig;
+mod scenarios;

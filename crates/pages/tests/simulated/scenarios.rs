@@ -1,0 +1,1 @@
+//! One promise at a time.
