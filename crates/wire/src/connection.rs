@@ -1,0 +1,142 @@
+//! One client, from its login to its last message.
+
+use conclave_runtime::{Runtime, Stream};
+use conclave_sql::{Engine, Request, Session};
+use conclave_value::{SqlError, SqlState};
+use futures::FutureExt;
+
+use crate::decode::{self, Next};
+use crate::login::log_in;
+use crate::server::Registration;
+use crate::socket::{End, HEADER_BYTES, Message, Socket};
+
+/// The room for requests that an idle connection keeps.
+const BATCH_REQUESTS_IDLE: usize = 32;
+/// Bounds a batch of tiny messages, whose requests are much larger than their bytes.
+const BATCH_REQUESTS_MAX: usize = 8192;
+
+pub(crate) async fn serve(
+    runtime: Runtime,
+    mut registration: Registration,
+    stream: Stream,
+    peer: String,
+) {
+    let (dismissed, limit) =
+        (registration.signal.clone(), registration.shared.settings.login_timeout);
+    // Boxed, or every connection would keep the room that a TLS handshake needs.
+    let login = Box::pin(log_in(&runtime, &mut registration, stream));
+    let outcome = tokio::select! {
+        biased;
+        outcome = runtime.timeout(limit, login) => outcome.unwrap_or(Err(End::Closed)),
+        () = dismissed.notified() => Err(End::Closed),
+    };
+    let end = match outcome {
+        Ok((socket, session)) => {
+            let engine = registration.shared.engine();
+            Connection { runtime, registration, socket, session, engine, batch: Vec::new() }
+                .converse()
+                .await
+        }
+        Err(end) => end,
+    };
+    if let End::Fatal(error) = end {
+        tracing::debug!(peer, %error, "closed a client's connection");
+    }
+}
+
+struct Connection {
+    runtime: Runtime,
+    registration: Registration,
+    socket: Socket,
+    session: Session,
+    engine: Option<Engine>,
+    batch: Vec<Request>,
+}
+
+impl Connection {
+    async fn converse(mut self) -> End {
+        let end = self.answer_batches().await.err().unwrap_or(End::Closed);
+        // The transaction ends first: the client may be slow to take the news.
+        drop((self.session, self.engine));
+        Box::pin(self.socket.close(&end)).await;
+        end
+    }
+
+    async fn answer_batches(&mut self) -> Result<(), End> {
+        let mut next = Next::Gather;
+        while next != Next::RunAndClose {
+            self.write_out().await?;
+            self.socket.release();
+            self.batch.shrink_to(BATCH_REQUESTS_IDLE);
+            next = self.gather().await?;
+            if !self.batch.is_empty() {
+                self.session.run(self.engine.as_ref(), &mut self.batch, &mut self.socket).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_out(&mut self) -> Result<(), End> {
+        loop {
+            tokio::select! {
+                biased;
+                written = self.socket.write_out() => return Ok(written?),
+                () = self.registration.signal.notified() => self.change_engine(),
+            }
+        }
+    }
+
+    /// Reads messages until the client waits for answers, or the batch is full.
+    async fn gather(&mut self) -> Result<Next, End> {
+        let mut bytes = 0;
+        loop {
+            let Message { tag, body } = self.next_message().await?;
+            bytes += HEADER_BYTES + body.len();
+            let next = decode::add_to_batch(tag, body, &mut self.batch)?;
+            if next != Next::Gather
+                || bytes > self.registration.shared.settings.batch_bytes_max
+                || self.batch.len() >= BATCH_REQUESTS_MAX
+            {
+                return Ok(next);
+            }
+        }
+    }
+
+    async fn next_message(&mut self) -> Result<Message, End> {
+        let size_limit = self.registration.shared.settings.message_bytes_max;
+        // The rest of a pipeline has usually arrived with its first message.
+        if !self.batch.is_empty()
+            && let Some(message) = self.socket.message(size_limit).now_or_never()
+        {
+            return message;
+        }
+        loop {
+            let idle_limit = self.session.idle_limit();
+            let message = async {
+                let Some(limit) = idle_limit else { return self.socket.message(size_limit).await };
+                let idle = || {
+                    SqlError::new(
+                        SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                        "terminating connection due to idle-in-transaction timeout",
+                    )
+                };
+                self.runtime
+                    .timeout(limit, self.socket.message(size_limit))
+                    .await
+                    .map_err(|_| idle())?
+            };
+            tokio::select! {
+                biased;
+                () = self.registration.signal.notified() => self.change_engine(),
+                message = message => return message,
+            }
+        }
+    }
+
+    fn change_engine(&mut self) {
+        if self.engine.is_some() {
+            self.session.release_engine();
+        }
+        self.engine = self.registration.shared.engine();
+    }
+}

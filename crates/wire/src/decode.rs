@@ -1,0 +1,160 @@
+//! From the bodies of a client's messages to requests.
+
+use bytes::{Buf, Bytes};
+use conclave_sql::{Bind, CopyInput, Format, Formats, Request, Target};
+use conclave_value::{Result, SqlError, SqlState};
+
+pub(crate) fn violation(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::PROTOCOL_VIOLATION, message)
+}
+
+/// What is left to read of a message.
+pub(crate) struct Body(pub Bytes);
+
+impl Body {
+    pub fn take(&mut self, length: usize) -> Result<Bytes> {
+        if length <= self.0.len() { Ok(self.0.split_to(length)) } else { Err(too_short()) }
+    }
+
+    pub fn u16(&mut self) -> Result<u16> {
+        self.0.try_get_u16().map_err(|_| too_short())
+    }
+
+    pub fn u32(&mut self) -> Result<u32> {
+        self.0.try_get_u32().map_err(|_| too_short())
+    }
+
+    /// Up to the next zero byte.
+    pub fn string(&mut self) -> Result<Bytes> {
+        let length =
+            memchr::memchr(0, &self.0).ok_or_else(|| violation("invalid string in message"))?;
+        let string = self.0.split_to(length);
+        self.0.advance(1);
+        Ok(string)
+    }
+
+    fn value(&mut self) -> Result<Option<Bytes>> {
+        match self.u32()? {
+            u32::MAX => Ok(None),
+            length => self.take(length as usize).map(Some),
+        }
+    }
+
+    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let count = usize::from(self.u16()?);
+        let mut items = Vec::with_capacity(count.min(self.0.len()));
+        for _ in 0..count {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    fn formats(&mut self) -> Result<Formats> {
+        let count = self.u16()?;
+        let format = |_| match self.u16()? {
+            0 => Ok(Format::Text),
+            1 => Ok(Format::Binary),
+            code => Err(SqlError::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("unsupported format code: {code}"),
+            )),
+        };
+        (0..count).map(format).collect::<Result<_>>().map(Formats)
+    }
+
+    fn target(&mut self) -> Result<Target> {
+        match self.0.try_get_u8().map_err(|_| too_short())? {
+            b'S' => self.string().map(Target::Statement),
+            b'P' => self.string().map(Target::Portal),
+            other => Err(violation(format!("invalid message subtype {other}"))),
+        }
+    }
+
+    fn bind(&mut self) -> Result<Bind> {
+        Ok(Bind {
+            portal: self.string()?,
+            statement: self.string()?,
+            parameter_formats: self.formats()?,
+            parameters: self.list(Self::value)?,
+            result_formats: self.formats()?,
+        })
+    }
+
+    /// The request, or what is wrong with it. Its length was sound, so the connection can go on.
+    fn request(mut self, read: impl FnOnce(&mut Self) -> Result<Request>) -> Request {
+        match read(&mut self) {
+            Ok(request) if self.0.is_empty() => request,
+            Ok(_) => Request::Invalid(violation("invalid message format")),
+            Err(error) => Request::Invalid(error),
+        }
+    }
+}
+
+fn too_short() -> SqlError {
+    violation("insufficient data left in message")
+}
+
+/// What to do after a message has been added to a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Next {
+    Gather,
+    Run,
+    RunAndClose,
+}
+
+/// Fails only if the connection cannot go on.
+pub(crate) fn add_to_batch(tag: u8, body: Bytes, batch: &mut Vec<Request>) -> Result<Next> {
+    let body = Body(body);
+    let request = match tag {
+        b'Q' => body.request(|body| body.string().map(Request::Query)),
+        b'P' => body.request(|body| {
+            Ok(Request::Parse {
+                name: body.string()?,
+                text: body.string()?,
+                parameter_types: body.list(Body::u32)?,
+            })
+        }),
+        b'B' => body.request(|body| body.bind().map(Request::Bind)),
+        b'D' => body.request(|body| body.target().map(Request::Describe)),
+        b'E' => body.request(|body| {
+            Ok(Request::Execute {
+                portal: body.string()?,
+                row_limit: (body.u32()? as i32).max(0) as u32,
+            })
+        }),
+        b'C' => body.request(|body| body.target().map(Request::Close)),
+        b'S' => body.request(|_| Ok(Request::Sync)),
+        b'F' => Request::Invalid(SqlError::unsupported("the function call message")),
+        b'H' => return Ok(Next::Run),
+        b'X' => return Ok(Next::RunAndClose),
+        // The rest of a copy that has already failed.
+        b'd' | b'c' | b'f' => return Ok(Next::Gather),
+        _ => return Err(violation(format!("invalid frontend message type {tag}"))),
+    };
+    let (awaits_ready, is_invalid) =
+        (matches!(tag, b'Q' | b'S' | b'F'), matches!(request, Request::Invalid(_)));
+    batch.push(request);
+    if awaits_ready && is_invalid {
+        batch.push(Request::Sync);
+    }
+    Ok(if awaits_ready { Next::Run } else { Next::Gather })
+}
+
+/// `None` for the messages that a copy passes over.
+pub(crate) fn copy_input(tag: u8, body: Bytes) -> Option<CopyInput> {
+    Some(match tag {
+        b'd' => CopyInput::Data(body),
+        b'c' => CopyInput::Done,
+        b'f' => CopyInput::Failed(match Body(body).string() {
+            Ok(reason) => SqlError::new(
+                SqlState::QUERY_CANCELED,
+                format!("COPY from stdin failed: {}", String::from_utf8_lossy(&reason)),
+            ),
+            Err(error) => error,
+        }),
+        b'H' | b'S' => return None,
+        _ => CopyInput::Failed(violation(format!(
+            "unexpected message type {tag:#04X} during COPY from stdin"
+        ))),
+    })
+}

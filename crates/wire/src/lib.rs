@@ -1,0 +1,59 @@
+//! The PostgreSQL protocol, version 3.0: connections, logins and the framing of messages. What the
+//! messages mean is the business of [`conclave_sql::Session`].
+//!
+//! # Invariants
+//!
+//! 1. A session gets all the messages up to a `Sync` at once, unless the client asks for results
+//!    earlier or sends very many. A pipeline is therefore a whole transaction, which can be run
+//!    again unseen, and it costs one read and one write.
+//! 2. Nothing interrupts a session while it runs. A cancel request only raises a flag that the
+//!    session looks at, and a closed socket is noticed at the next read or write. No commit is
+//!    ever dropped halfway, short of the end of the process.
+//! 3. Until it has proved its password, a client can make us hold a few kilobytes for a few
+//!    seconds. Afterwards it can hold one batch; larger messages share one budget.
+//! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
+//!    and no idle connection keeps an evicted engine's memory alive.
+
+mod connection;
+mod decode;
+mod encode;
+mod login;
+mod scram;
+mod server;
+mod socket;
+mod tls;
+
+use std::time::Duration;
+
+pub use server::{Config, Server};
+pub use tls::{Tls, TlsError};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Of clients that have logged in. One more gets 53300.
+    pub connections_max: usize,
+    /// Of clients that have not yet. One more closes the oldest, so that idlers lock nobody out.
+    pub logins_max: usize,
+    pub login_timeout: Duration,
+    /// How long a client may take to read results, or to send the rest of a copy or a large message.
+    pub stall_timeout: Duration,
+    pub message_bytes_max: usize,
+    /// A pipeline longer than this is run in parts, as an interactive transaction.
+    pub batch_bytes_max: usize,
+    /// For all the messages above `batch_bytes_max` that are being received or run.
+    pub large_messages_bytes_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            connections_max: 10_000,
+            logins_max: 4096,
+            login_timeout: Duration::from_secs(30),
+            stall_timeout: Duration::from_secs(300),
+            message_bytes_max: 40 << 20,
+            batch_bytes_max: 128 << 10,
+            large_messages_bytes_max: 160 << 20,
+        }
+    }
+}

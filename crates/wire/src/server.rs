@@ -1,0 +1,183 @@
+//! The listener, and what all connections share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::{Listener, Runtime, Scope};
+use conclave_sql::{Canceller, Engine};
+use conclave_value::{SqlError, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::scram::Verifier;
+use crate::{Settings, Tls, connection};
+
+/// How long to wait after `accept` has failed, as it does when no file descriptor is left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Config {
+    /// `host:port`.
+    pub listen: String,
+    /// The user who may do anything. All others are roles in the catalog.
+    pub administrator: String,
+    pub password: String,
+    /// If given, clients must use TLS.
+    pub tls: Option<Tls>,
+    pub settings: Settings,
+}
+
+/// Serves clients until it is dropped.
+pub struct Server {
+    shared: Arc<Shared>,
+    address: String,
+    _scope: Scope,
+}
+
+pub(crate) struct Shared {
+    pub settings: Settings,
+    pub administrator: String,
+    pub verifier: Verifier,
+    pub tls: Option<Tls>,
+    /// In bytes.
+    pub large_messages: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    engine: Option<Engine>,
+    last_number: u64,
+    /// By number, and so from the oldest.
+    logins: BTreeMap<u64, Arc<Notify>>,
+    sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
+}
+
+/// What a client must quote to cancel a statement: PostgreSQL's process id and secret.
+pub(crate) type CancelKey = (u32, u32);
+
+impl Server {
+    /// Starts without an engine.
+    pub fn start(runtime: &Runtime, config: Config) -> io::Result<Self> {
+        let Config { listen, administrator, password, tls, settings } = config;
+        assert!(settings.message_bytes_max <= settings.large_messages_bytes_max);
+        let scope = runtime.scope();
+        let runtime = scope.runtime().clone();
+        let listener = runtime.listen(&listen)?;
+        let address = listener.address().to_owned();
+        let shared = Arc::new(Shared {
+            large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
+            verifier: Verifier::new(&password, &runtime),
+            state: Mutex::default(),
+            settings,
+            administrator,
+            tls,
+        });
+        runtime.spawn(accept(runtime.clone(), listener, shared.clone()));
+        Ok(Self { shared, address, _scope: scope })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Gives all connections a new incarnation's engine, or takes an evicted one away.
+    pub fn set_engine(&self, engine: Option<Engine>) {
+        let mut state = self.shared.state.lock();
+        state.engine = engine;
+        state.sessions.values().for_each(|(signal, _)| signal.notify_one());
+    }
+
+    /// How many clients are logged in.
+    pub fn connections(&self) -> usize {
+        self.shared.state.lock().sessions.len()
+    }
+}
+
+async fn accept(runtime: Runtime, listener: Listener, shared: Arc<Shared>) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, peer)) => runtime.spawn(connection::serve(
+                runtime.clone(),
+                Registration::new(shared.clone()),
+                stream,
+                peer,
+            )),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                shared.state.lock().dismiss_oldest_login();
+                runtime.sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+impl State {
+    fn dismiss_oldest_login(&mut self) {
+        if let Some((_, signal)) = self.logins.pop_first() {
+            signal.notify_one();
+        }
+    }
+}
+
+impl Shared {
+    pub fn engine(&self) -> Option<Engine> {
+        self.state.lock().engine.clone()
+    }
+
+    pub fn cancel(&self, key: CancelKey) {
+        let canceller =
+            self.state.lock().sessions.get(&key).map(|(_, canceller)| canceller.clone());
+        canceller.inspect(|canceller| canceller.cancel());
+    }
+}
+
+/// One connection's entry in the server's lists, for as long as it lasts.
+pub(crate) struct Registration {
+    pub shared: Arc<Shared>,
+    /// During the login it means "give up"; afterwards, "the engine has changed". Each connection
+    /// has its own, so that no transaction touches anything that other connections write.
+    pub signal: Arc<Notify>,
+    number: u64,
+    key: Option<CancelKey>,
+}
+
+impl Registration {
+    fn new(shared: Arc<Shared>) -> Self {
+        let signal = Arc::new(Notify::new());
+        let mut state = shared.state.lock();
+        if state.logins.len() >= shared.settings.logins_max {
+            state.dismiss_oldest_login();
+        }
+        state.last_number += 1;
+        let number = state.last_number;
+        state.logins.insert(number, signal.clone());
+        drop(state);
+        Self { shared, signal, number, key: None }
+    }
+
+    /// Turns a login into a session.
+    pub fn admit(&mut self, canceller: Canceller, secret: u32) -> Result<CancelKey, SqlError> {
+        let mut state = self.shared.state.lock();
+        if state.sessions.len() >= self.shared.settings.connections_max {
+            return Err(SqlError::new(
+                SqlState::TOO_MANY_CONNECTIONS,
+                "sorry, too many clients already",
+            ));
+        }
+        state.logins.remove(&self.number);
+        // Clients keep the process id in a signed integer.
+        let key = ((self.number % i32::MAX as u64) as u32, secret);
+        state.sessions.insert(key, (self.signal.clone(), canceller));
+        Ok(*self.key.insert(key))
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.logins.remove(&self.number);
+        self.key.and_then(|key| state.sessions.remove(&key));
+    }
+}

@@ -1,0 +1,239 @@
+//! A stream with its buffers: cuts what arrives into messages, and sends what is queued.
+//!
+//! Every future here may be dropped at any point without losing a byte.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use conclave_runtime::{Runtime, Stream};
+use conclave_sql::{Client, CopyInput, Disconnected, Response, TransactionStatus};
+use conclave_value::{SqlError, SqlState};
+use futures::future::BoxFuture;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::server::Shared;
+use crate::{decode, encode};
+
+/// What a connection keeps for each direction while it is idle. A payment fits several times.
+const BUFFER_BYTES_IDLE: usize = 2048;
+/// How much is asked for at once from a client that keeps filling the buffer.
+const READ_BYTES_MAX: usize = 64 << 10;
+pub(crate) const HEADER_BYTES: usize = 5;
+
+/// Why a connection ends.
+#[derive(Debug)]
+pub(crate) enum End {
+    Closed,
+    /// The client is told first.
+    Fatal(SqlError),
+}
+
+impl From<SqlError> for End {
+    fn from(error: SqlError) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+impl From<Disconnected> for End {
+    fn from(_: Disconnected) -> Self {
+        Self::Closed
+    }
+}
+
+impl From<std::io::Error> for End {
+    fn from(_: std::io::Error) -> Self {
+        Self::Closed
+    }
+}
+
+pub(crate) struct Message {
+    pub tag: u8,
+    pub body: Bytes,
+}
+
+pub(crate) struct Socket {
+    pub runtime: Runtime,
+    shared: Arc<Shared>,
+    stream: Stream,
+    input: BytesMut,
+    /// Doubles while reads fill the buffer.
+    read_bytes: usize,
+    /// Pays for a large message, from its header until it has been dealt with.
+    budget: Option<OwnedSemaphorePermit>,
+    pub output: Vec<u8>,
+    /// How much of `output` has been written.
+    written: usize,
+}
+
+impl Socket {
+    pub fn new(runtime: Runtime, shared: Arc<Shared>, stream: Stream) -> Self {
+        Self {
+            runtime,
+            shared,
+            stream,
+            input: BytesMut::new(),
+            read_bytes: BUFFER_BYTES_IDLE,
+            budget: None,
+            output: Vec::new(),
+            written: 0,
+        }
+    }
+
+    /// Fails if the client has sent more: those bytes would pass for part of the TLS stream.
+    pub fn into_stream(self) -> Result<Stream, End> {
+        if self.input.is_empty() { Ok(self.stream) } else { Err(End::Closed) }
+    }
+
+    async fn fill(&mut self, wanted: usize) -> Result<(), End> {
+        while self.input.len() < wanted {
+            self.input.reserve((wanted - self.input.len()).max(self.read_bytes / 2));
+            if self.stream.read_buf(&mut self.input).await? == 0 {
+                return Err(End::Closed);
+            }
+            if self.input.len() == self.input.capacity() {
+                self.read_bytes = READ_BYTES_MAX.min(2 * self.read_bytes);
+            }
+        }
+        Ok(())
+    }
+
+    /// The whole size of the next frame, whose length stands at `offset`.
+    async fn frame_size(&mut self, offset: usize, limit: usize) -> Result<usize, End> {
+        self.fill(offset + 4).await?;
+        match (&self.input[offset..]).get_u32() as usize {
+            length if (4..=limit).contains(&length) => Ok(offset + length),
+            length => Err(decode::violation("invalid message length")
+                .with_detail(format!("It is {length} bytes; the limit is {limit}."))
+                .into()),
+        }
+    }
+
+    /// The body of a connection's first message, which has no tag.
+    pub async fn startup_packet(&mut self, limit: usize) -> Result<Bytes, End> {
+        let size = self.frame_size(0, limit).await?;
+        self.fill(size).await?;
+        self.input.advance(4);
+        Ok(self.input.split_to(size - 4).freeze())
+    }
+
+    pub async fn message(&mut self, limit: usize) -> Result<Message, End> {
+        let size = self.frame_size(1, limit).await?;
+        if size > self.shared.settings.batch_bytes_max {
+            Box::pin(self.fill_large(size)).await?;
+        } else {
+            self.fill(size).await?;
+        }
+        let tag = self.input[0];
+        self.input.advance(HEADER_BYTES);
+        Ok(Message { tag, body: self.input.split_to(size - HEADER_BYTES).freeze() })
+    }
+
+    async fn fill_large(&mut self, size: usize) -> Result<(), End> {
+        let (runtime, limit) = (self.runtime.clone(), self.shared.settings.stall_timeout);
+        let receive = async {
+            if self.budget.is_none() {
+                let bytes = size.min(self.shared.settings.message_bytes_max) as u32;
+                self.budget =
+                    self.shared.large_messages.clone().acquire_many_owned(bytes).await.ok();
+            }
+            self.fill(size).await
+        };
+        let stalled = || {
+            SqlError::new(SqlState::CONNECTION_FAILURE, "a large message took too long to receive")
+        };
+        runtime.timeout(limit, receive).await.map_err(|_| stalled())?
+    }
+
+    /// Gives back the memory that the messages so far have taken. To be called between messages,
+    /// and in particular after a large one, so that nobody waits for budget while holding some.
+    pub fn release(&mut self) {
+        let has_grown = self.read_bytes > BUFFER_BYTES_IDLE && self.input.is_empty();
+        if self.budget.take().is_some() || has_grown {
+            self.input = BytesMut::from(&self.input[..]);
+            self.read_bytes = BUFFER_BYTES_IDLE;
+        }
+        if self.output.capacity() > BUFFER_BYTES_IDLE && self.output.is_empty() {
+            self.output = Vec::new();
+        }
+    }
+
+    pub async fn write_out(&mut self) -> Result<(), Disconnected> {
+        let limit = self.shared.settings.stall_timeout;
+        while self.written < self.output.len() {
+            match self.runtime.timeout(limit, self.stream.write(&self.output[self.written..])).await
+            {
+                Ok(Ok(count @ 1..)) => self.written += count,
+                _ => return Err(Disconnected),
+            }
+        }
+        self.output.clear();
+        self.written = 0;
+        self.runtime
+            .timeout(limit, self.stream.flush())
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(Disconnected)
+    }
+
+    /// Says why the connection ends, if there is a reason to give.
+    pub async fn close(&mut self, end: &End) {
+        if let End::Fatal(error) = end {
+            encode::fatal(error, &mut self.output);
+            _ = self.write_out().await;
+        }
+        _ = self.runtime.timeout(self.shared.settings.login_timeout, self.stream.shutdown()).await;
+    }
+
+    async fn next_copy_input(&mut self) -> Result<CopyInput, End> {
+        loop {
+            let Message { tag, body } =
+                self.message(self.shared.settings.message_bytes_max).await?;
+            // The copy's own limit on a row bounds what it keeps of this.
+            self.budget = None;
+            if let Some(input) = decode::copy_input(tag, body) {
+                return Ok(input);
+            }
+        }
+    }
+}
+
+impl Client for Socket {
+    fn send(&mut self, response: Response<'_>) {
+        encode::response(&response, &mut self.output);
+    }
+
+    fn ready(&mut self, status: TransactionStatus) {
+        encode::ready(status, &mut self.output);
+    }
+
+    fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {
+        Box::pin(self.write_out())
+    }
+
+    fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {
+        let (runtime, limit) = (self.runtime.clone(), self.shared.settings.stall_timeout);
+        Box::pin(async move {
+            self.write_out().await?;
+            let stalled = || {
+                SqlError::new(
+                    SqlState::CONNECTION_FAILURE,
+                    "the client sent no COPY data for too long",
+                )
+                .into()
+            };
+            match runtime
+                .timeout(limit, self.next_copy_input())
+                .await
+                .unwrap_or_else(|_| Err(stalled()))
+            {
+                Ok(input) => Ok(input),
+                Err(end) => {
+                    self.close(&end).await;
+                    Err(Disconnected)
+                }
+            }
+        })
+    }
+}
