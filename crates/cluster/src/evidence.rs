@@ -76,6 +76,10 @@ pub(crate) struct Shown {
     pub epoch: Epoch,
     pub stamp: Stamp,
     pub recorded: Stamp,
+    /// Its device has failed since its server was started. A failed write ends the boot.
+    pub device_failed: bool,
+    /// For how long its device has had work and finished none.
+    pub stalled_for: Duration,
 }
 
 /// How a disk that answers compares with what the record says of it.

@@ -137,9 +137,9 @@ impl Knowledge {
         let settings = &self.settings;
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, settings);
-        if watch.shown.is_none_or(|shown| shown.boot != header.boot) {
-            watch.shown = Some(Shown::from(header));
-            self.alarmed = true;
+        match &mut watch.shown {
+            Some(shown) if shown.boot == header.boot => shown.stalled_for = header.stalled_for,
+            other => (*other, self.alarmed) = (Some(Shown::from(header)), true),
         }
         self.saw(header);
     }
@@ -292,6 +292,8 @@ impl From<&Header> for Shown {
             epoch: header.epoch.unwrap_or_default(),
             stamp: header.stamp,
             recorded: header.recorded,
+            device_failed: header.counters.device_errors > 0,
+            stalled_for: header.stalled_for,
         }
     }
 }

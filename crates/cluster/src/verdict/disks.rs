@@ -23,8 +23,10 @@ impl Move {
         let entry = draft.move_disk(self.disk, self.state, self.event);
         let Some(shown) = self.shown else { return };
         if entry.boot != shown.boot {
-            (entry.boot, entry.held, entry.failures) = (shown.boot, shown.stamp, 0);
-            entry.capacity = shown.capacity;
+            (entry.boot, entry.held, entry.capacity) = (shown.boot, shown.stamp, shown.capacity);
+            if !shown.device_failed {
+                entry.failures = 0;
+            }
         }
     }
 }
@@ -42,7 +44,7 @@ pub(super) fn review(
         let outcome = match evidence.condition(id, disk) {
             None => review.absent(id, disk),
             Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
-            Some(Condition::Unchanged) => review.unfenced(id),
+            Some(Condition::Unchanged) => review.unfenced(id).or_else(|| review.stalled(id)),
             Some(condition) if all_heard => review.restarted(id, disk, condition),
             Some(_) => None,
         };
@@ -95,8 +97,27 @@ impl Review<'_> {
             .then_some((DiskState::Offline, DiskEvent::Unfenced))
     }
 
+    /// It would also hold up every write. If its mirrors are slow too, the fault is not its own.
+    fn stalled(&self, id: DiskId) -> Outcome {
+        let stalled_for = |disk| self.shown(disk).stalled_for;
+        let sets = self.view.mirror_sets.iter().filter(|set| set.contains(&id));
+        let mut mirrors = sets.flatten().filter(|mirror| **mirror != id);
+        (stalled_for(id) >= self.settings.disk_timeout
+            && mirrors.all(|mirror| stalled_for(*mirror) < self.settings.suspicion)
+            && self.has_unchanged_mirrors(id))
+        .then_some((DiskState::Offline, DiskEvent::Failed))
+    }
+
+    fn shown(&self, id: DiskId) -> Shown {
+        self.evidence.present(id).unwrap_or_default()
+    }
+
     fn returned(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
-        if condition == Condition::Unchanged && disk.failures > 0 {
+        if self.shown(id).stalled_for >= self.settings.suspicion {
+            return None;
+        }
+        let same_server = condition == Condition::Unchanged || self.shown(id).device_failed;
+        if same_server && disk.failures > 0 {
             let rest =
                 self.settings.failed_disk_rest * (1 << (disk.failures - 1).min(REST_DOUBLINGS));
             if self.evidence.sighting(id).unchanged_for < rest {
@@ -115,6 +136,10 @@ impl Review<'_> {
             return self
                 .has_sound_mirrors(id)
                 .then_some((DiskState::Resyncing, DiskEvent::RolledBack));
+        }
+        if self.shown(id).device_failed && self.has_unchanged_mirrors(id) && self.is_mirrored(id) {
+            // Taken back at once, it would fail that fence too, and so on without end.
+            return Some((DiskState::Offline, DiskEvent::Failed));
         }
         if disk.state == DiskState::Resyncing
             || self.has_unchanged_mirrors(id) && self.is_mirrored(id)
