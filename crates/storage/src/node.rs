@@ -50,6 +50,29 @@ impl Drop for OpenRequest<'_> {
     }
 }
 
+/// A node's background work. However that ends, whoever waits for it is told.
+struct Running(Arc<Node>);
+
+impl Running {
+    async fn run(self, view: Arc<View>) {
+        let node = &self.0;
+        // Each of these ends only with this member's eviction.
+        tokio::select! {
+            biased;
+            _ = node.follow_views(view) => {}
+            _ = node.stamps.run(&node.membership, &node.disks, node.settings.stamp_interval) => {}
+            _ = node.disks.watch_for_silence() => {}
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.disks.close();
+        self.0.stamps.close();
+    }
+}
+
 impl Node {
     /// Starts to follow the cluster's views. Answering other members is up to the caller.
     pub fn start(
@@ -71,21 +94,8 @@ impl Node {
         });
         let view = membership.view();
         node.adopt(&view, true)?;
-        runtime.spawn(node.clone().run(view));
+        runtime.spawn(Running(node.clone()).run(view));
         Ok(node)
-    }
-
-    async fn run(self: Arc<Self>, view: Arc<View>) {
-        let stamps = self.stamps.run(&self.membership, &self.disks, self.settings.stamp_interval);
-        // Each of these ends only with this member's eviction.
-        tokio::select! {
-            biased;
-            _ = self.follow_views(view) => {}
-            _ = stamps => {}
-            _ = self.disks.watch_for_silence() => {}
-        }
-        self.disks.close();
-        self.stamps.close();
     }
 
     async fn follow_views(self: &Arc<Self>, mut view: Arc<View>) -> Result<(), Error> {

@@ -1,0 +1,158 @@
+//! Random faults on nodes and disks, while every node writes, reads and changes files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::DiskState;
+use conclave_simulator::{Mayhem, World, simulate};
+use conclave_storage::{Error, Options};
+use parking_lot::Mutex;
+
+use crate::*;
+
+const NODES: u64 = 3;
+/// Block `n` of each shared file is written by node `n % NODES + 1`, and read by all.
+const BLOCKS: u64 = 48;
+const SHARED: [(&str, Options); 3] = [
+    ("database", Options::database()),
+    ("plain", Options::plain()),
+    ("triple", Options { copies: 3, ..Options::database() }),
+];
+
+/// A block's writer gives it ever higher values.
+#[derive(Clone, Copy, Default)]
+struct History {
+    sent: u64,
+    acknowledged: u64,
+}
+
+type Histories = Arc<Mutex<[[History; BLOCKS as usize]; SHARED.len()]>>;
+
+#[test]
+fn no_write_is_lost_or_misplaced_and_no_read_is_stale() {
+    simulate(0..24, scenario).assert_reached(&[
+        "storage: a disk was compared in full",
+        "storage: a disk was compared only where it was written",
+        "storage: a request was sent again after a takeover",
+        "storage: a dead writer's mirrors were made equal",
+    ]);
+}
+
+async fn scenario(world: World) {
+    let shape = Shape::new(NODES as u16, world.random_in(3..7) as u16);
+    let mut settings = testing::settings();
+    settings.extent_size = BLOCK << world.random_in(0..4);
+    settings.stamp_interval =
+        world.random_duration(Duration::from_millis(50)..Duration::from_secs(5));
+    settings.checkpoint_after_bytes = BLOCK << world.random_in(0..5);
+    settings.resync_bytes_per_second = 1 << world.random_in(18..26);
+    let cluster = Cluster::start(&world, shape, settings).await;
+    for (name, options) in SHARED {
+        cluster.group(1).await.create(name, BLOCKS * BLOCK, options).await.unwrap();
+    }
+    let histories: Histories = Arc::new(Mutex::new([[History::default(); _]; _]));
+    let mut workers = Vec::new();
+    for node in 1..=NODES as u16 {
+        for file in 0..SHARED.len() {
+            let histories = histories.clone();
+            workers.push(
+                cluster.in_every_life(node, move |life| share(life, file, histories.clone())),
+            );
+        }
+        workers.push(cluster.in_every_life(node, churn));
+    }
+
+    let everyone = [cluster.nodes(), cluster.disks()].concat();
+    for _ in 0..2 {
+        let victims = world.choose(&[cluster.nodes(), cluster.disks(), everyone.clone()]).clone();
+        Mayhem::new(&victims).run(&world, Duration::from_secs(8)).await;
+        swap_a_disk(&world, &cluster).await;
+    }
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    drop(workers);
+    cluster.stop_everything();
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    verify(&cluster, &histories).await;
+}
+
+/// Brings one disk back blank or old, at a time when its mirrors can make up for that.
+async fn swap_a_disk(world: &World, cluster: &Cluster) {
+    let disk = world.random_in(0..cluster.disks().len() as u64) as u16 + 1;
+    let old = cluster.drive(disk).snapshot();
+    world.within(PATIENCE, cluster.whole()).await;
+    world.sleep(world.random_duration(Duration::ZERO..Duration::from_secs(1))).await;
+    let life = cluster.next_life(1).await;
+    if life.membership.view().disks.values().all(|disk| disk.state == DiskState::Online) {
+        cluster.disk(disk).kill();
+        if world.chance(0.5) {
+            cluster.drive(disk).wipe()
+        } else {
+            cluster.drive(disk).restore(old)
+        }
+        cluster.disk(disk).restart();
+        let epoch = life.membership.view().epoch;
+        world.within(PATIENCE, life.membership.view_after(epoch)).await.ok();
+        world.within(PATIENCE, cluster.whole()).await;
+    }
+}
+
+async fn share(life: Life, index: usize, histories: Histories) -> Result<(), Error> {
+    let Life { runtime, membership, layers: group, .. } = life;
+    let file = group.open_file(SHARED[index].0).await?;
+    let history = |block: u64| histories.lock()[index][block as usize];
+    loop {
+        let block =
+            runtime.random_in(0..BLOCKS / NODES) * NODES + u64::from(membership.me().node.0) - 1;
+        let value = history(block).sent + 1;
+        histories.lock()[index][block as usize].sent = value;
+        file.write(block * BLOCK, block_of(value), Priority::Redo).await?;
+        histories.lock()[index][block as usize].acknowledged = value;
+
+        let block = runtime.random_in(0..BLOCKS);
+        let least = history(block).acknowledged;
+        let value = value_of(&file.read(block * BLOCK, BLOCK_SIZE, Priority::Read).await?);
+        membership.confirm().await?;
+        assert!(
+            (least..=history(block).sent).contains(&value),
+            "{file:?} {block}: {value} < {least}"
+        );
+        runtime.sleep(Duration::from_millis(runtime.random_in(0..60))).await;
+    }
+}
+
+/// Makes, fills, shrinks, regrows and deletes a file of this life's own.
+async fn churn(Life { runtime, membership, layers: group, .. }: Life) -> Result<(), Error> {
+    let name = format!("of-{}", membership.me());
+    loop {
+        let size = runtime.random_in(1..60_000) as usize;
+        let kept = runtime.random_in(0..size as u64) as usize;
+        let file = group.create(&name, size as u64, Options::plain()).await?;
+        let fresh = file.read(0, size, Priority::Read).await?;
+        file.write(0, vec![0xee; size].into(), Priority::Read).await?;
+        group.truncate(&name, kept as u64).await?;
+        group.extend(&name, size as u64).await?;
+        let regrown = file.read(0, size, Priority::Read).await?;
+        group.delete(&name).await?;
+        assert!(fresh == vec![0; size], "new space is not zero");
+        assert!(regrown == [vec![0xee; kept], vec![0; size - kept]].concat());
+        runtime.sleep(Duration::from_millis(runtime.random_in(0..300))).await;
+    }
+}
+
+async fn verify(cluster: &Cluster, histories: &Histories) {
+    let histories = *histories.lock();
+    for ((name, _), histories) in SHARED.iter().zip(histories) {
+        let file = cluster.file(1, name).await;
+        assert!(histories.iter().map(|history| history.acknowledged).sum::<u64>() > 10);
+        for (block, History { sent, acknowledged }) in (0..).zip(histories) {
+            let copies = file.read_copies(block * BLOCK, BLOCK_SIZE, Priority::Read).await.unwrap();
+            for value in copies.current.iter().map(|copy| value_of(copy)) {
+                assert!(
+                    (acknowledged..=sent).contains(&value),
+                    "{name} {block}: {value} < {acknowledged}"
+                );
+            }
+        }
+    }
+    assert_sound(cluster).await;
+}

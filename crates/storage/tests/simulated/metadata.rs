@@ -1,0 +1,118 @@
+//! The metadata log: its bounds, and damage to it.
+
+use std::sync::Arc;
+
+use conclave_cluster::NodeAddresses;
+use conclave_disk::{Event, RESERVED_BYTES};
+use conclave_simulator::{World, simulate};
+use conclave_storage::{Error, Options};
+use conclave_types::{DiskId, NodeId};
+use parking_lot::Mutex;
+
+use crate::*;
+
+#[test]
+fn the_log_stays_within_its_space_however_much_is_done() {
+    let coverage = simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = Cluster::small(&world, 2, 3).await;
+        let group = cluster.group(2).await;
+        group.create("file", 0, Options::plain()).await.unwrap();
+        let used = used_bytes(&group).await;
+        for _ in 0..100 {
+            group.extend("file", 10 * group.extent_size()).await.unwrap();
+            group.truncate("file", 0).await.unwrap();
+        }
+        assert_eq!(used_bytes(&group).await, used);
+        assert_sound(&cluster).await;
+    });
+    coverage.assert_reached(&["storage: a metadata checkpoint was written"]);
+}
+
+/// Makes three files, and returns where the copies of the second one's record are.
+async fn three_files(world: &World) -> (Cluster, Vec<(DiskId, u64)>) {
+    world.configure(|settings| settings.buggify = false);
+    let cluster = Cluster::small(world, 2, 4).await;
+    let copies = Arc::new(Mutex::new(Vec::new()));
+    let found = copies.clone();
+    world.observe(move |_, event: &Event| {
+        if let Event::Written { disk, offset, data: Some(data), .. } = event
+            && data.windows(6).any(|name| name == b"second")
+        {
+            found.lock().push((*disk, RESERVED_BYTES + offset));
+        }
+    });
+    for name in ["first", "second", "third"] {
+        cluster.group(1).await.create(name, BLOCK, Options::plain()).await.unwrap();
+    }
+    let copies = copies.lock().clone();
+    assert_eq!(copies.len(), 3);
+    (cluster, copies)
+}
+
+#[test]
+fn one_whole_copy_of_a_record_is_enough_to_start_and_mends_the_others() {
+    simulate(0..6, |world| async move {
+        let (cluster, mut copies) = three_files(&world).await;
+        cluster.stop_everything();
+        copies.remove(world.seed() as usize % 3);
+        for (disk, offset) in copies {
+            cluster.drive(disk.0).poke(offset + world.random_in(0..24), &[0xa5; 4]);
+        }
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.group(2).await.list().await.unwrap().len(), 3);
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn a_check_finds_damaged_metadata_and_repairs_it_from_memory() {
+    simulate(0..3, |world| async move {
+        let (cluster, copies) = three_files(&world).await;
+        for (disk, offset) in &copies[..=world.seed() as usize % 3] {
+            cluster.drive(disk.0).poke(*offset, b"garbage");
+        }
+        let group = cluster.group(2).await;
+        assert!(!group.check(false).await.unwrap().is_sound());
+        let repaired = group.check(true).await.unwrap();
+        assert!(repaired.is_sound() && repaired.problems.len() == 1);
+        cluster.stop_everything();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.group(2).await.list().await.unwrap().len(), 3);
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn a_record_damaged_in_every_copy_is_an_error_and_not_a_shorter_log() {
+    simulate(0..4, |world| async move {
+        let (cluster, copies) = three_files(&world).await;
+        cluster.stop_everything();
+        let within = [0, 22][world.seed() as usize % 2];
+        let poke = |bytes: &[u8]| {
+            copies
+                .iter()
+                .for_each(|(disk, offset)| cluster.drive(disk.0).poke(offset + within, bytes));
+        };
+        let original = cluster.drive(copies[0].0.0).peek(copies[0].1 + within, 4);
+        poke(&[0xa5; 4]);
+        cluster.disks().iter().for_each(|disk| drop(disk.restart()));
+        let (newcomer, mut config) = (world.process("node9"), cluster.shape.config());
+        let addresses = NodeAddresses { mesh: "node9:1".into(), heartbeat: "node9:2".into() };
+        config.nodes.insert(NodeId(9), addresses);
+        let runtime = newcomer.boot();
+        let open = runtime.clone().spawn_owned(async move {
+            let membership = conclave_cluster::join(&runtime, &config, NodeId(9)).await.unwrap();
+            DiskGroup::open(&runtime, &membership, testing::settings()).await.err()
+        });
+        let refusal = world.within(PATIENCE, open).await.unwrap().expect("the damage is noticed");
+        newcomer.kill();
+        assert!(matches!(refusal, Error::Damaged(_)), "{refusal}");
+
+        // Nothing was changed, so whoever can mend the record has lost nothing.
+        cluster.stop_everything();
+        poke(&original);
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.group(1).await.list().await.unwrap().len(), 3);
+    });
+}

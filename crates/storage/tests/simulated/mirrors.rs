@@ -1,0 +1,279 @@
+//! Writers and disks that die, and disks that come back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use conclave_cluster::DiskState;
+use conclave_disk::Event;
+use conclave_simulator::{DeviceFailure, World, simulate};
+use conclave_storage::Options;
+use conclave_types::DiskId;
+use futures::future::join_all;
+
+use crate::*;
+
+const BLOCKS: u64 = 256;
+
+async fn cluster_with_file(world: &World, options: Options) -> (Cluster, File) {
+    let cluster = Cluster::small(world, 3, 4).await;
+    let file = cluster.group(1).await.create("file", BLOCKS * BLOCK, options).await.unwrap();
+    fill(&file, 1).await;
+    (cluster, file)
+}
+
+async fn fill(file: &File, value: u64) {
+    file.write(0, block_of(value).repeat(BLOCKS as usize).into(), Priority::Read).await.unwrap();
+}
+
+async fn assert_filled(file: &File, value: u64) {
+    let copies = file.read_copies(0, (BLOCKS * BLOCK) as usize, Priority::Read).await.unwrap();
+    assert!(copies.agree(), "the copies differ");
+    assert!(read_all(file).await.chunks(BLOCK_SIZE).all(|block| value_of(block) == value));
+}
+
+async fn until_state(cluster: &Cluster, disk: u16, state: DiskState, limit: Duration) {
+    let membership = cluster.next_life(1).await.membership;
+    cluster.world.until(limit, || membership.view().disks[&DiskId(disk)].state == state).await;
+}
+
+#[test]
+fn all_readers_agree_after_a_writer_dies_between_its_mirror_writes() {
+    let coverage = simulate(0..24, |world| async move {
+        let options = Options { copies: 2 + world.seed() as u8 % 2, ..Options::plain() };
+        let (cluster, file) = cluster_with_file(&world, options).await;
+        let (writer, mut writes_left) =
+            (cluster.node(3), world.random_in(0..options.copies.into()));
+        world.observe(move |_, event: &Event| {
+            if matches!(event, Event::Written { data: Some(data), .. } if *data == block_of(2)) {
+                if writes_left == 0 {
+                    writer.kill();
+                }
+                writes_left = writes_left.wrapping_sub(1);
+            }
+        });
+        let (doomed, other) = (cluster.file(3, "file").await, cluster.file(2, "file").await);
+        let write = cluster
+            .next_life(3)
+            .await
+            .runtime
+            .spawn_owned(async move { write_block(&doomed, 0, 2).await });
+        assert!(write.await.is_err(), "the writer was killed");
+
+        let seen = read_block(&file, 0).await;
+        for _ in 0..200 {
+            assert_eq!((read_block(&file, 0).await, read_block(&other, 0).await), (seen, seen));
+            world.sleep(Duration::from_millis(10)).await;
+        }
+        assert!(file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().agree());
+        let map = map_of(&cluster.group(1).await, "file").await.unwrap();
+        cluster.disk(map.extents().next().unwrap()[0].disk.0).kill();
+        assert_eq!(read_block(&other, 0).await, seen);
+    });
+    coverage.assert_reached(&["storage: a dead writer's mirrors were made equal"]);
+}
+
+#[test]
+fn a_dead_or_paused_disk_goes_offline_in_time_and_service_goes_on() {
+    simulate(0..16, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let disk = 1 + world.seed() as u16 % 4;
+        match world.seed() / 4 % 3 {
+            0 => cluster.disk(disk).kill(),
+            1 => cluster.disk(disk).cut_power(),
+            _ => cluster.disk(disk).pause(),
+        }
+        let offline = until_state(&cluster, disk, DiskState::Offline, Duration::from_millis(2500));
+        let io = async { tokio::join!(fill(&file, 2), read_all(&file)) };
+        tokio::join!(offline, world.within(Duration::from_secs(3), io));
+        cluster.group(2).await.create("made-meanwhile", 100_000, Options::plain()).await.unwrap();
+        world.heal();
+        assert_sound(&cluster).await;
+        assert_filled(&file, 2).await;
+    });
+}
+
+#[test]
+fn a_disk_whose_device_fails_is_given_up_and_taken_back() {
+    use DeviceFailure::*;
+    simulate(0..10, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let failure = [Full, Reads, Writes, Everything, Frozen][world.seed() as usize % 5];
+        cluster.drive(4 - world.seed() as u16 / 5 % 4).fail(failure);
+        for value in 2..20 {
+            world.within(Duration::from_secs(5), fill(&file, value)).await;
+            let read = world.within(Duration::from_secs(5), read_all(&file)).await;
+            assert!(read.chunks(BLOCK_SIZE).all(|block| value_of(block) == value));
+            world.sleep(Duration::from_millis(500)).await;
+        }
+        world.heal();
+        assert_sound(&cluster).await;
+        assert_filled(&file, 19).await;
+    });
+}
+
+#[test]
+fn a_disk_that_merely_restarted_is_compared_only_where_it_was_written() {
+    let coverage = simulate(0..8, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        // A member's death is no reason for a full comparison once a stamp has followed it.
+        cluster.node(3).restart();
+        world.sleep(Duration::from_secs(12)).await;
+        let full = world.probe_count("storage: a disk was compared in full");
+        cluster.disk(2).cut_power();
+        join_all((0..16).map(|block| write_block(&file, block, 2))).await;
+        cluster.disk(2).restart();
+        until_state(&cluster, 2, DiskState::Online, PATIENCE).await;
+        assert_eq!(world.probe_count("storage: a disk was compared in full"), full);
+        assert!(
+            file.read_copies(0, (BLOCKS * BLOCK) as usize, Priority::Read).await.unwrap().agree()
+        );
+    });
+    coverage.assert_reached(&["storage: a disk was compared only where it was written"]);
+}
+
+#[test]
+fn a_disk_that_returns_old_or_blank_is_never_read_until_it_is_resynced() {
+    simulate(0..32, |world| async move {
+        let [blank, cluster_down, plain] = [1, 2, 4].map(|bit| world.seed() & bit != 0);
+        let options = if plain { Options::plain() } else { Options::database() };
+        let (cluster, file) = cluster_with_file(&world, options).await;
+        let disk = 1 + world.seed() as u16 / 8 % 4;
+        let old = cluster.drive(disk).snapshot();
+        fill(&file, 2).await;
+        match (cluster_down, plain) {
+            (true, false) => cluster.group(1).await.raise_stamp().await.unwrap(),
+            (true, true) => {}
+            (false, _) => {
+                world.sleep(world.random_duration(Duration::ZERO..Duration::from_secs(8))).await
+            }
+        }
+        if cluster_down {
+            cluster.stop_everything()
+        } else {
+            cluster.disk(disk).kill()
+        }
+        if blank {
+            cluster.drive(disk).wipe()
+        } else {
+            cluster.drive(disk).restore(old)
+        }
+        world.heal();
+
+        let file = world.within(PATIENCE, cluster.file(2, "file")).await;
+        for _ in 0..40 {
+            assert!(read_all(&file).await.chunks(BLOCK_SIZE).all(|block| value_of(block) == 2));
+            world.sleep(Duration::from_millis(50)).await;
+        }
+        assert_sound(&cluster).await;
+        assert_filled(&file, 2).await;
+    });
+}
+
+#[test]
+fn a_stray_write_of_an_evicted_node_is_wiped_from_a_returning_disk() {
+    simulate(0..8, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let group = cluster.group(1).await;
+        let copy = map_of(&group, "file").await.unwrap().extents().next().unwrap()[0];
+        world.sleep(Duration::from_secs(12)).await;
+        cluster.disk(copy.disk.0).kill();
+        until_state(&cluster, copy.disk.0, DiskState::Offline, PATIENCE).await;
+        cluster.node(3).kill();
+        // As if node 3 had written this copy and not the other.
+        cluster.drive(copy.disk.0).poke(device_offset(&group, copy), &block_of(666));
+        world.heal();
+        assert_sound(&cluster).await;
+        assert_filled(&file, 1).await;
+    });
+}
+
+#[test]
+fn a_resync_keeps_to_its_rate_shows_progress_and_ends_under_constant_writes() {
+    let coverage = simulate(0..12, |world| async move {
+        let (shape, mut settings) = (Shape::new(3, 4), testing::settings());
+        settings.resync_bytes_per_second = 256 << 10;
+        let cluster = Cluster::start(&world, shape, settings).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", BLOCKS * BLOCK, Options::database()).await.unwrap();
+        fill(&file, 1).await;
+        cluster.disk(4).kill();
+        cluster.drive(4).wipe();
+        until_state(&cluster, 4, DiskState::Offline, PATIENCE).await;
+        cluster.disk(4).restart();
+        until_state(&cluster, 4, DiskState::Resyncing, PATIENCE).await;
+
+        let (start, done) = (world.elapsed(), Arc::new(AtomicU64::new(0)));
+        let hammer = async |block: u64| {
+            let file = cluster.file(1 + block as u16 % 3, "file").await;
+            while done.load(Ordering::Relaxed) == 0 {
+                let write = write_block(&file, block * 3, world.random_in(0..1000));
+                world.within(Duration::from_millis(500), write).await;
+            }
+        };
+        let watch = async {
+            let mut seen = Vec::new();
+            while cluster.next_life(1).await.membership.view().disks[&DiskId(4)].state
+                != DiskState::Online
+            {
+                seen.extend(
+                    group.status().await.unwrap().disks[3].resync.map(|so_far| so_far.done_bytes),
+                );
+                world.sleep(Duration::from_millis(200)).await;
+            }
+            done.store(1, Ordering::Relaxed);
+            assert!(seen.is_sorted() && seen.first() < seen.last(), "{seen:?}");
+        };
+        world.within(PATIENCE, async { tokio::join!(join_all((0..4).map(hammer)), watch) }).await;
+        assert!(
+            world.elapsed() - start >= Duration::from_secs(2),
+            "half a MiB was copied too fast"
+        );
+        assert!(
+            file.read_copies(0, (BLOCKS * BLOCK) as usize, Priority::Read).await.unwrap().agree()
+        );
+    });
+    coverage.assert_reached(&[
+        "storage: a resync raced with a write",
+        "storage: a write gave way to a resync",
+    ]);
+}
+
+#[test]
+fn data_waits_for_the_last_current_disk_of_a_pair() {
+    simulate(0..4, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let map = map_of(&cluster.group(1).await, "file").await.unwrap();
+        // The pair that leaves a majority of the vote disks: disks 1 to 3 vote.
+        let (index, _) = (0..)
+            .zip(map.extents())
+            .find(|(_, copies)| copies.iter().any(|copy| copy.disk == DiskId(4)))
+            .unwrap();
+        let block = index * cluster.group(1).await.extent_size() / BLOCK;
+        cluster.disk(2).kill();
+        write_block(&file, block, 2).await;
+        cluster.disk(4).kill();
+        cluster.disk(2).restart();
+        let read = world.runtime().timeout(Duration::from_secs(10), read_block(&file, block)).await;
+        assert!(read.is_err(), "the stale copy was read");
+        world.heal();
+        assert_eq!(world.within(PATIENCE, read_block(&file, block)).await, 2);
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn a_check_finds_copies_that_differ_and_repairs_them_by_majority() {
+    simulate(0..3, |world| async move {
+        let (cluster, file) =
+            cluster_with_file(&world, Options { copies: 3, ..Options::plain() }).await;
+        let group = cluster.group(2).await;
+        let copy = map_of(&group, "file").await.unwrap().extents().nth(5).unwrap()
+            [world.seed() as usize % 3];
+        cluster.drive(copy.disk.0).corrupt(device_offset(&group, copy));
+        let report = group.check(false).await.unwrap();
+        assert!(!report.is_sound() && report.problems[0].description.contains("from extent 5"));
+        assert!(group.check(true).await.unwrap().is_sound());
+        assert_filled(&file, 1).await;
+    });
+}
