@@ -152,7 +152,8 @@ impl Runtime {
         self.host.connect(address).await
     }
 
-    /// Listens on `host:port`. Port 0 picks a free one.
+    /// Listens on `host:port`. Port 0 picks a free one. On the real machine, a host that is neither
+    /// `localhost` nor one of its IP addresses stands for every interface.
     pub fn listen(&self, address: &str) -> io::Result<Listener> {
         self.host.listen(address)
     }

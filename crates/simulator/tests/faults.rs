@@ -186,7 +186,7 @@ fn a_device_can_fail_freeze_rot_and_go_back_in_time() {
         drive.restore(old);
         assert_eq!(device.read(0, BLOCK_SIZE).await.unwrap(), blocks(1, 1));
         drive.wipe();
-        assert_eq!(drive.used_blocks(), []);
+        assert!(drive.used_blocks().is_empty());
     });
 }
 

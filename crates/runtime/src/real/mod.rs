@@ -6,7 +6,7 @@ mod device;
 
 use std::future::poll_fn;
 use std::io;
-use std::net::ToSocketAddrs;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::pin::pin;
@@ -152,9 +152,7 @@ impl Host for RealHost {
 
     fn listen(&self, address: &str) -> io::Result<Listener> {
         let _entered = self.handle.enter();
-        let unknown =
-            || io::Error::new(io::ErrorKind::NotFound, format!("{address} has no address"));
-        let address = address.to_socket_addrs()?.next().ok_or_else(unknown)?;
+        let address = address_to_bind(address)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
@@ -188,6 +186,24 @@ impl Host for RealHost {
     fn planted(&self, bug: Bug) -> bool {
         self.bugs.contains(&bug)
     }
+}
+
+/// One of this machine's own IP addresses is taken at its word. A host name is not, because on its
+/// own machine it often resolves to loopback; nor is an address that a router translates.
+fn address_to_bind(address: &str) -> io::Result<SocketAddr> {
+    let unknown = || io::Error::new(io::ErrorKind::NotFound, format!("{address} has no address"));
+    let resolved =
+        address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or_else(unknown)?;
+    let is_exact = address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:");
+    if is_exact && UdpSocket::bind((resolved.ip(), 0)).is_ok() {
+        return Ok(resolved);
+    }
+    let any = if resolved.is_ipv4() {
+        Ipv4Addr::UNSPECIFIED.into()
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    Ok(SocketAddr::new(any, resolved.port()))
 }
 
 fn without_delay(socket: TcpStream) -> io::Result<Stream> {

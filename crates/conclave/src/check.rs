@@ -1,0 +1,52 @@
+//! `conclave check`.
+
+use std::fmt::Write;
+
+use anyhow::{Result, ensure};
+use conclave_instance::Directory;
+use conclave_instance::admin::{Error, Session};
+use conclave_instance::check::CheckReport;
+use conclave_runtime::Runtime;
+use conclave_types::NodeId;
+
+use crate::{print, print_json};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long)]
+    json: bool,
+    /// Mend what can be mended from a sound copy.
+    #[arg(long)]
+    repair: bool,
+    /// The instance that does the work. The default is any.
+    #[arg(long, value_name = "ID")]
+    instance: Option<u16>,
+}
+
+pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments) -> Result<()> {
+    let mut session =
+        Session::attach(runtime, &directory.load()?, arguments.instance.map(NodeId)).await?;
+    let report = session.check(arguments.repair).await.map_err(|error| match error {
+        Error::Unknown(why) if !arguments.repair => Error::Failed(why),
+        error => error,
+    })?;
+    if arguments.json { print_json(&report) } else { print(describe(&report)?) }?;
+    ensure!(report.sound, "the check found problems that remain");
+    Ok(())
+}
+
+fn describe(report: &CheckReport) -> Result<String> {
+    let CheckReport { files, extents, .. } = report;
+    let mut text = format!("Checked {files} files and {extents} extents.\n");
+    for disk in &report.unchecked_disks {
+        writeln!(text, "Disk {disk} is not online, so its copies were left out.")?;
+    }
+    for problem in &report.problems {
+        let outcome = if problem.repaired { " (repaired)" } else { "" };
+        writeln!(text, "{}: {}{outcome}", problem.layer, problem.description)?;
+    }
+    if report.sound {
+        writeln!(text, "All is sound.")?;
+    }
+    Ok(text)
+}

@@ -1,0 +1,77 @@
+//! `conclave init`.
+
+use anyhow::Result;
+use conclave_instance::Directory;
+use conclave_instance::config::{ByteSize, Layout};
+use conclave_runtime::Runtime;
+use conclave_types::ClusterId;
+
+use crate::{WrongUsage, print};
+
+#[derive(clap::Args)]
+pub struct Shape {
+    #[arg(long, value_name = "N", default_value_t = Layout::default().instances)]
+    instances: u16,
+    #[arg(long, value_name = "N", default_value_t = Layout::default().disks)]
+    disks: u16,
+    /// The size of each disk's file, which is sparse.
+    #[arg(long, value_name = "SIZE", default_value_t = Layout::default().disk_size)]
+    disk_size: ByteSize,
+    /// The size of each instance's cache.
+    #[arg(long, value_name = "SIZE", default_value_t = Layout::default().cache)]
+    cache: ByteSize,
+    /// The first instance's SQL port. All other ports lie within the next 1,000.
+    #[arg(long, default_value_t = Layout::default().port)]
+    port: u16,
+    /// Dealt out to the instances in turn.
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_values_t = Layout::default().instance_hosts)]
+    instance_hosts: Vec<String>,
+    /// Dealt out to the disks in turn. Disks on one host share a failure group, unless there is
+    /// only one host.
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_values_t = Layout::default().disk_hosts)]
+    disk_hosts: Vec<String>,
+    #[arg(long, value_enum, default_value_t = Tls::Auto)]
+    tls: Tls,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Tls {
+    On,
+    Off,
+    /// On, unless every host is loopback.
+    Auto,
+}
+
+impl Shape {
+    pub fn layout(&self) -> Layout {
+        Layout {
+            instances: self.instances,
+            disks: self.disks,
+            disk_size: self.disk_size,
+            cache: self.cache,
+            port: self.port,
+            instance_hosts: self.instance_hosts.clone(),
+            disk_hosts: self.disk_hosts.clone(),
+            tls: match self.tls {
+                Tls::On => Some(true),
+                Tls::Off => Some(false),
+                Tls::Auto => None,
+            },
+        }
+    }
+}
+
+pub fn run(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<()> {
+    create(runtime, directory, shape)?;
+    print(format_args!(
+        "Wrote {}. On one machine, run `conclave up`. On several, copy that directory to each, run\n\
+         `conclave disk ID` for every disk, `conclave format` once, and `conclave instance ID` for\n\
+         every instance.\n",
+        directory.path().display()
+    ))
+}
+
+pub fn create(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<()> {
+    let config = shape.layout().plan(ClusterId(runtime.random())).map_err(WrongUsage)?;
+    Ok(directory.create(runtime, &config)?)
+}

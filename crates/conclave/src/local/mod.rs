@@ -1,0 +1,227 @@
+//! `conclave up` and `conclave down`: a whole cluster on one machine.
+
+mod process;
+
+use std::net::TcpListener;
+use std::pin::pin;
+use std::process::{Child, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use conclave_instance::config::Layout;
+use conclave_instance::status::{InstanceState, Status};
+use conclave_instance::{Deployment, Directory, Settings};
+use conclave_runtime::Runtime;
+use rustix::process::Signal;
+use tokio::signal::unix::SignalKind;
+
+pub use self::process::Process;
+use crate::init::{self, Shape};
+use crate::serve::stop_requested;
+use crate::{print, quoted, status};
+
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+const WATCH_PERIOD: Duration = Duration::from_millis(200);
+
+/// For the whole start, which may include recovering from a crash.
+const START_PATIENCE: Duration = Duration::from_secs(180);
+
+/// A process that has been asked to stop is killed after this long.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+
+pub async fn up(
+    runtime: &Runtime,
+    directory: &Directory,
+    shape: &Shape,
+    detach: bool,
+) -> Result<()> {
+    let mut stop = pin!(stop_requested(&[SignalKind::hangup()])?);
+    if !directory.holds_a_cluster() {
+        init::create(runtime, directory, shape)?;
+    }
+    let deployment = directory.load()?;
+    let (layout, config) = (shape.layout(), &deployment.config);
+    if layout != Layout::default() && layout.plan(config.id).as_ref() != Ok(config) {
+        eprintln!(
+            "conclave: the cluster exists already, so it keeps the shape in its cluster.toml"
+        );
+    }
+    let mut launcher =
+        Launcher { runtime, directory, deployment: &deployment, children: Vec::new() };
+    let started = tokio::select! {
+        biased;
+        () = &mut stop => Err(anyhow!("interrupted")),
+        started = runtime.timeout(START_PATIENCE, launcher.start()) => {
+            started.unwrap_or_else(|_| Err(anyhow!("not every instance has come to serve in time")))
+        }
+    };
+    if started.is_err() {
+        if let Ok(status) = launcher.status().await {
+            eprint!("{}", status::describe(&status));
+        }
+        launcher.stop_children().await;
+        return started;
+    }
+    // A cluster that has started stays up, whether or not anyone reads this.
+    let _ = print(welcome(directory, &deployment, detach));
+    if detach {
+        return Ok(());
+    }
+    tokio::select! {
+        biased;
+        () = stop => down(runtime, directory).await?,
+        () = launcher.watch() => {}
+    }
+    launcher.reap();
+    Ok(())
+}
+
+pub async fn down(runtime: &Runtime, directory: &Directory) -> Result<()> {
+    let config = directory.read_config()?;
+    // The instances go first, as they need the disks to stop cleanly.
+    let instances = stop_all(runtime, &Process::instances(directory, &config)).await;
+    let disks = stop_all(runtime, &Process::disks(directory, &config)).await;
+    print(format_args!("Stopped {instances} instances and {disks} disk servers.\n"))
+}
+
+/// Returns how many of them were running.
+async fn stop_all(runtime: &Runtime, processes: &[Process]) -> usize {
+    let running = || processes.iter().filter(|process| process.pid().is_some()).count();
+    let (stopped, deadline) = (running(), runtime.now() + STOP_PATIENCE);
+    for process in processes {
+        process.signal(Signal::TERM);
+        process.signal(Signal::CONT);
+    }
+    while running() > 0 {
+        if runtime.now() > deadline {
+            processes.iter().for_each(|process| process.signal(Signal::KILL));
+        }
+        runtime.sleep(POLL_PERIOD).await;
+    }
+    stopped
+}
+
+struct Launcher<'a> {
+    runtime: &'a Runtime,
+    directory: &'a Directory,
+    deployment: &'a Deployment,
+    /// What this run of `up` has started, and has not yet seen end.
+    children: Vec<(Process, Child)>,
+}
+
+impl Launcher<'_> {
+    async fn start(&mut self) -> Result<()> {
+        let config = &self.deployment.config;
+        let disks = Process::disks(self.directory, config);
+        let instances = Process::instances(self.directory, config);
+        if let Some(remote) = disks.iter().chain(&instances).find(|it| !is_local(it)) {
+            bail!("{remote} is on {}, but `up` runs a cluster on one machine", remote.address.host);
+        }
+        // Each turn looks again at what is running: a process that was killed a moment ago may
+        // still have held its lock the last time.
+        loop {
+            let status = self.status().await?;
+            let absent = disks.iter().zip(&status.disks).filter(|(_, it)| it.unreachable.is_some());
+            let absent: Vec<&Process> = absent.map(|(disk, _)| disk).collect();
+            absent.iter().try_for_each(|disk| self.ensure_started(disk))?;
+            // Only when all the disks answer is it known whether they are blank, and only then
+            // does a cold start find none of them missing.
+            if absent.is_empty() {
+                if status.all_serve() {
+                    return Ok(());
+                }
+                if !status.formatted {
+                    let settings = Settings::of(self.deployment, &config.instances[0]);
+                    conclave_instance::format(self.runtime, self.deployment, &settings).await?;
+                }
+                let down = instances
+                    .iter()
+                    .zip(&status.instances)
+                    .filter(|(_, it)| it.state == InstanceState::Down);
+                down.into_iter().try_for_each(|(instance, _)| self.ensure_started(instance))?;
+            }
+            self.runtime.sleep(POLL_PERIOD).await;
+            if let Some((process, status)) = self.reap().first() {
+                bail!("{process} ended ({status}): {}", last_words(process));
+            }
+        }
+    }
+
+    async fn status(&self) -> Result<Status> {
+        status::gather(self.runtime, self.directory, self.deployment).await
+    }
+
+    fn ensure_started(&mut self, process: &Process) -> Result<()> {
+        if !self.children.iter().any(|(started, _)| started.address == process.address) {
+            self.children.extend(process.start()?.map(|child| (process.clone(), child)));
+        }
+        Ok(())
+    }
+
+    /// Forgets the children that have ended, and returns them.
+    fn reap(&mut self) -> Vec<(Process, ExitStatus)> {
+        let mut ended = Vec::new();
+        self.children.retain_mut(|(process, child)| {
+            let status = child.try_wait().ok().flatten();
+            ended.extend(status.map(|status| (process.clone(), status)));
+            status.is_none()
+        });
+        ended
+    }
+
+    /// Reports each child that fails. Returns once nothing that `up` started is running.
+    async fn watch(&mut self) {
+        let config = &self.deployment.config;
+        let all =
+            [Process::instances(self.directory, config), Process::disks(self.directory, config)]
+                .concat();
+        while all.iter().any(|process| process.pid().is_some()) {
+            self.runtime.sleep(WATCH_PERIOD).await;
+            for (process, status) in self.reap().iter().filter(|(_, status)| !status.success()) {
+                let log = process.log_path();
+                eprintln!(
+                    "conclave: {process} ended ({status}); see {}. `conclave up` starts it again.",
+                    log.display()
+                );
+            }
+        }
+    }
+
+    async fn stop_children(&mut self) {
+        while let Some((process, mut child)) = self.children.pop() {
+            stop_all(self.runtime, &[process]).await;
+            let _ = child.wait();
+        }
+    }
+}
+
+fn is_local(process: &Process) -> bool {
+    TcpListener::bind((process.address.host.as_str(), 0)).is_ok()
+}
+
+fn last_words(process: &Process) -> String {
+    let log = std::fs::read_to_string(process.log_path()).unwrap_or_default();
+    let last = log.lines().last().unwrap_or_default();
+    format!("{} (see {})", last.trim_start_matches("conclave: "), process.log_path().display())
+}
+
+fn welcome(directory: &Directory, deployment: &Deployment, detach: bool) -> String {
+    let config = &deployment.config;
+    let addresses: Vec<String> = config.instances.iter().map(|it| it.sql.to_string()).collect();
+    let program = quoted(&std::env::args().next().unwrap_or_else(|| "conclave".into()));
+    let command =
+        |name| format!("{program} {name} --dir {}", quoted(&directory.path().to_string_lossy()));
+    format!(
+        "Conclave is up: {} instances on {} disks.\n\n  \
+         SQL      {}\n  \
+         connect  eval \"$({})\" && psql\n  \
+         look     {}\n  \
+         stop     {}\n",
+        config.instances.len(),
+        config.disks.len(),
+        addresses.join(" "),
+        command("env"),
+        command("status"),
+        if detach { command("down") } else { "Ctrl-C".into() },
+    )
+}

@@ -1,0 +1,159 @@
+//! The `conclave` command.
+
+mod check;
+mod files;
+mod init;
+mod local;
+mod serve;
+mod status;
+mod table;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use conclave_instance::{Directory, Settings, admin};
+use conclave_runtime::Runtime;
+use conclave_types::NodeId;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A shared-disk database cluster that speaks PostgreSQL's protocol.
+///
+/// To try it on this machine: `conclave up --detach`, then `eval "$(conclave env)"` and `psql`.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Exit codes: 0 done; 1 failed, with no effect; 2 wrong usage; 3 outcome unknown."
+)]
+struct Arguments {
+    /// The directory that holds cluster.toml and the secrets.
+    #[arg(long, global = true, env = "CONCLAVE_DIR", default_value = "conclave-data")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, making it first if the directory is new.
+    Up {
+        #[command(flatten)]
+        shape: init::Shape,
+        /// Return once every instance serves, and leave the cluster running.
+        #[arg(long)]
+        detach: bool,
+    },
+    /// Stop what `up` started.
+    Down,
+    /// Write a new cluster's configuration and secrets, and start nothing.
+    Init(init::Shape),
+    /// Run one disk server.
+    Disk(serve::DiskArguments),
+    /// Make the running, blank disks into a disk group with an empty database.
+    Format,
+    /// Run one instance.
+    Instance(serve::InstanceArguments),
+    /// Show who is in the cluster, and the state of each disk.
+    Status {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print the variables that point PostgreSQL's clients at the cluster, for `eval`.
+    Env {
+        /// The instance to connect to. The default is the first.
+        #[arg(long, value_name = "ID")]
+        instance: Option<u16>,
+    },
+    /// Verify the disk group and the database of a running cluster.
+    Check(check::Arguments),
+    /// Work with the storage manager's files.
+    Fs(files::Arguments),
+}
+
+/// A mistake in the arguments that only shows once they have been parsed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct WrongUsage(String);
+
+fn main() -> ExitCode {
+    let Arguments { dir, command } = Arguments::parse();
+    let Err(error) = run(&Directory::new(dir), command) else { return ExitCode::SUCCESS };
+    // Whoever was reading the output has seen all that they wanted.
+    if error.downcast_ref().is_none_or(|it: &io::Error| it.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("conclave: {error:#}");
+    }
+    ExitCode::from(match error.downcast_ref() {
+        Some(admin::Error::Unknown(_)) => 3,
+        _ if error.is::<WrongUsage>() => 2,
+        _ => 1,
+    })
+}
+
+fn run(directory: &Directory, command: Command) -> Result<()> {
+    serve::raise_open_file_limit();
+    match command {
+        Command::Up { shape, detach } => {
+            block_on(async |it| local::up(it, directory, &shape, detach).await)
+        }
+        Command::Down => block_on(async |runtime| local::down(runtime, directory).await),
+        Command::Init(shape) => block_on(async |runtime| init::run(runtime, directory, &shape)),
+        Command::Disk(arguments) => serve::disk(directory, arguments),
+        Command::Format => block_on(async |runtime| format(runtime, directory).await),
+        Command::Instance(arguments) => serve::instance(directory, &arguments),
+        Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),
+        Command::Env { instance } => print_environment(directory, instance),
+        Command::Check(arguments) => {
+            block_on(async |it| check::run(it, directory, arguments).await)
+        }
+        Command::Fs(arguments) => block_on(async |it| files::run(it, directory, arguments).await),
+    }
+}
+
+fn block_on(command: impl AsyncFnOnce(&Runtime) -> Result<()>) -> Result<()> {
+    Runtime::run(1, async |runtime| command(&runtime).await)?
+}
+
+async fn format(runtime: &Runtime, directory: &Directory) -> Result<()> {
+    let deployment = directory.load()?;
+    let settings = Settings::of(&deployment, &deployment.config.instances[0]);
+    conclave_instance::format(runtime, &deployment, &settings).await?;
+    print(format_args!("Formatted {} disks.\n", deployment.config.disks.len()))
+}
+
+fn print_environment(directory: &Directory, instance: Option<u16>) -> Result<()> {
+    let deployment = directory.load()?;
+    let instance = match instance {
+        Some(id) => {
+            deployment.config.instance(NodeId(id)).ok_or_else(|| no_such("instance", id))?
+        }
+        None => &deployment.config.instances[0],
+    };
+    let variables = deployment.client_variables(&instance.sql);
+    let assignments = variables.map(|(name, value)| format!("{name}={}", quoted(&value)));
+    print(format_args!("export {}\n", assignments.join(" ")))
+}
+
+fn no_such(kind: &str, id: u16) -> WrongUsage {
+    WrongUsage(format!("there is no {kind} {id} in cluster.toml"))
+}
+
+/// `word` as a shell would have to be given it.
+fn quoted(word: &str) -> String {
+    match word.chars().all(|it| it.is_ascii_alphanumeric() || "_-.:/".contains(it)) {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
+
+/// Unlike `print!`, this does not panic when the reader has gone.
+fn print(text: impl std::fmt::Display) -> Result<()> {
+    Ok(write!(io::stdout(), "{text}")?)
+}
+
+fn print_json(value: &impl serde::Serialize) -> Result<()> {
+    print(serde_json::to_string_pretty(value)? + "\n")
+}

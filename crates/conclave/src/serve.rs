@@ -1,0 +1,148 @@
+//! `conclave disk` and `conclave instance`: the two kinds of long-lived process.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use conclave_disk::DiskServer;
+use conclave_instance::{Directory, Instance, Settings};
+use conclave_runtime::Runtime;
+use conclave_types::{DiskId, NodeId};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::EnvFilter;
+
+use crate::no_such;
+
+/// Beyond this many unwritten lines, the log drops new ones rather than hold anything up.
+const LOG_BACKLOG_LINES: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct DiskArguments {
+    id: u16,
+    /// A block device, or a file, which is created sparse if it is missing.
+    #[arg(long, value_name = "PATH")]
+    data: Option<PathBuf>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct InstanceArguments {
+    id: u16,
+    /// Worker threads. The default depends on the machine's cores, and on who shares them.
+    #[arg(long, value_name = "N", env = "CONCLAVE_WORKERS", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// What to log, such as `debug` or `info,conclave_pages=debug`.
+    #[arg(long, value_name = "FILTER", env = "CONCLAVE_LOG", default_value = "info")]
+    log: String,
+    /// Log one JSON object a line.
+    #[arg(long, env = "CONCLAVE_LOG_JSON")]
+    log_json: bool,
+    /// Exit at once when standard input closes, so as not to outlive a test.
+    #[arg(long, hide = true)]
+    exit_with_stdin: bool,
+}
+
+impl Common {
+    /// The log is flushed when the result is dropped.
+    fn prepare(&self) -> WorkerGuard {
+        if self.exit_with_stdin {
+            #[expect(clippy::disallowed_methods, reason = "no runtime can wait on standard input")]
+            std::thread::spawn(|| {
+                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                std::process::exit(1);
+            });
+        }
+        let backlog = NonBlockingBuilder::default().buffered_lines_limit(LOG_BACKLOG_LINES);
+        let (writer, guard) = backlog.thread_name("log").finish(io::stderr());
+        let log = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::new(&self.log))
+            .with_writer(writer);
+        match self.log_json {
+            true => log.json().init(),
+            false => log.with_ansi(io::stderr().is_terminal()).init(),
+        }
+        guard
+    }
+}
+
+pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
+    let deployment = directory.load()?;
+    let disk = deployment
+        .config
+        .disk(DiskId(arguments.id))
+        .ok_or_else(|| no_such("disk", arguments.id))?;
+    let path = arguments.data.unwrap_or_else(|| directory.disk_path(disk));
+    let listen = disk.address.to_string();
+    let config =
+        conclave_disk::Config { disk: disk.id, listen, path: path.clone(), capacity: disk.size.0 };
+
+    // Files on one machine are taken to be on one device.
+    let is_file = path.metadata().map_or(true, |metadata| metadata.is_file());
+    let neighbours =
+        deployment.config.disks.iter().filter(|it| it.address.shares_a_machine_with(&disk.address));
+    let settings = conclave_disk::Settings::sharing_a_device(if is_file {
+        neighbours.count() as u32
+    } else {
+        1
+    });
+
+    let _log = arguments.common.prepare();
+    Runtime::run(1, async |runtime| {
+        let stop = stop_requested(&[])?;
+        let server = DiskServer::start(&runtime, &deployment.credentials, config, &settings).await;
+        let server = server.with_context(|| format!("disk {} at {}", disk.id, path.display()))?;
+        let conclave_disk::Header { capacity, epoch, .. } = server.header();
+        let epoch = epoch.map(|epoch| epoch.0);
+        tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, "serving");
+        stop.await;
+        tracing::info!("stopping");
+        Ok(())
+    })?
+}
+
+pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<()> {
+    let deployment = directory.load()?;
+    let own = deployment
+        .config
+        .instance(NodeId(arguments.id))
+        .ok_or_else(|| no_such("instance", arguments.id))?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads =
+        arguments.threads.map_or_else(|| deployment.config.threads_for(own, cores), usize::from);
+
+    let _log = arguments.common.prepare();
+    Runtime::run(threads, async |runtime| {
+        let stop = stop_requested(&[])?;
+        let instance =
+            Instance::new(&runtime, &deployment, own.id, Settings::of(&deployment, own))?;
+        tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
+        instance.run(stop).await
+    })?
+}
+
+/// Resolves at Ctrl-C, SIGTERM or one of `others`, however soon after this call it comes.
+pub fn stop_requested(others: &[SignalKind]) -> io::Result<impl Future<Output = ()> + use<>> {
+    let kinds = [&[SignalKind::interrupt(), SignalKind::terminate()], others].concat();
+    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    Ok(std::future::poll_fn(move |context| {
+        match signals.iter_mut().any(|signal| signal.poll_recv(context).is_ready()) {
+            true => std::task::Poll::Ready(()),
+            false => std::task::Poll::Pending,
+        }
+    }))
+}
+
+/// The usual soft limit of 1,024 descriptors is too few for thousands of connections.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

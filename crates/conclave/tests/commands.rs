@@ -1,0 +1,172 @@
+//! What an operator sees of the commands: their output, their exit codes and their files.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Output, Stdio};
+
+use conclave_instance::status::{DiskState, InstanceState, Status};
+use conclave_testbed::{Options, Process, Testbed};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+
+fn small() -> Options {
+    Options { instances: 2, disks: 4, ..Options::default() }
+}
+
+#[track_caller]
+fn assert_fails(output: Output, code: i32, complaint: &str) {
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(code), "{stderr}");
+    assert!(stderr.contains(complaint), "{stderr}");
+}
+
+fn signal(pid: Option<u32>, signal: Signal) {
+    kill_process(Pid::from_raw(pid.unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+fn pids(status: &Status) -> Vec<Option<u32>> {
+    status.instances.iter().map(|it| it.pid).chain(status.disks.iter().map(|it| it.pid)).collect()
+}
+
+/// Stops what `up` started, even if the test fails.
+struct DownOnDrop<'a>(&'a Testbed);
+
+impl Drop for DownOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.run(["down"], &[]);
+    }
+}
+
+#[test]
+fn init_writes_private_secrets_once_and_mistakes_are_explained() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("new");
+    let run = |line: &str| {
+        Command::new(PROGRAM).args(line.split(' ')).arg("--dir").arg(&directory).output().unwrap()
+    };
+    assert_fails(run("status"), 1, "holds no cluster");
+    assert_fails(run("init --disks 2"), 2, "from 3 to");
+    assert_fails(run("init --cache lots"), 2, "is not a size");
+    assert!(!directory.exists());
+
+    assert!(run("init --port 7000 --instance-hosts db1.invalid,db2.invalid").status.success());
+    assert_fails(run("init"), 1, "already holds a cluster");
+    assert_fails(run("disk 7"), 2, "no disk 7");
+    for secret in ["", "cluster-key", "password", "peer.key", "server.key", "authority.key"] {
+        let mode = directory.join("secrets").join(secret).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{secret}");
+    }
+    let password = fs::read_to_string(directory.join("secrets/password")).unwrap();
+    let expected = format!(
+        "export PGHOST=db2.invalid PGPORT=7001 PGUSER=conclave PGPASSWORD={} PGDATABASE=conclave\n",
+        password.trim()
+    );
+    assert_eq!(String::from_utf8(run("env --instance 2").stdout).unwrap(), expected);
+
+    let config = directory.join("cluster.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("tls = true", "tls = 1"))
+        .unwrap();
+    assert_fails(run("instance 1"), 1, "cluster.toml: line 6");
+}
+
+#[test]
+fn up_starts_only_what_is_not_running_and_down_stops_it() {
+    let cluster = Testbed::new(PROGRAM, small());
+    let _down = DownOnDrop(&cluster);
+    assert!(cluster.succeed(["up", "--detach"]).contains("psql"));
+    let first = cluster.status();
+    assert!(first.all_serve() && pids(&first).iter().all(Option::is_some));
+    assert_eq!(first.disks[0].path, Some(cluster.disk_path(1)));
+    assert!(cluster.succeed(["status"]).starts_with("All is well"));
+    cluster.succeed(["fs", "create", "kept", "1MiB"]);
+    assert_fails(cluster.run(["format"], &[]), 1, "already belongs");
+
+    signal(first.instances[1].pid, Signal::KILL);
+    signal(first.disks[3].pid, Signal::KILL);
+    cluster.await_status("the deaths show", |status| {
+        status.instances[1].state == InstanceState::Down
+            && status.disks[3].state == DiskState::Offline
+    });
+    cluster.succeed(["up", "--detach"]);
+    let second = cluster.status();
+    let same: Vec<bool> = pids(&first).iter().zip(pids(&second)).map(|(a, b)| *a == b).collect();
+    assert_eq!(same, [true, false, true, true, true, false]);
+    assert!(second.instances[1].incarnation > first.instances[1].incarnation);
+
+    signal(second.instances[0].pid, Signal::STOP);
+    cluster.succeed(["down"]);
+    let stopped = cluster.status();
+    assert!(pids(&stopped).iter().all(Option::is_none));
+    assert!(stopped.instances.iter().all(|it| it.state == InstanceState::Down));
+    assert_fails(cluster.run(["check"], &[]), 1, "no instance is serving");
+
+    let mut foreground = cluster.command(["up"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(foreground.stdout.take().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().starts_with("Conclave is up"));
+    assert!(cluster.succeed(["fs", "ls"]).contains("kept"));
+    signal(Some(foreground.id()), Signal::INT);
+    assert!(foreground.wait().unwrap().success());
+    assert!(pids(&cluster.status()).iter().all(Option::is_none));
+}
+
+#[test]
+fn files_are_shared_between_instances_over_tls() {
+    let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });
+    let fs =
+        |line: &str, input: &[u8]| cluster.run(["fs"].into_iter().chain(line.split(' ')), input);
+    let done = |line: &str, input: &[u8]| {
+        let output = fs(line, input);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    };
+    let data: Vec<u8> = (0..5_000_000_u32).map(|index| (index % 251) as u8).collect();
+    done("create a 1000", &[]);
+    done("extend a 6MiB --instance 2", &[]);
+    done("write a 3 --instance 1", &data);
+    assert_fails(fs("write a 2MiB", &data), 1, "past the end");
+    assert!(done("read a 0 5000004 --instance 2", &[]) == [&[0; 3], &data[..], &[0]].concat());
+
+    done("truncate a 4MiB", &[]);
+    let listed: Value = serde_json::from_slice(&done("ls --json", &[])).unwrap();
+    let file = listed.as_array().unwrap().iter().find(|file| file["name"] == "a").unwrap();
+    assert_eq!(file["size"], json!(4 << 20));
+    assert!(file["extents"][0][1]["disk"].is_u64() && file["extents"][0][1]["extent"].is_u64());
+    let report: Value = serde_json::from_str(&cluster.succeed(["check", "--json"])).unwrap();
+    assert_eq!(report["sound"], json!(true));
+
+    assert_fails(fs("create a 1", &[]), 1, "exists already");
+    assert_fails(fs("create b 1PiB", &[]), 1, "out of space");
+    assert_fails(fs("read a 4MiB 1", &[]), 1, "past the end");
+    assert_fails(fs("extend a", &[]), 2, "SIZE");
+    done("rm a", &[]);
+    assert_fails(fs("rm a", &[]), 1, "no file");
+}
+
+#[test]
+fn status_tells_an_evicted_instance_from_a_stopped_one() {
+    let cluster = Testbed::start(PROGRAM, Options { cuttable: true, ..Options::default() });
+    let state_of = |id: usize, state| {
+        cluster.await_status(&format!("instance {id} is {state:?}"), |status| {
+            status.instances[id - 1].state == state && !status.instances[id - 1].member
+        })
+    };
+    cluster.pause(Process::Instance(3));
+    state_of(3, InstanceState::Evicted);
+    cluster.resume(Process::Instance(3));
+    cluster.await_all_serving();
+
+    cluster.isolate(Process::Instance(1));
+    cluster.await_serving(&[2, 3]);
+    assert_fails(cluster.run(["fs", "ls", "--instance", "1"], &[]), 1, "");
+    cluster.heal();
+    cluster.await_all_serving();
+
+    assert!(cluster.terminate(Process::Instance(2)).success());
+    state_of(2, InstanceState::Down);
+    cluster.kill_all(&[Process::Instance(1), Process::Instance(3)]);
+    let status = cluster.status();
+    assert!(status.epoch.0 > 0 && status.disks.iter().all(|it| it.state == DiskState::Online));
+}

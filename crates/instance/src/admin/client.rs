@@ -1,0 +1,148 @@
+//! A command's end of the admin service.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::Runtime;
+use conclave_transport::{Connection, Purpose};
+use conclave_types::{NodeId, codec};
+use futures::future::select_ok;
+use serde::de::DeserializeOwned;
+
+use super::{Answer, Error, Files, Opening, Report, Request};
+use crate::Deployment;
+use crate::check::CheckReport;
+use crate::config::InstanceConfig;
+
+/// For reaching an instance at all.
+const ATTACH_PATIENCE: Duration = Duration::from_secs(5);
+
+/// For an answer about files. It outlasts any takeover or eviction.
+const FILE_PATIENCE: Duration = Duration::from_secs(120);
+
+const MAX_ANSWER_BYTES: usize = 1 << 30;
+
+pub(crate) async fn ask_for_report(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    instance: &InstanceConfig,
+) -> Result<Report, conclave_transport::Error> {
+    Ok(open(runtime, deployment, instance, Opening::Report).await?.1)
+}
+
+async fn open<T: DeserializeOwned>(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    instance: &InstanceConfig,
+    opening: Opening,
+) -> Result<(Connection, T), conclave_transport::Error> {
+    let (credentials, address) = (&deployment.credentials, instance.admin.to_string());
+    let mut connection =
+        conclave_transport::connect(runtime, credentials, &address, Purpose::Admin).await?;
+    connection.reader.set_limit(MAX_ANSWER_BYTES);
+    connection.writer.send(&opening).await?;
+    let answer = connection.reader.receive().await?;
+    Ok((connection, answer))
+}
+
+/// A connection to one incarnation of one instance. After an [`Error::Unknown`] it is of no use.
+pub struct Session {
+    runtime: Runtime,
+    connection: Connection,
+}
+
+impl Session {
+    /// Attaches to `instance`, or else to whichever serving instance answers first.
+    pub async fn attach(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        instance: Option<NodeId>,
+    ) -> Result<Self, Error> {
+        let attach = async |instance: &InstanceConfig| {
+            let opening = open(runtime, deployment, instance, Opening::Attach);
+            let why = match runtime.timeout(ATTACH_PATIENCE, opening).await {
+                Ok(Ok((connection, true))) => {
+                    return Ok(Self { runtime: runtime.clone(), connection });
+                }
+                Ok(Ok((_, false))) => "is not serving".to_owned(),
+                Ok(Err(error)) => format!("cannot be reached: {error}"),
+                Err(_) => "does not answer".to_owned(),
+            };
+            Err(Error::Failed(format!("instance {} {why}", instance.id)))
+        };
+        let Some(id) = instance else {
+            let attempts = deployment.config.instances.iter().map(|it| Box::pin(attach(it)));
+            let none = |_| Error::Failed("no instance is serving; see `conclave status`".into());
+            return select_ok(attempts).await.map(|(session, _)| session).map_err(none);
+        };
+        let unknown = || Error::Failed(conclave_cluster::Error::UnknownNode(id).to_string());
+        attach(deployment.config.instance(id).ok_or_else(unknown)?).await
+    }
+
+    /// Verifies the disk group and the database, for as long as that takes.
+    pub async fn check(&mut self, repair: bool) -> Result<CheckReport, Error> {
+        self.call(Request::Check { repair }, Duration::MAX).await
+    }
+
+    pub async fn list(&mut self) -> Result<Files, Error> {
+        self.look(Request::List).await
+    }
+
+    pub async fn create(&mut self, name: String, size: u64, copies: u8) -> Result<(), Error> {
+        self.call(Request::Create { name, size, copies }, FILE_PATIENCE).await
+    }
+
+    pub async fn extend(&mut self, name: String, size: u64) -> Result<(), Error> {
+        self.call(Request::Extend { name, size }, FILE_PATIENCE).await
+    }
+
+    pub async fn truncate(&mut self, name: String, size: u64) -> Result<(), Error> {
+        self.call(Request::Truncate { name, size }, FILE_PATIENCE).await
+    }
+
+    pub async fn delete(&mut self, name: String) -> Result<(), Error> {
+        self.call(Request::Delete { name }, FILE_PATIENCE).await
+    }
+
+    /// Chooses the file that later reads and writes go to, and returns its size.
+    pub async fn open(&mut self, name: String) -> Result<u64, Error> {
+        self.look(Request::Open { name }).await
+    }
+
+    /// Reads at most [`MAX_TRANSFER`](super::MAX_TRANSFER) bytes.
+    pub async fn read(&mut self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        self.look(Request::Read { offset, length }).await
+    }
+
+    /// Durably writes at most [`MAX_TRANSFER`](super::MAX_TRANSFER) bytes.
+    pub async fn write(&mut self, offset: u64, data: Bytes) -> Result<(), Error> {
+        self.call(Request::Write { offset, data }, FILE_PATIENCE).await
+    }
+
+    /// A request that changes nothing has no unknown outcome.
+    async fn look<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Error> {
+        let outcome = self.call(request, FILE_PATIENCE).await;
+        outcome.map_err(|(Error::Failed(why) | Error::Unknown(why))| Error::Failed(why))
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &mut self,
+        request: Request,
+        patience: Duration,
+    ) -> Result<T, Error> {
+        let Connection { reader, writer } = &mut self.connection;
+        let exchange = async {
+            writer.send(&request).await?;
+            reader.receive::<Answer>().await
+        };
+        match self.runtime.timeout(patience, exchange).await {
+            Ok(Ok(answer)) => {
+                codec::decode(&answer?).map_err(|error| Error::Unknown(error.to_string()))
+            }
+            Ok(Err(error)) => {
+                Err(Error::Unknown(format!("the instance was lost or evicted: {error}")))
+            }
+            Err(_) => Err(Error::Unknown("the instance did not answer in time".into())),
+        }
+    }
+}

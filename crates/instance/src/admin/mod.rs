@@ -1,0 +1,76 @@
+//! How commands reach into a running instance.
+//!
+//! A connection starts with an `Opening`. Either that asks for the instance's status, or it
+//! attaches the connection to the present incarnation, with which it then ends.
+
+mod client;
+mod server;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_storage::FileMap;
+use conclave_types::Member;
+use serde::{Deserialize, Serialize};
+
+pub use self::client::Session;
+pub(crate) use self::client::ask_for_report;
+pub(crate) use self::server::serve;
+
+/// The most bytes that one request reads or writes.
+pub const MAX_TRANSFER: usize = 1 << 20;
+
+/// Why a request did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// It had no effect.
+    #[error("{0}")]
+    Failed(String),
+    #[error("the outcome is unknown: {0}")]
+    Unknown(String),
+}
+
+impl From<conclave_storage::Error> for Error {
+    fn from(error: conclave_storage::Error) -> Self {
+        match error {
+            conclave_storage::Error::Evicted => Self::Unknown(error.to_string()),
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Opening {
+    /// Answered by a [`Report`].
+    Report,
+    /// Answered by a `bool`: whether the instance is serving.
+    Attach,
+}
+
+/// What an instance says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub member: Option<Member>,
+    pub serving: bool,
+    /// Only the control node gives this.
+    pub storage: Option<conclave_storage::Status>,
+}
+
+/// Each is described at its method of [`Session`].
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Check { repair: bool },
+    List,
+    Create { name: String, size: u64, copies: u8 },
+    Extend { name: String, size: u64 },
+    Truncate { name: String, size: u64 },
+    Delete { name: String },
+    Open { name: String },
+    Read { offset: u64, length: usize },
+    Write { offset: u64, data: Bytes },
+}
+
+/// Holds the encoding of the request's own kind of answer.
+type Answer = Result<Bytes, Error>;
+
+type Files = Vec<Arc<FileMap>>;

@@ -1,0 +1,167 @@
+//! The instance's end of the admin service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::{Listener, Runtime, Stream, Watched};
+use conclave_storage::{File, Kind, Options, Priority};
+use conclave_transport::{Connection, Credentials, Purpose};
+use conclave_types::codec;
+use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
+use crate::life::Phase;
+use crate::{Stack, check};
+
+const MAX_CONNECTIONS: usize = 256;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A report goes without the disks' usage rather than wait for a takeover.
+const USAGE_PATIENCE: Duration = Duration::from_millis(300);
+
+pub(crate) fn serve(
+    runtime: &Runtime,
+    credentials: &Credentials,
+    listener: Listener,
+    phase: Watched<Phase>,
+) {
+    let service = Service { runtime: runtime.clone(), credentials: credentials.clone(), phase };
+    runtime.spawn(Arc::new(service).accept_all(listener));
+}
+
+struct Service {
+    runtime: Runtime,
+    credentials: Credentials,
+    phase: Watched<Phase>,
+}
+
+impl Service {
+    async fn accept_all(self: Arc<Self>, listener: Listener) {
+        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        loop {
+            let place = places.clone().acquire_owned().await.expect("it is never closed");
+            let Ok((stream, peer)) = listener.accept().await else {
+                self.runtime.sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            let service = self.clone();
+            self.runtime.spawn(async move {
+                let opening =
+                    service.runtime.timeout(OPENING_PATIENCE, service.open(stream, place));
+                if let Ok(Err(conclave_transport::Error::Refused(refusal))) = opening.await {
+                    tracing::warn!(peer, %refusal, "hung up on an admin connection");
+                }
+            });
+        }
+    }
+
+    async fn open(
+        &self,
+        stream: Stream,
+        place: OwnedSemaphorePermit,
+    ) -> Result<(), conclave_transport::Error> {
+        let mut connection =
+            conclave_transport::accept(&self.runtime, &self.credentials, stream, Purpose::Admin)
+                .await?;
+        match (connection.reader.receive().await?, self.phase.get()) {
+            (Opening::Report, phase) => connection.writer.send(&self.report(phase).await).await,
+            (Opening::Attach, Phase::Serving(stack)) if stack.membership.in_contact() => {
+                connection.writer.send(&true).await?;
+                stack.runtime.clone().spawn(async move {
+                    let _ = Attachment { stack, file: None }.serve(connection).await;
+                    drop(place);
+                });
+                Ok(())
+            }
+            (Opening::Attach, _) => connection.writer.send(&false).await,
+        }
+    }
+
+    async fn report(&self, phase: Phase) -> Report {
+        match phase {
+            Phase::Joining => Report { member: None, serving: false, storage: None },
+            Phase::Opening(membership) => {
+                Report { member: Some(membership.me()), serving: false, storage: None }
+            }
+            Phase::Serving(Stack { membership, group, .. }) => {
+                let (me, mut storage) = (membership.me(), None);
+                if membership.view().control == me {
+                    let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;
+                    storage = usage.ok().and_then(Result::ok);
+                }
+                Report { member: Some(me), serving: membership.in_contact(), storage }
+            }
+        }
+    }
+}
+
+/// A connection that belongs to one incarnation.
+struct Attachment {
+    stack: Stack,
+    file: Option<File>,
+}
+
+impl Attachment {
+    async fn serve(mut self, mut connection: Connection) -> Result<(), conclave_transport::Error> {
+        loop {
+            let answer = self.answer(connection.reader.receive().await?).await;
+            let answer = match self.stack.membership.confirm().await {
+                Ok(()) => answer,
+                Err(evicted) => Err(Error::Unknown(evicted.to_string())),
+            };
+            connection.writer.send(&answer).await?;
+        }
+    }
+
+    async fn answer(&mut self, request: Request) -> Answer {
+        let group = &self.stack.group;
+        match request {
+            Request::Check { repair } => done(check::run(&self.stack, repair).await?),
+            Request::List => done(group.list().await?),
+            Request::Create { name, size, copies } => {
+                group.create(&name, size, Options { copies, ..Options::plain() }).await?;
+                done(())
+            }
+            Request::Extend { name, size } => {
+                done(group.extend(self.plain(&name).await?, size).await?)
+            }
+            Request::Truncate { name, size } => {
+                done(group.truncate(self.plain(&name).await?, size).await?)
+            }
+            Request::Delete { name } => done(group.delete(self.plain(&name).await?).await?),
+            Request::Open { name } => {
+                let file = group.open_file(self.plain(&name).await?).await?;
+                done(self.file.insert(file).size())
+            }
+            Request::Read { length, .. } if length > MAX_TRANSFER => {
+                Err(Error::Failed(format!("one request reads at most {MAX_TRANSFER} bytes")))
+            }
+            Request::Read { offset, length } => {
+                done(self.file()?.read(offset, length, Priority::Read).await?)
+            }
+            Request::Write { offset, data } => {
+                done(self.file()?.write(offset, data, Priority::Background).await?)
+            }
+        }
+    }
+
+    /// Refuses the name of one of the database's own files.
+    async fn plain<'a>(&self, name: &'a str) -> Result<&'a str, Error> {
+        match self.stack.group.open_file(name).await?.kind() {
+            Kind::Plain => Ok(name),
+            Kind::Database => Err(Error::Failed(format!(
+                "{name:?} belongs to the database, and can only be listed"
+            ))),
+        }
+    }
+
+    fn file(&self) -> Result<&File, Error> {
+        self.file.as_ref().ok_or_else(|| Error::Failed("no file is open".into()))
+    }
+}
+
+fn done(answer: impl Serialize) -> Answer {
+    Ok(codec::encode(&answer).into())
+}

@@ -1,0 +1,248 @@
+//! `cluster.toml`: which processes a cluster has, and where they are.
+
+mod address;
+mod layout;
+mod size;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use conclave_types::{ClusterId, DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+pub use self::address::Address;
+pub use self::layout::Layout;
+pub use self::size::{BadSize, ByteSize};
+
+const VERSION: u32 = 1;
+const MAX_INSTANCES: u16 = 64;
+const MAX_DISKS: u16 = 200;
+const MIN_CACHE: ByteSize = ByteSize(4 << 20);
+const MIN_DISK_SIZE: ByteSize = ByteSize(16 << 20);
+
+const PREAMBLE: &str = "\
+# A Conclave cluster. This file and secrets/ are the same on every host.
+# An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
+
+";
+
+/// The contents of `cluster.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub version: u32,
+    pub id: ClusterId,
+    /// Whether cluster processes use mutual TLS, and clients must use TLS.
+    pub tls: bool,
+    /// The administrator's name. The password is among the secrets.
+    pub user: String,
+    pub database: String,
+    #[serde(rename = "instance")]
+    pub instances: Vec<InstanceConfig>,
+    #[serde(rename = "disk")]
+    pub disks: Vec<DiskConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InstanceConfig {
+    pub id: NodeId,
+    pub sql: Address,
+    pub mesh: Address,
+    pub heartbeat: Address,
+    pub admin: Address,
+    pub cache: ByteSize,
+    /// Worker threads. The default depends on the machine's cores, and on who shares them.
+    pub threads: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskConfig {
+    pub id: DiskId,
+    pub address: Address,
+    /// Used only to create a missing file.
+    pub size: ByteSize,
+    /// Disks with the same number may fail together, so they never mirror each other.
+    pub failure_group: u16,
+    pub vote: bool,
+    /// Relative to the cluster's directory. The default is `disks/ID`.
+    pub path: Option<PathBuf>,
+}
+
+/// A mistake in `cluster.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {message}")]
+pub struct ConfigError {
+    pub line: usize,
+    pub message: String,
+}
+
+/// Where a mistake lies that is not one of syntax.
+enum Place {
+    Instance(usize),
+    Disk(usize),
+}
+
+/// Where in the text each [`Place`] is.
+#[derive(Deserialize)]
+struct Outline {
+    version: Spanned<u32>,
+    #[serde(default)]
+    instance: Vec<Spanned<serde::de::IgnoredAny>>,
+    #[serde(default)]
+    disk: Vec<Spanned<serde::de::IgnoredAny>>,
+}
+
+impl Config {
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let at = |offset: usize, message: String| {
+            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            ConfigError { line, message }
+        };
+        let syntax = |error: toml::de::Error| {
+            at(error.span().map_or(0, |span| span.start), error.message().to_owned())
+        };
+        let outline: Outline = toml::from_str(text).map_err(syntax)?;
+        if *outline.version.get_ref() != VERSION {
+            let message = format!("this program reads only version {VERSION} of this file");
+            return Err(at(outline.version.span().start, message));
+        }
+        let config: Self = toml::from_str(text).map_err(syntax)?;
+        config.validate().map_err(|(place, message)| {
+            let table = match place {
+                Place::Instance(index) => outline.instance.get(index),
+                Place::Disk(index) => outline.disk.get(index),
+            };
+            at(table.map_or(0, |table| table.span().start), message)
+        })?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> String {
+        PREAMBLE.to_owned() + &toml::to_string(self).expect("a configuration can be written")
+    }
+
+    pub fn instance(&self, id: NodeId) -> Option<&InstanceConfig> {
+        self.instances.iter().find(|instance| instance.id == id)
+    }
+
+    pub fn disk(&self, id: DiskId) -> Option<&DiskConfig> {
+        self.disks.iter().find(|disk| disk.id == id)
+    }
+
+    /// How many worker threads `instance` gets on a machine of `cores`. Instances that share a
+    /// machine get twice their share each, since the one that holds the busy rows does most of the
+    /// work.
+    pub fn threads_for(&self, instance: &InstanceConfig, cores: usize) -> usize {
+        let neighbours =
+            self.instances.iter().filter(|it| it.sql.shares_a_machine_with(&instance.sql));
+        instance.threads.unwrap_or_else(|| (2 * cores / neighbours.count()).min(cores).max(2))
+    }
+
+    fn validate(&self) -> Result<(), (Place, String)> {
+        let (mut addresses, mut nodes, mut disks) = Default::default();
+        for (index, instance) in self.instances.iter().enumerate() {
+            let checked = instance.validate(&mut nodes, &mut addresses);
+            let explain =
+                |why| (Place::Instance(index), format!("instance {}: {why}", instance.id));
+            checked.map_err(explain)?;
+        }
+        for (index, disk) in self.disks.iter().enumerate() {
+            let checked = disk.validate(&mut disks, &mut addresses);
+            checked.map_err(|why| (Place::Disk(index), format!("disk {}: {why}", disk.id)))?;
+        }
+        let votes = self.disks.iter().filter(|disk| disk.vote).count();
+        let groups: BTreeSet<u16> = self.disks.iter().map(|disk| disk.failure_group).collect();
+        if self.instances.is_empty() {
+            Err((Place::Instance(0), "a cluster needs at least one instance".into()))
+        } else if votes != 3 && votes != 5 {
+            Err((Place::Disk(0), format!("3 or 5 disks must have a vote, but {votes} do")))
+        } else if groups.len() < 2 {
+            Err((Place::Disk(0), "mirrors need disks in at least two failure groups".into()))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl InstanceConfig {
+    pub fn addresses(&self) -> [&Address; 4] {
+        [&self.sql, &self.mesh, &self.heartbeat, &self.admin]
+    }
+
+    fn validate(
+        &self,
+        ids: &mut BTreeSet<u16>,
+        taken: &mut BTreeSet<Address>,
+    ) -> Result<(), String> {
+        check_id(self.id.0, MAX_INSTANCES, ids)?;
+        self.addresses().into_iter().try_for_each(|address| check_address(address, taken))?;
+        if self.cache < MIN_CACHE {
+            return Err(format!("the cache must be at least {MIN_CACHE}"));
+        }
+        match self.threads {
+            None | Some(1..=1024) => Ok(()),
+            Some(_) => Err("threads must be from 1 to 1024".into()),
+        }
+    }
+}
+
+impl DiskConfig {
+    fn validate(
+        &self,
+        ids: &mut BTreeSet<u16>,
+        taken: &mut BTreeSet<Address>,
+    ) -> Result<(), String> {
+        check_id(self.id.0, MAX_DISKS, ids)?;
+        check_address(&self.address, taken)?;
+        if self.size < MIN_DISK_SIZE || self.size.0 > 1 << 60 {
+            return Err(format!("the size must be at least {MIN_DISK_SIZE}, and under 1024PiB"));
+        }
+        Ok(())
+    }
+}
+
+fn check_id(id: u16, max: u16, taken: &mut BTreeSet<u16>) -> Result<(), String> {
+    if !(1..=max).contains(&id) {
+        return Err(format!("the id must be from 1 to {max}"));
+    }
+    if taken.insert(id) { Ok(()) } else { Err("that id is used twice".into()) }
+}
+
+fn check_address(address: &Address, taken: &mut BTreeSet<Address>) -> Result<(), String> {
+    if taken.insert(address.clone()) { Ok(()) } else { Err(format!("{address} is used twice")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_configuration_reads_back_as_written() {
+        let config = Layout::default().plan(ClusterId(7)).unwrap();
+        assert_eq!(Config::parse(&config.to_toml()), Ok(config));
+    }
+
+    #[test]
+    fn a_mistake_is_reported_with_its_line() {
+        let good = Layout::default().plan(ClusterId(7)).unwrap().to_toml();
+        // A mistake that only the whole table shows is reported at the table's first line.
+        for (from, to, lines_before, complaint) in [
+            ("version = 1", "version = 2", 0, "only version 1"),
+            ("tls = false", "tls = maybe", 0, "must be quoted"),
+            ("cache = \"1GiB\"", "cache = \"1 gig\"", 0, "is not a size"),
+            ("failure_group = 2", "failure_grope = 2", 0, "unknown field"),
+            ("\"127.0.0.1:5434\"", "\"127.0.0.1\"", 0, "host:port"),
+            ("id = 3", "id = 2", 1, "instance 2: that id is used twice"),
+            ("127.0.0.1:5634", "127.0.0.1:5433", 2, "disk 2: 127.0.0.1:5433 is used twice"),
+            ("vote = true", "vote = false", 5, "3 or 5 disks"),
+        ] {
+            let line = 1 + good.lines().position(|line| line.contains(from)).unwrap();
+            let error = Config::parse(&good.replacen(from, to, 1)).unwrap_err();
+            assert!(error.message.contains(complaint), "{error}");
+            assert_eq!(error.line, line - lines_before, "{error}");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! All that a process needs to know to take part in a cluster.
+
+use conclave_cluster::{DiskConfig, NodeAddresses};
+use conclave_transport::Credentials;
+
+use crate::config::{Address, Config, InstanceConfig};
+
+/// A cluster's configuration and secrets.
+#[derive(Clone)]
+pub struct Deployment {
+    pub config: Config,
+    pub credentials: Credentials,
+    /// The administrator's.
+    pub password: String,
+    /// Present if SQL clients must use TLS.
+    pub server_identity: Option<ServerIdentity>,
+}
+
+/// What an instance shows to SQL clients.
+#[derive(Clone)]
+pub struct ServerIdentity {
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+impl Deployment {
+    /// The environment with which PostgreSQL's clients connect to `address` as the administrator.
+    pub fn client_variables(&self, address: &Address) -> [(&'static str, String); 5] {
+        [
+            ("PGHOST", address.host.clone()),
+            ("PGPORT", address.port.to_string()),
+            ("PGUSER", self.config.user.clone()),
+            ("PGPASSWORD", self.password.clone()),
+            ("PGDATABASE", self.config.database.clone()),
+        ]
+    }
+
+    pub fn cluster_config(
+        &self,
+        settings: &conclave_cluster::Settings,
+    ) -> conclave_cluster::Config {
+        let node = |instance: &InstanceConfig| {
+            let [mesh, heartbeat] = [&instance.mesh, &instance.heartbeat].map(Address::to_string);
+            (instance.id, NodeAddresses { mesh, heartbeat })
+        };
+        let disks = self.config.disks.iter().map(|disk| {
+            let address = disk.address.to_string();
+            (disk.id, DiskConfig { address, failure_group: disk.failure_group, vote: disk.vote })
+        });
+        conclave_cluster::Config {
+            credentials: self.credentials.clone(),
+            nodes: self.config.instances.iter().map(node).collect(),
+            disks: disks.collect(),
+            settings: settings.clone(),
+        }
+    }
+}

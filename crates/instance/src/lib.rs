@@ -1,0 +1,29 @@
+//! One node's layers put together, and what operators need around them: the configuration,
+//! formatting, status and checks.
+//!
+//! Apart from [`Directory`], all of it runs on any [`conclave_runtime::Runtime`], so the simulator
+//! tests the same assembly that production runs.
+//!
+//! # Invariants
+//!
+//! 1. An incarnation's tasks and memory all belong to one scope, which is dropped when it is
+//!    evicted. The next incarnation starts with nothing cached. Only the SQL and admin listeners
+//!    outlive it, and they refuse work while there is none.
+//! 2. No node joins a cluster whose format has not been finished, and a finished one is never
+//!    formatted again.
+//! 3. An answer of the admin service that depends on data leaves only after the instance has
+//!    confirmed that it is still a member.
+
+pub mod admin;
+pub mod check;
+pub mod config;
+mod deployment;
+mod directory;
+mod life;
+mod stack;
+pub mod status;
+
+pub use deployment::{Deployment, ServerIdentity};
+pub use directory::{Directory, DirectoryError};
+pub use life::Instance;
+pub use stack::{Settings, Stack, format};

@@ -1,0 +1,117 @@
+//! An instance's life: join, open, serve until evicted, and start over.
+
+use std::convert::Infallible;
+
+use anyhow::{Context, Result};
+use conclave_cluster::Membership;
+use conclave_runtime::{Runtime, Watched};
+use conclave_types::NodeId;
+
+use crate::{Deployment, Settings, Stack, admin};
+
+/// How far the present incarnation has come.
+#[derive(Clone)]
+pub(crate) enum Phase {
+    Joining,
+    Opening(Membership),
+    Serving(Stack),
+}
+
+/// One node of a cluster, through all its incarnations.
+pub struct Instance {
+    runtime: Runtime,
+    node: NodeId,
+    cluster: conclave_cluster::Config,
+    settings: Settings,
+    phase: Watched<Phase>,
+}
+
+impl Instance {
+    /// Starts listening, in `runtime`'s scope. All work is refused until [`Instance::run`] serves.
+    pub fn new(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        node: NodeId,
+        settings: Settings,
+    ) -> Result<Self> {
+        let own =
+            deployment.config.instance(node).ok_or(conclave_cluster::Error::UnknownNode(node))?;
+        let listen = |address: &crate::config::Address| {
+            runtime
+                .listen(&address.to_string())
+                .with_context(|| format!("cannot listen on {address}"))
+        };
+        let phase = Watched::new(Phase::Joining);
+        admin::serve(runtime, &deployment.credentials, listen(&own.admin)?, phase.clone());
+        let cluster = deployment.cluster_config(&settings.cluster);
+        Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase })
+    }
+
+    /// The layers of the present incarnation, if it is serving.
+    pub fn stack(&self) -> Option<Stack> {
+        match self.phase.get() {
+            Phase::Serving(stack) => Some(stack),
+            _ => None,
+        }
+    }
+
+    /// Serves as one incarnation after another until `stop` resolves, then leaves the cluster. It
+    /// fails only for a reason that joining again would not cure.
+    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
+        let mut lives = std::pin::pin!(self.live_for_ever());
+        tokio::select! {
+            biased;
+            () = stop => {}
+            Err(error) = &mut lives => return Err(error),
+        }
+        tracing::info!("stopping");
+        match self.phase.get() {
+            Phase::Joining => {}
+            Phase::Opening(membership) => membership.leave().await,
+            Phase::Serving(stack) => stack.membership.leave().await,
+        }
+        self.enter(Phase::Joining);
+        Ok(())
+    }
+
+    async fn live_for_ever(&self) -> Result<Infallible> {
+        loop {
+            let scope = self.runtime.scope();
+            let outcome = self.live(scope.runtime()).await;
+            self.enter(Phase::Joining);
+            outcome?;
+        }
+    }
+
+    async fn live(&self, runtime: Runtime) -> Result<()> {
+        tracing::info!("joining");
+        let membership = conclave_cluster::join(&runtime, &self.cluster, self.node).await?;
+        let (member, joined) = (membership.me(), runtime.now());
+        self.enter(Phase::Opening(membership.clone()));
+        let opened = tokio::select! {
+            biased;
+            () = membership.evicted() => None,
+            opened = Stack::open(runtime.clone(), membership.clone(), &self.settings) => Some(opened),
+        };
+        match opened {
+            Some(Ok(stack)) => {
+                tracing::info!(%member, opened_in = ?(runtime.now() - joined), "serving");
+                self.enter(Phase::Serving(stack));
+                membership.evicted().await;
+            }
+            // A layer may hear of the eviction, from a disk, before the cluster service does.
+            Some(Err(error)) if membership.confirm().await.is_ok() => {
+                membership.leave().await;
+                return Err(error);
+            }
+            Some(Err(_)) | None => runtime.probe("instance: evicted while opening"),
+        }
+        tracing::warn!(%member, "evicted");
+        Ok(())
+    }
+
+    fn enter(&self, phase: Phase) {
+        // The last phase may hold a whole cache, which is not to be freed under the lock.
+        drop(self.phase.update(|current| std::mem::replace(current, phase)));
+    }
+}

@@ -1,0 +1,219 @@
+//! The state of a cluster, as `conclave status` gives it. The disks' word decides who is a member;
+//! the instances only add whether they are ready.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use conclave_cluster::{EpochSummary, Event, NodeState, Observation};
+use conclave_runtime::Runtime;
+use conclave_storage::{DiskUsage, ResyncProgress};
+use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::Deployment;
+use crate::admin::{Report, ask_for_report};
+use crate::config::{Address, DiskConfig, InstanceConfig};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Zero if no disk that answered has been formatted.
+    pub epoch: Epoch,
+    pub control: Option<NodeId>,
+    pub formatted: bool,
+    /// Whether the epoch is in force. If not, it is being fenced, or is waiting for a disk.
+    pub settled: bool,
+    /// Whether a majority of the vote disks answered.
+    pub vote_majority: bool,
+    pub instances: Vec<InstanceStatus>,
+    pub disks: Vec<DiskStatus>,
+    /// The recent epochs, oldest first.
+    pub history: Vec<EpochStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InstanceStatus {
+    pub id: NodeId,
+    pub state: InstanceState,
+    /// The last one admitted, or zero.
+    pub incarnation: Incarnation,
+    /// Whether the epoch admits that incarnation. A dead one stays until someone evicts it.
+    pub member: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
+    pub sql: Address,
+    /// How long a majority of the vote disks took to answer its last heartbeat.
+    pub heartbeat_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum InstanceState {
+    Serving,
+    Joining,
+    /// Voted out, although its process does not seem to have ended: paused, or cut off.
+    Evicted,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub id: DiskId,
+    pub state: DiskState,
+    pub vote: bool,
+    /// Writes of fenced members that it has turned away since its server started.
+    pub refused_writes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
+    pub address: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub path: Option<PathBuf>,
+    pub failure_group: u16,
+    /// Why it did not answer, if it did not.
+    pub unreachable: Option<String>,
+    pub capacity_bytes: u64,
+    pub used_bytes: Option<u64>,
+    pub resync: Option<ResyncProgress>,
+    /// Since its server started.
+    pub counters: conclave_disk::Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    Online,
+    Offline,
+    Resyncing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochStatus {
+    pub epoch: Epoch,
+    /// When it was proposed, in milliseconds since 1970.
+    pub unix_ms: u64,
+    pub events: Vec<String>,
+    /// The longest that a member evicted in this epoch had been unheard, or cut off.
+    pub detection_ms: Option<f64>,
+    pub fencing_ms: Option<f64>,
+    pub recovery_ms: Option<f64>,
+}
+
+impl Status {
+    /// Asks every disk and every instance. Those that are silent cost one timeout between them.
+    pub async fn gather(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        settings: &conclave_cluster::Settings,
+    ) -> Result<Self, conclave_cluster::Error> {
+        let (config, cluster) = (&deployment.config, deployment.cluster_config(settings));
+        let ask = async |instance| {
+            let asking = ask_for_report(runtime, deployment, instance);
+            runtime.timeout(settings.suspicion, asking).await.ok().map(Result::ok)
+        };
+        let asking = join_all(config.instances.iter().map(ask));
+        let (seen, reports) = tokio::join!(conclave_cluster::observe(runtime, &cluster), asking);
+        let seen = seen?;
+        let storage = reports.iter().flatten().flatten().find_map(|report| report.storage.as_ref());
+        let usage = storage.map_or(&[][..], |storage| &storage.disks);
+        let instances = config.instances.iter().zip(&reports);
+        Ok(Self {
+            epoch: seen.view.as_ref().map(|view| view.epoch).unwrap_or_default(),
+            control: seen
+                .view
+                .as_ref()
+                .and_then(|view| view.contains(view.control).then_some(view.control.node)),
+            formatted: seen.formatted,
+            settled: seen.settled,
+            vote_majority: seen.has_vote_majority,
+            instances: instances.map(|(it, report)| instance_status(it, &seen, report)).collect(),
+            disks: config.disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
+            history: seen.history.iter().map(epoch_status).collect(),
+        })
+    }
+
+    pub fn all_serve(&self) -> bool {
+        self.instances.iter().all(|instance| instance.state == InstanceState::Serving)
+    }
+}
+
+/// `report` is `None` if the instance was silent, and `Some(None)` if it could not be reached.
+fn instance_status(
+    instance: &InstanceConfig,
+    seen: &Observation,
+    report: &Option<Option<Report>>,
+) -> InstanceStatus {
+    let node = seen.nodes[&instance.id];
+    let last = Member { node: instance.id, incarnation: node.incarnation };
+    let member = seen.view.as_ref().is_some_and(|view| view.contains(last));
+    let state = match (report, node.state) {
+        (Some(Some(report)), _) if member && report.serving && report.member == Some(last) => {
+            InstanceState::Serving
+        }
+        (_, NodeState::Evicted) => InstanceState::Evicted,
+        (Some(Some(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
+        // Perhaps only this command is cut off from it. If not, it will soon be evicted.
+        (None, NodeState::Member) => InstanceState::Serving,
+        (None, NodeState::Down) if !member && node.incarnation > Incarnation(0) => {
+            InstanceState::Evicted
+        }
+        _ => InstanceState::Down,
+    };
+    InstanceStatus {
+        id: instance.id,
+        state,
+        incarnation: node.incarnation,
+        member,
+        pid: None,
+        sql: instance.sql.clone(),
+        heartbeat_ms: node.heartbeat_latency.map(milliseconds),
+    }
+}
+
+fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> DiskStatus {
+    let recorded = seen.view.as_ref().and_then(|view| view.disks.get(&disk.id));
+    let answer = seen.disks[&disk.id].as_ref();
+    // The record of a cluster with no instance running says nothing of what has happened since.
+    let is_as_recorded = |boot| answer.is_ok_and(|header| header.boot == boot);
+    let state = match recorded.filter(|it| is_as_recorded(it.boot)).map(|it| it.state) {
+        Some(conclave_cluster::DiskState::Online) => DiskState::Online,
+        Some(conclave_cluster::DiskState::Resyncing) => DiskState::Resyncing,
+        Some(conclave_cluster::DiskState::Offline) | None => DiskState::Offline,
+    };
+    let usage = usage.iter().find(|usage| usage.disk == disk.id);
+    DiskStatus {
+        id: disk.id,
+        state,
+        vote: recorded.map_or(disk.vote, |recorded| recorded.vote),
+        refused_writes: answer.map_or(0, |header| header.refused_writes),
+        pid: None,
+        address: disk.address.clone(),
+        path: None,
+        failure_group: recorded.map_or(disk.failure_group, |recorded| recorded.failure_group),
+        unreachable: answer.err().map(ToString::to_string),
+        capacity_bytes: answer
+            .map_or(recorded.map_or(0, |it| it.capacity), |header| header.capacity),
+        used_bytes: usage.map(|usage| usage.used_bytes),
+        resync: usage.and_then(|usage| usage.resync),
+        counters: answer.map(|header| header.counters).unwrap_or_default(),
+    }
+}
+
+fn epoch_status(summary: &EpochSummary) -> EpochStatus {
+    let detection = |event: &Event| match event {
+        Event::Evicted { detection, .. } => Some(*detection),
+        _ => None,
+    };
+    let since_1970 = summary.proposed_at().duration_since(SystemTime::UNIX_EPOCH);
+    EpochStatus {
+        epoch: summary.epoch,
+        unix_ms: since_1970.unwrap_or_default().as_millis() as u64,
+        events: summary.events.iter().map(Event::to_string).collect(),
+        detection_ms: summary.events.iter().filter_map(detection).max().map(milliseconds),
+        fencing_ms: summary.timing.fencing.map(milliseconds),
+        recovery_ms: summary.timing.recovery.map(milliseconds),
+    }
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}

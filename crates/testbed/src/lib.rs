@@ -1,0 +1,470 @@
+//! A cluster of real processes on one machine, for tests to kill, pause and cut apart.
+//!
+//! ```no_run
+//! use conclave_testbed::{Options, Process, Testbed};
+//!
+//! // Tests in crates/conclave find the program with env!("CARGO_BIN_EXE_conclave").
+//! let cluster = Testbed::start("conclave", Options { cuttable: true, ..Options::default() });
+//! cluster.isolate(Process::Instance(3));
+//! cluster.await_serving(&[1, 2]);
+//! cluster.heal();
+//! cluster.await_serving(&[1, 2, 3]);
+//! ```
+//!
+//! # Invariants
+//!
+//! 1. Testbeds never meet, even in different test programs. Each has a range of loopback addresses
+//!    to itself, which it holds by listening on one port in it.
+//! 2. Nothing is left behind. Dropping a testbed kills its processes and removes its files, and a
+//!    process ends by itself if the test program is killed. Only a failed test's logs are kept.
+//!
+//! Anything that goes wrong panics, with the reason.
+
+#![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
+
+mod network;
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fmt;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use conclave_instance::config::{Address, ByteSize, Config, Layout};
+use conclave_instance::status::{InstanceState, Status};
+use conclave_instance::{Deployment, Directory};
+use conclave_runtime::{Bug, Runtime};
+use conclave_types::{ClusterId, DiskId, NodeId};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use self::network::{Network, Route};
+
+/// How long anything may take that should take a few seconds. It is generous because the machine
+/// may be small and busy; how fast things happen is for benchmarks to say.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+const FIRST_PORT: u16 = 15433;
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+/// One of a cluster's processes, by its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Process {
+    Instance(u16),
+    Disk(u16),
+}
+
+impl Process {
+    fn arguments(self) -> [String; 2] {
+        match self {
+            Self::Instance(id) => ["instance".into(), id.to_string()],
+            Self::Disk(id) => ["disk".into(), id.to_string()],
+        }
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.arguments().join("-"))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub instances: u16,
+    pub disks: u16,
+    /// The files are sparse, so only what is written takes space.
+    pub disk_size: u64,
+    pub cache: u64,
+    /// Each instance's worker threads, or `None` for as many as in production.
+    pub threads: Option<usize>,
+    pub tls: bool,
+    /// Sends traffic between processes through relays, which is slower, so that links can be cut.
+    pub cuttable: bool,
+    /// Planted in every process. The program must have been built with `planted-bugs`.
+    pub bugs: Vec<Bug>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            instances: 3,
+            disks: 6,
+            disk_size: 4 << 30,
+            cache: 64 << 20,
+            threads: Some(2),
+            tls: false,
+            cuttable: false,
+            bugs: Vec::new(),
+        }
+    }
+}
+
+/// A cluster. It can be shared between threads.
+pub struct Testbed {
+    program: PathBuf,
+    options: Options,
+    directory: Directory,
+    deployment: Deployment,
+    children: Mutex<BTreeMap<Process, Child>>,
+    network: Option<Network>,
+    root: TempDir,
+    _claim: TcpListener,
+}
+
+impl Testbed {
+    /// Starts and formats a cluster, and waits until every instance serves.
+    pub fn start(program: impl Into<PathBuf>, options: Options) -> Self {
+        let testbed = Self::new(program, options);
+        testbed.disks().into_iter().for_each(|disk| testbed.launch(disk));
+        testbed.succeed(["format"]);
+        testbed.instances().into_iter().for_each(|instance| testbed.launch(instance));
+        testbed.await_all_serving();
+        testbed
+    }
+
+    /// Writes a cluster's directory, and starts nothing.
+    pub fn new(program: impl Into<PathBuf>, options: Options) -> Self {
+        let root = tempfile::Builder::new().prefix("conclave-").tempdir().expect("a directory");
+        let directory = Directory::new(root.path().join("cluster"));
+        let (subnet, claim) = claim_subnet();
+        let layout = Layout {
+            instances: options.instances,
+            disks: options.disks,
+            disk_size: ByteSize(options.disk_size),
+            cache: ByteSize(options.cache),
+            port: FIRST_PORT,
+            instance_hosts: vec![format!("{subnet}.1")],
+            disk_hosts: vec![format!("{subnet}.1")],
+            tls: Some(options.tls),
+        };
+        with_runtime(|runtime| {
+            let mut config = layout.plan(ClusterId(runtime.random())).expect("a valid shape");
+            config.instances.iter_mut().for_each(|instance| instance.threads = options.threads);
+            directory.create(runtime, &config).expect("a new directory can be written");
+        });
+        let deployment = directory.load().expect("a new directory can be read");
+        let network = options.cuttable.then(|| reroute(root.path(), &deployment.config, &subnet));
+        let (program, children) = (program.into(), Mutex::default());
+        Self { program, options, directory, deployment, children, network, root, _claim: claim }
+    }
+
+    /// The cluster as seen from outside, where no link is ever cut.
+    pub fn deployment(&self) -> &Deployment {
+        &self.deployment
+    }
+
+    pub fn directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn instances(&self) -> Vec<Process> {
+        (1..=self.options.instances).map(Process::Instance).collect()
+    }
+
+    pub fn disks(&self) -> Vec<Process> {
+        (1..=self.options.disks).map(Process::Disk).collect()
+    }
+
+    pub fn vote_disks(&self) -> Vec<Process> {
+        let voters = self.deployment.config.disks.iter().filter(|disk| disk.vote);
+        voters.map(|disk| Process::Disk(disk.id.0)).collect()
+    }
+
+    /// The file that holds a disk, for removing, swapping or damaging.
+    pub fn disk_path(&self, disk: u16) -> PathBuf {
+        self.directory.disk_path(self.deployment.config.disk(DiskId(disk)).expect("no such disk"))
+    }
+
+    pub fn sql_address(&self, instance: u16) -> &Address {
+        &self.deployment.config.instance(NodeId(instance)).expect("no such instance").sql
+    }
+
+    /// All that a process has logged, in all its lives.
+    pub fn log(&self, process: Process) -> String {
+        fs::read_to_string(self.log_path(process)).unwrap_or_default()
+    }
+
+    fn log_path(&self, process: Process) -> PathBuf {
+        self.root.path().join(format!("{process}.log"))
+    }
+}
+
+/// Faults of processes.
+impl Testbed {
+    /// Starts a process that is not running, and waits until it listens.
+    pub fn launch(&self, process: Process) {
+        assert!(self.pid(process).is_none(), "{process} is already running");
+        let log = OpenOptions::new().create(true).append(true).open(self.log_path(process));
+        let mut command = self.command(process.arguments());
+        if let (Process::Instance(_), Some(_)) = (process, &self.network) {
+            command.env("CONCLAVE_DIR", self.root.path().join(process.to_string()));
+        }
+        command.arg("--exit-with-stdin").stdin(Stdio::piped()).stderr(log.expect("a log file"));
+        self.children.lock().insert(process, command.spawn().expect("the program can be run"));
+        let address = match process {
+            Process::Instance(id) => {
+                &self.deployment.config.instance(NodeId(id)).expect("no such instance").admin
+            }
+            Process::Disk(id) => {
+                &self.deployment.config.disk(DiskId(id)).expect("no such disk").address
+            }
+        };
+        self.await_until(&format!("{process} listens"), || {
+            TcpStream::connect(address.to_string()).ok()
+        });
+        self.network.iter().for_each(|network| network.set_alive(process, true));
+    }
+
+    /// Like `kill -9`. Returns when the process is gone.
+    pub fn kill(&self, process: Process) {
+        self.kill_all(&[process]);
+    }
+
+    /// Kills them all at nearly the same instant.
+    pub fn kill_all(&self, processes: &[Process]) {
+        self.end(processes, Signal::KILL);
+    }
+
+    /// Asks a process to stop, and waits until it has.
+    pub fn terminate(&self, process: Process) -> ExitStatus {
+        self.end(&[process], Signal::TERM)[0]
+    }
+
+    /// Kills a process if it is running, and starts it again.
+    pub fn restart(&self, process: Process) {
+        if self.pid(process).is_some() {
+            self.kill(process);
+        }
+        self.launch(process);
+    }
+
+    pub fn pause(&self, process: Process) {
+        signal(self.pid(process).expect("it is not running"), Signal::STOP);
+    }
+
+    pub fn resume(&self, process: Process) {
+        signal(self.pid(process).expect("it is not running"), Signal::CONT);
+    }
+
+    /// The id of a process that has been launched, and not since killed or terminated.
+    pub fn pid(&self, process: Process) -> Option<u32> {
+        self.children.lock().get(&process).map(Child::id)
+    }
+
+    /// Panics, with the end of its log, if a process has ended that the test did not end.
+    pub fn assert_no_crash(&self) {
+        let mut children = self.children.lock();
+        for (&process, child) in children.iter_mut() {
+            if let Ok(Some(status)) = child.try_wait() {
+                let log = self.log(process);
+                let lines: Vec<&str> = log.lines().collect();
+                panic!(
+                    "{process} ended ({status}):\n{}",
+                    lines[lines.len().saturating_sub(20)..].join("\n")
+                );
+            }
+        }
+    }
+
+    fn end(&self, processes: &[Process], how: Signal) -> Vec<ExitStatus> {
+        self.assert_no_crash();
+        let take = |process| self.children.lock().remove(process).expect("it is not running");
+        let children: Vec<Child> = processes.iter().map(take).collect();
+        children.iter().for_each(|child| signal(child.id(), how));
+        let reap = |(mut child, &process): (Child, _)| {
+            // Waiting would close its input, which is a second way to end it.
+            let _input = child.stdin.take();
+            let status = child.wait().expect("a child can be waited for");
+            self.network.iter().for_each(|network| network.set_alive(process, false));
+            status
+        };
+        children.into_iter().zip(processes).map(reap).collect()
+    }
+}
+
+/// Faults of the network. They need [`Options::cuttable`], and add to those already in force.
+/// Commands and SQL clients still reach every process.
+impl Testbed {
+    /// Nothing that `from` sends reaches `to`.
+    pub fn cut_one_way(&self, from: Process, to: Process) {
+        self.network().change_cuts(|cuts| cuts.extend([(from, to)]));
+    }
+
+    pub fn cut(&self, one: Process, other: Process) {
+        self.partition(&[one], &[other]);
+    }
+
+    /// Cuts every link between the two sides, at one instant.
+    pub fn partition(&self, one: &[Process], other: &[Process]) {
+        let links = one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        self.network().change_cuts(|cuts| cuts.extend(links));
+    }
+
+    /// Cuts a process off from every instance and every disk.
+    pub fn isolate(&self, process: Process) {
+        self.partition(&[process], &[self.instances(), self.disks()].concat());
+    }
+
+    /// Mends every link.
+    pub fn heal(&self) {
+        self.network().change_cuts(|cuts| cuts.clear());
+    }
+
+    fn network(&self) -> &Network {
+        self.network.as_ref().expect("links can be cut only with Options::cuttable")
+    }
+}
+
+/// Commands, and waiting.
+impl Testbed {
+    /// `conclave` with these arguments, aimed at this cluster.
+    pub fn command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
+        let bugs: Vec<String> = self.options.bugs.iter().map(|bug| format!("{bug:?}")).collect();
+        let mut command = Command::new(&self.program);
+        command
+            .args(arguments)
+            .env("CONCLAVE_DIR", self.directory())
+            .env(Bug::VARIABLE, bugs.join(","));
+        command
+    }
+
+    /// Runs a command to its end, with `input` as its standard input.
+    pub fn run(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>, input: &[u8]) -> Output {
+        let mut command = self.command(arguments);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().expect("the program can be run");
+        let mut stdin = child.stdin.take().expect("its input is a pipe");
+        std::thread::scope(|scope| {
+            scope.spawn(move || stdin.write_all(input));
+            child.wait_with_output().expect("a child can be waited for")
+        })
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    pub fn succeed(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> String {
+        let Output { status, stdout, stderr } = self.run(arguments, &[]);
+        let [stdout, stderr] =
+            [stdout, stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+        assert!(status.success(), "a command failed ({status}):\n{stdout}{stderr}");
+        stdout
+    }
+
+    /// A PostgreSQL client such as `psql` or `pgbench`, aimed at one instance.
+    pub fn client(&self, program: &str, instance: u16) -> Command {
+        let mut command = Command::new(program);
+        command.envs(self.deployment.client_variables(self.sql_address(instance)));
+        command
+    }
+
+    pub fn status(&self) -> Status {
+        serde_json::from_str(&self.succeed(["status", "--json"])).expect("a status")
+    }
+
+    /// Asks again and again until `find` returns something. Panics, saying `what` it was waiting
+    /// for, after [`PATIENCE`] or if a process crashes.
+    pub fn await_until<T>(&self, what: &str, mut find: impl FnMut() -> Option<T>) -> T {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.assert_no_crash();
+            if let Some(found) = find() {
+                return found;
+            }
+            assert!(
+                Instant::now() < deadline,
+                "gave up waiting until {what}\n{}",
+                self.succeed(["status"])
+            );
+            std::thread::sleep(POLL_PERIOD);
+        }
+    }
+
+    pub fn await_status(&self, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+        self.await_until(what, || Some(self.status()).filter(&condition))
+    }
+
+    /// Waits until exactly these instances are members, and they all serve.
+    pub fn await_serving(&self, instances: &[u16]) -> Status {
+        self.await_status(&format!("exactly the instances {instances:?} serve"), |status| {
+            status.instances.iter().all(|it| {
+                let wanted = instances.contains(&it.id.0);
+                it.member == wanted && (it.state == InstanceState::Serving) == wanted
+            })
+        })
+    }
+
+    pub fn await_all_serving(&self) -> Status {
+        self.await_serving(&(1..=self.options.instances).collect::<Vec<_>>())
+    }
+}
+
+impl Drop for Testbed {
+    fn drop(&mut self) {
+        let children = self.children.get_mut();
+        children.values_mut().for_each(|child| drop(child.kill()));
+        children.values_mut().for_each(|child| drop(child.wait()));
+        if std::thread::panicking() {
+            let _ = fs::remove_dir_all(self.directory.path());
+            self.root.disable_cleanup(true);
+            eprintln!("the processes' logs are in {}", self.root.path().display());
+        }
+        if let Some(network) = self.network.take() {
+            network.shut_down();
+        }
+    }
+}
+
+fn signal(pid: u32, signal: Signal) {
+    let pid = Pid::from_raw(pid as i32).expect("a child's id is positive");
+    kill_process(pid, signal).expect("a child can be signalled");
+}
+
+/// Runs `work` on a thread of its own, since the caller's may already be running an executor.
+fn with_runtime<T: Send>(work: impl FnOnce(&Runtime) -> T + Send) -> T {
+    let run = || Runtime::run(1, async |runtime| work(&runtime)).expect("an executor");
+    std::thread::scope(|scope| scope.spawn(run).join()).expect("the work did not panic")
+}
+
+/// Finds addresses 127.A.B.* that no other testbed uses, and returns "127.A.B".
+fn claim_subnet() -> (String, TcpListener) {
+    with_runtime(|runtime| {
+        let attempt = |_| {
+            let subnet = format!("127.{}.{}", runtime.random_in(1..255), runtime.random_in(0..256));
+            let claim = TcpListener::bind(format!("{subnet}.1:{}", FIRST_PORT - 1)).ok()?;
+            Some((subnet, claim))
+        };
+        (0..100).find_map(attempt).expect("a free range of loopback addresses")
+    })
+}
+
+/// Gives each instance a directory of its own, in which every other process is behind a relay.
+fn reroute(root: &Path, config: &Config, subnet: &str) -> Network {
+    let mut routes = Vec::new();
+    for id in config.instances.iter().map(|instance| instance.id) {
+        let (caller, mut config) = (Process::Instance(id.0), config.clone());
+        let mut divert = |callee, address: &mut Address| {
+            let target = address.to_string().parse().expect("a loopback address");
+            address.host = format!("{subnet}.{}", 100 + id.0);
+            let relay = address.to_string().parse().expect("a loopback address");
+            routes.push(Route { caller, callee, relay, target });
+        };
+        for peer in config.instances.iter_mut().filter(|peer| peer.id != id) {
+            divert(Process::Instance(peer.id.0), &mut peer.mesh);
+            divert(Process::Instance(peer.id.0), &mut peer.heartbeat);
+        }
+        for disk in &mut config.disks {
+            divert(Process::Disk(disk.id.0), &mut disk.address);
+        }
+        let directory = Directory::new(root.join(caller.to_string()));
+        fs::create_dir(directory.path()).expect("a directory");
+        std::os::unix::fs::symlink("../cluster/secrets", directory.path().join("secrets"))
+            .expect("a link");
+        directory.write_config(&config).expect("a configuration can be written");
+    }
+    Network::new(routes)
+}

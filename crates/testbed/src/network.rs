@@ -1,0 +1,135 @@
+//! Links that can be cut, without any privilege.
+//!
+//! Each instance is given a configuration in which every other process seems to be on a loopback
+//! host of that instance's own. A relay listens there on the same port, and passes bytes on while
+//! the link is whole. A cut link holds its bytes, and any close, as TCP does while its packets are
+//! lost; they arrive once it is mended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use conclave_runtime::Watched;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+
+use crate::Process;
+
+const CHUNK_BYTES: usize = 32 << 10;
+
+/// One port of `callee`, as `caller` sees it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    pub caller: Process,
+    pub callee: Process,
+    pub relay: SocketAddr,
+    pub target: SocketAddr,
+}
+
+/// The (sender, receiver) pairs between which nothing passes.
+type Cuts = Watched<BTreeSet<(Process, Process)>>;
+
+pub(crate) struct Network {
+    executor: tokio::runtime::Runtime,
+    routes: Vec<Route>,
+    cuts: Cuts,
+    listening: Mutex<Listening>,
+}
+
+#[derive(Default)]
+struct Listening {
+    alive: BTreeSet<Process>,
+    relays: BTreeMap<Route, JoinHandle<()>>,
+}
+
+impl Network {
+    pub fn new(routes: Vec<Route>) -> Self {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let executor = builder.worker_threads(4).enable_all().build().expect("an executor");
+        Self { executor, routes, cuts: Cuts::default(), listening: Mutex::default() }
+    }
+
+    /// Unlike dropping, this is allowed inside another executor.
+    pub fn shut_down(self) {
+        self.executor.shutdown_background();
+    }
+
+    pub fn change_cuts(&self, change: impl FnOnce(&mut BTreeSet<(Process, Process)>)) {
+        self.cuts.update(change);
+        self.adjust_listeners(&mut self.listening.lock());
+    }
+
+    pub fn set_alive(&self, process: Process, alive: bool) {
+        let mut listening = self.listening.lock();
+        listening.alive.retain(|&other| other != process);
+        listening.alive.extend(alive.then_some(process));
+        self.adjust_listeners(&mut listening);
+    }
+
+    /// A dead process refuses connections, but only to a caller that the refusal could reach.
+    fn adjust_listeners(&self, listening: &mut Listening) {
+        for &route in &self.routes {
+            let cut = self.cuts.read(|cuts| route.is_cut(cuts));
+            if cut || listening.alive.contains(&route.callee) {
+                listening.relays.entry(route).or_insert_with(|| self.listen(route));
+            } else if let Some(relay) = listening.relays.remove(&route) {
+                relay.abort();
+                futures::executor::block_on(relay).expect_err("a relay runs until it is aborted");
+            }
+        }
+    }
+
+    fn listen(&self, route: Route) -> JoinHandle<()> {
+        let listener = std::net::TcpListener::bind(route.relay).expect("a relay's port is free");
+        listener.set_nonblocking(true).expect("a socket can be made non-blocking");
+        let (cuts, executor) = (self.cuts.clone(), self.executor.handle().clone());
+        self.executor.spawn(async move {
+            let listener = TcpListener::from_std(listener).expect("a listener can be watched");
+            loop {
+                if let Ok((caller, _)) = listener.accept().await {
+                    executor.spawn(relay(route, caller, cuts.clone()));
+                }
+            }
+        })
+    }
+}
+
+impl Route {
+    fn is_cut(self, cuts: &BTreeSet<(Process, Process)>) -> bool {
+        cuts.contains(&(self.caller, self.callee)) || cuts.contains(&(self.callee, self.caller))
+    }
+}
+
+async fn relay(route: Route, caller: TcpStream, cuts: Cuts) -> std::io::Result<()> {
+    // A connection cannot be made unless packets pass both ways.
+    cuts.wait_for(|cuts| (!route.is_cut(cuts)).then_some(())).await;
+    let callee = TcpStream::connect(route.target).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_callee, to_callee)) =
+        (caller.into_split(), callee.into_split());
+    tokio::join!(
+        pump(from_caller, to_callee, (route.caller, route.callee), &cuts),
+        pump(from_callee, to_caller, (route.callee, route.caller), &cuts),
+    );
+    Ok(())
+}
+
+async fn pump(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    link: (Process, Process),
+    cuts: &Cuts,
+) {
+    let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+    loop {
+        chunk.clear();
+        let length = from.read_buf(&mut chunk).await.unwrap_or(0);
+        cuts.wait_for(|cuts| (!cuts.contains(&link)).then_some(())).await;
+        if length == 0 || to.write_all(&chunk).await.is_err() {
+            return;
+        }
+    }
+}
