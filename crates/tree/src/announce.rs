@@ -3,11 +3,18 @@
 //! Without this, each split would send seven instances to the wrong leaf once, and they would take
 //! it from its writer to learn so. News is only ever a hint, so it need not be durable or complete.
 
+use conclave_mesh::Channel;
 use conclave_pages::{Mode, PageId};
+use conclave_types::codec;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use crate::node::Shape;
 use crate::{Forest, Side, TreeId, Want};
+
+const NEWS_PER_MESSAGE: usize = 256;
 
 /// The fence between two neighbouring nodes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,8 +64,50 @@ pub(crate) enum News {
     },
 }
 
+/// News that the other instances have not been sent yet.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    news: Mutex<Vec<News>>,
+    added: Notify,
+}
+
 impl Forest {
     pub(crate) fn announce(&self, news: News) {
         self.0.hints.hear(&news);
+        let mut unsent = self.0.outbox.news.lock();
+        if unsent.len() < self.0.settings.upkeep_backlog {
+            unsent.push(news);
+            self.0.outbox.added.notify_one();
+        }
+    }
+
+    pub(crate) fn listen_for_news(&self) {
+        // A handler that held the forest would hold the mesh, and neither would ever be freed.
+        let hints = self.0.hints.clone();
+        self.pages().membership().mesh().serve(Channel::Tree, move |from, message| {
+            match codec::decode::<Vec<News>>(message) {
+                Ok(news) => news.iter().for_each(|news| hints.hear(news)),
+                Err(error) => tracing::warn!(%from, %error, "news of the trees was ignored"),
+            }
+        });
+    }
+
+    pub(crate) async fn send_news(self) {
+        let membership = self.pages().membership();
+        loop {
+            self.0.outbox.added.notified().await;
+            self.0.runtime.sleep(self.0.settings.announce_delay).await;
+            let unsent = std::mem::take(&mut *self.0.outbox.news.lock());
+            for message in unsent.chunks(NEWS_PER_MESSAGE).map(codec::encode) {
+                for &peer in membership.view().members.iter().filter(|&&peer| peer != self.0.me) {
+                    // A peer that is not keeping up does without.
+                    let has_room = membership.mesh().room(peer, Channel::Tree).now_or_never();
+                    if has_room.is_some() && !self.0.runtime.buggify("tree: news is lost") {
+                        let fill = |buffer: &mut Vec<u8>| buffer.extend_from_slice(&message);
+                        membership.mesh().send(peer, Channel::Tree, fill);
+                    }
+                }
+            }
+        }
     }
 }

@@ -160,7 +160,8 @@ struct Shared {
     pages: Pages,
     me: Member,
     settings: Settings,
-    hints: hints::Hints,
+    hints: Arc<hints::Hints>,
+    outbox: announce::Outbox,
     pool: Arc<spares::Pool>,
     chores: upkeep::Chores,
 }
@@ -179,12 +180,20 @@ impl Forest {
             runtime,
             pages,
             me,
-            hints: hints::Hints::new(settings.hint_bytes),
+            hints: Arc::new(hints::Hints::new(settings.hint_bytes)),
+            outbox: announce::Outbox::default(),
             pool: Arc::new(spares::Pool::new(settings.spare_pages)),
             chores: upkeep::Chores::new(settings.upkeep_backlog),
             settings,
         }));
-        forest.lay_out().await?;
+        forest.listen_for_news();
+        loop {
+            match forest.lay_out().await {
+                Err(Error::Pages(conclave_pages::Error::Unavailable)) => {}
+                outcome => break outcome?,
+            }
+        }
+        forest.0.runtime.spawn(forest.clone().send_news());
         forest.0.runtime.spawn(forest.clone().keep_pool_filled());
         forest.0.runtime.spawn(forest.clone().do_chores());
         Ok(forest)

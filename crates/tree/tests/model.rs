@@ -5,11 +5,12 @@ mod common;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use common::{Rows, open, scan};
-use conclave_pages::{BODY_SIZE, Mode};
+use common::{Batch, Rows, assert_sound, get, scan, start, write};
+use conclave_pages::BODY_SIZE;
+use conclave_pages::testing::Setup;
 use conclave_runtime::Runtime;
-use conclave_simulator::simulate;
-use conclave_tree::{Direction, Error, Forest, MAX_KEY_SIZE, Settings, Side, TreeId, Want};
+use conclave_simulator::{World, simulate};
+use conclave_tree::{Direction, Error, Forest, MAX_KEY_SIZE, Settings, TreeId};
 
 /// Keys of one seed have the same padding, so that some seeds make tall trees of few rows.
 fn key(number: u64, padding: usize) -> Vec<u8> {
@@ -17,22 +18,9 @@ fn key(number: u64, padding: usize) -> Vec<u8> {
     [&[high][..], &vec![7; padding], &[low]].concat()
 }
 
-async fn get(forest: &Forest, tree: TreeId, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-    let mut wants = [Want::new(tree, key, Side::At, Mode::Shared)];
-    let mut claim = forest.pages().claim(forest.pages().age_now());
-    loop {
-        match forest.read(wants[0], |leaf| leaf.get(key).map(<[u8]>::to_vec)) {
-            Some(value) => return Ok(value),
-            None => forest.acquire(&mut claim, &mut wants).await?,
-        }
-    }
+async fn open(world: &World, settings: Settings) -> Forest {
+    start(world, 1, Setup::small(4096), settings).await.next_life(1).await.layers
 }
-
-async fn assert_sound(forest: &Forest) {
-    assert_eq!(forest.check_all().await.unwrap().problems, Vec::<String>::new());
-}
-
-type Batch = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 fn random_batch(runtime: &Runtime, padding: usize, delete_percent: u64) -> Batch {
     let (start, is_run) = (runtime.random_in(0..2000), runtime.random_in(0..2) == 0);
@@ -45,11 +33,6 @@ fn random_batch(runtime: &Runtime, padding: usize, delete_percent: u64) -> Batch
     (0..1 << runtime.random_in(0..7)).map(row).collect()
 }
 
-async fn write(forest: &Forest, tree: TreeId, batch: &Batch) {
-    let rows: Vec<_> = batch.iter().map(|(key, value)| (&key[..], value.as_deref())).collect();
-    forest.write(tree, &rows).await.unwrap();
-}
-
 #[test]
 fn a_tree_holds_what_a_map_holds() {
     simulate(0..24, |world| async move {
@@ -60,7 +43,7 @@ fn a_tree_holds_what_a_map_holds() {
         let mut model = BTreeMap::new();
         for round in 0..400 {
             let batch = random_batch(&runtime, padding, [10, 100, 40, 97][round / 100]);
-            write(&forest, tree, &batch).await;
+            write(&forest, tree, &batch).await.unwrap();
             for (key, value) in batch {
                 drop(match value {
                     Some(value) => model.insert(key, value),
@@ -101,7 +84,7 @@ fn a_queue_reuses_its_pages() {
         for number in (0..12_000).step_by(10) {
             let added = (number + 200..number + 210).map(|n| (row(n), Some(vec![1; 400])));
             let removed = (number..number + 10).map(|n| (row(n), None));
-            write(&forest, TreeId::ROOT, &added.chain(removed).collect()).await;
+            write(&forest, TreeId::ROOT, &added.chain(removed).collect()).await.unwrap();
             forest.tidy().await;
         }
         let report = forest.check_all().await.unwrap();
