@@ -93,3 +93,35 @@ fn a_disk_rolled_back_while_everything_was_down_loses_nothing() {
         assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
     });
 }
+
+#[test]
+fn blocks_beyond_a_torn_write_never_come_back() {
+    let coverage = simulate(0..8, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        // One write of five blocks, of which the third reaches neither disk.
+        let old = cluster.next_life(2).await.layers.redo;
+        let padded =
+            |number: u8| [format!("torn record {number}").into_bytes(), vec![0; 4047]].concat();
+        let ends: Vec<_> = (0..5)
+            .map(|number| old.append(old.try_reserve(4060).unwrap(), &padded(number)))
+            .collect();
+        old.durable(old.end()).await.unwrap();
+        for (drive, offset) in copies_of(&cluster, b"torn record 2") {
+            drive.poke(offset, &[0; BLOCK_SIZE]);
+        }
+
+        // The next life fills the hole, right in front of the two blocks that did land.
+        let new = restart(&cluster, 2).await.layers.redo;
+        let filler = commit(&new, &padded(9)).await.unwrap();
+        assert_eq!(filler, ends[2]);
+        let redo = restart(&cluster, 2).await.layers.redo;
+        let [first, second] = redo.sealed_logs().await.unwrap()[..] else {
+            panic!("two lives have ended")
+        };
+        let kept = [written, vec![(ends[0], padded(0)), (ends[1], padded(1))]].concat();
+        assert!(read_all(&redo, first, BLOCK_SIZE).await.unwrap() == kept);
+        assert!(read_all(&redo, second, BLOCK_SIZE).await.unwrap() == [(filler, padded(9))]);
+    });
+    coverage.assert_reached(&["redo: sealing drops blocks beyond a hole"]);
+}

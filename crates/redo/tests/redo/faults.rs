@@ -257,7 +257,6 @@ fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
     simulate(0..60, logs_survive_faults).assert_reached(&[
         "redo: a record waits for room",
         "redo: sealing makes the copies equal",
-        "redo: sealing drops blocks beyond a hole",
         "redo: the copies of a directory are made equal",
     ]);
 }
