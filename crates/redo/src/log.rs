@@ -44,6 +44,8 @@ pub struct Usage {
     pub capacity: u64,
     /// Whether someone waits for room that only a cut or a retirement can make.
     pub waiting: bool,
+    /// How many group commits this log has made.
+    pub writes: u64,
 }
 
 pub(crate) struct Log {
@@ -80,6 +82,7 @@ struct Space {
     durable: u64,
     /// The blocks before this one may be written. It never falls.
     limit: u64,
+    writes: u64,
 }
 
 impl Space {
@@ -119,6 +122,7 @@ impl Log {
                 cut: start,
                 durable: first,
                 limit: first,
+                writes: 0,
             }),
             appended: Mutex::new(Appended { tail: Tail::new(start), wake_from: None }),
             work: Notify::new(),
@@ -233,7 +237,10 @@ impl Log {
 
     /// Notes that the blocks before `next` are durable.
     pub(crate) fn written(&self, next: u64) {
-        let before = self.change_space(|space| std::mem::replace(&mut space.durable, next));
+        let before = self.change_space(|space| {
+            space.writes += 1;
+            std::mem::replace(&mut space.durable, next)
+        });
         let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
         if before / step != next / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
             self.pressure.notify_waiters();
@@ -281,11 +288,13 @@ impl Log {
         let space = self.space.lock();
         let (floor, ring_is_the_limit) =
             (space.floor(), space.limit == space.ring_limit(&self.ring));
+        let writes = space.writes;
         drop(space);
         Usage {
             used: (self.end().next_block() - floor) * BLOCK_SIZE as u64,
             capacity: self.ring.blocks * BLOCK_SIZE as u64,
             waiting: ring_is_the_limit && self.reservers_waiting.load(Ordering::SeqCst) > 0,
+            writes,
         }
     }
 
