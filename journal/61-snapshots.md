@@ -23,3 +23,10 @@ beyond the cut are held until all members are beyond it. That is about one and a
 once for each snapshot, and mostly hidden behind the log write. If a member stalls just then, the others
 give the snapshot up after 50 ms rather than hold their answers. The simulator's ledger test checks
 this order on every report.
+
+**What the simulator found.** Seven of the first 600 seeds gave a wrong sum. The reader took the
+earliest old value that any member reported, on the argument that a change made after the copy has
+the copy's value as its old value. That is true only of the *first* such change. One member answered
+just before it changed a row, another just after it changed the same row again, and the reader used
+the second's old value. Now the reader asks twice: the first round says which rows to take back, and
+the second, which cannot miss anything that preceded the first, says to what.

@@ -40,7 +40,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::keeping::{Keeper, Keeping};
 use self::old_rows::OldRow;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
-use crate::{Error, Result, Settings};
+use crate::{Error, KeyBuffer, Result, Settings};
 
 /// More than there are connections.
 const MAX_WAITING_READERS: usize = 1 << 16;
@@ -271,21 +271,38 @@ impl Snapshot {
     /// Takes `rows`, which are all of `range` and were copied since the snapshot was opened, back
     /// to the cut. `Conflict` means that the snapshot has been given up.
     pub async fn as_of_cut(&self, cursor: &Cursor, range: KeyRange, rows: Rows) -> Result<Rows> {
-        let members = self.view.members.iter();
-        let lists = members.map(|&member| self.old_rows_of(member, cursor.tree, range.clone()));
-        let lists = join_all(lists).await.into_iter().collect::<Result<Vec<_>>>()?;
-        let mut earliest = BTreeMap::<&[u8], &OldRow>::new();
-        for row in lists.iter().flatten() {
-            let known = earliest.entry(&row.key).or_insert(row);
-            if row.replaced_at < known.replaced_at {
-                *known = row;
-            }
+        // The first round finds every row that was changed before it was copied. But members answer
+        // at different times, so it may show a later change to a row and miss the one before. The
+        // second shows all that came before whatever the first did.
+        let changed = self.earliest_old_rows(cursor.tree, &range).await?;
+        if changed.is_empty() {
+            return Ok(rows);
         }
-        let changes = earliest.iter().map(|(&key, row)| (key, row.value.as_deref()));
+        let mut earliest = self.earliest_old_rows(cursor.tree, &range).await?;
+        earliest.retain(|key, _| changed.contains_key(key));
+        let changes = earliest.iter().map(|(key, row)| (&key[..], row.value.as_deref()));
         Ok(match cursor.direction {
             Direction::Forward => rows.overlaid(Direction::Forward, changes),
             Direction::Backward => rows.overlaid(Direction::Backward, changes.rev()),
         })
+    }
+
+    async fn earliest_old_rows(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+    ) -> Result<BTreeMap<KeyBuffer, OldRow>> {
+        let members = self.view.members.iter();
+        let lists = join_all(members.map(|&member| self.old_rows_of(member, tree, range.clone())));
+        let mut earliest = BTreeMap::<_, OldRow>::new();
+        for list in lists.await {
+            for row in list? {
+                if earliest.get(&row.key).is_none_or(|known| row.replaced_at < known.replaced_at) {
+                    earliest.insert(row.key.clone(), row);
+                }
+            }
+        }
+        Ok(earliest)
     }
 
     async fn old_rows_of(

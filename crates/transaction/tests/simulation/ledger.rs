@@ -26,6 +26,9 @@ use crate::{committed, create_tree, drain};
 const NODES: u16 = 4;
 const ACCOUNTS: u64 = 150;
 
+/// Members answered a snapshot's reader at different times, and it missed a row's first change.
+const ONCE_FAILED: [u64; 7] = [100, 130, 280, 472, 484, 516, 596];
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Payment {
     accounts: TreeId,
@@ -254,7 +257,7 @@ fn without_faults_every_payment_commits_and_busy_ones_are_forwarded() {
 
 #[test]
 fn every_answer_is_true_under_faults() {
-    let coverage = simulate(0..32, |world| async move {
+    let coverage = simulate((0..32).chain(ONCE_FAILED), |world| async move {
         let ledger = Ledger::start(&world).await;
         let duration = Duration::from_secs(15);
         let mayhem = Mayhem::new(&ledger.cluster.nodes());
