@@ -51,7 +51,6 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 pub fn run(options: Options, cluster: impl FnOnce() -> Result<Target>) -> Result<()> {
     let report = if options.merge.is_empty() {
         let target = options.url.clone().map_or_else(cluster, Ok)?;
-        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         Runtime::run(1, |runtime| Bench::all_steps(runtime, options.clone(), target))??
     } else {
         let mut reports = options.merge.iter().map(|path| read_report(path));

@@ -72,6 +72,8 @@ enum Command {
     Check(check::Arguments),
     /// Work with the storage manager's files.
     Fs(files::Arguments),
+    /// Load and run the settlement workload, check the books, and report rate and latency.
+    Bench(Box<conclave_bench::Options>),
 }
 
 /// A mistake in the arguments that only shows once they have been parsed.
@@ -110,6 +112,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
             block_on(async |it| check::run(it, directory, arguments).await)
         }
         Command::Fs(arguments) => block_on(async |it| files::run(it, directory, arguments).await),
+        Command::Bench(options) => conclave_bench::run(*options, || bench_target(directory)),
     }
 }
 
@@ -135,6 +138,17 @@ fn print_environment(directory: &Directory, instance: Option<u16>) -> Result<()>
     let variables = deployment.client_variables(&instance.sql);
     let assignments = variables.map(|(name, value)| format!("{name}={}", quoted(&value)));
     print(format_args!("export {}\n", assignments.join(" ")))
+}
+
+fn bench_target(directory: &Directory) -> Result<conclave_bench::Target> {
+    let conclave_instance::Deployment { config, password, .. } = directory.load()?;
+    Ok(conclave_bench::Target {
+        hosts: config.instances.iter().map(|instance| instance.sql.to_string()).collect(),
+        authority: config.tls.then(|| directory.authority_path()),
+        user: config.user,
+        password,
+        database: config.database,
+    })
 }
 
 fn no_such(kind: &str, id: u16) -> WrongUsage {
