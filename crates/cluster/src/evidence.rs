@@ -44,7 +44,7 @@ impl NodeEvidence {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct DiskEvidence {
     pub sightings: BTreeMap<DiskId, Sighting>,
     /// The highest stamp that any disk has shown as recorded.
@@ -55,7 +55,7 @@ pub(crate) struct DiskEvidence {
 }
 
 /// What the judge last saw of a disk.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Sighting {
     pub contact: Contact,
     pub shown: Option<Shown>,

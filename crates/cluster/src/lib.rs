@@ -39,10 +39,14 @@ mod change;
 mod config;
 mod evidence;
 mod fence;
+#[cfg(test)]
+mod fixture;
 mod format;
 mod history;
 mod knowledge;
 mod membership;
+#[cfg(test)]
+mod model;
 mod observe;
 mod record;
 mod report;

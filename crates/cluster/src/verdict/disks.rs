@@ -102,7 +102,7 @@ impl Review<'_> {
         let stalled_for = |disk| self.shown(disk).stalled_for;
         let sets = self.view.mirror_sets.iter().filter(|set| set.contains(&id));
         let mut mirrors = sets.flatten().filter(|mirror| **mirror != id);
-        (stalled_for(id) >= self.settings.disk_timeout
+        (self.evidence.believed(stalled_for(id)) >= self.settings.disk_timeout
             && mirrors.all(|mirror| stalled_for(*mirror) < self.settings.suspicion)
             && self.has_unchanged_mirrors(id))
         .then_some((DiskState::Offline, DiskEvent::Failed))

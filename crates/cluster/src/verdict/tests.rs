@@ -1,1 +1,61 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
 
+use conclave_disk::Stamp;
+
+use super::*;
+use crate::fence::stamp_of;
+use crate::fixture::{self, PROMPT, SILENT};
+use crate::record::Token;
+use crate::report::Contact;
+
+/// The members that node `judge` would keep, when each node finds each other as `contact` says.
+fn survivors(count: u16, judge: u16, contact: impl Fn(u16, u16) -> Contact) -> Option<Vec<u16>> {
+    let base = fixture::first_record(count, 3, &[]);
+    let disks = fixture::disk_evidence([Some(fixture::shown(0, stamp_of(base.epoch()))); 3]);
+    let node = |seat: &crate::record::Seat| {
+        let from = seat.member.node.0;
+        let others = (1..=count).filter(|&to| to != from);
+        let peers: BTreeMap<_, _> =
+            others.map(|to| (Token(to.into()), contact(from, to))).collect();
+        fixture::healthy(seat.clone(), peers, &disks)
+    };
+    let nodes = base.seated().map(node).collect();
+    let evidence = Evidence { me: Token(judge.into()), nodes, disks, expected_nodes: 0 };
+    let hindsight = || fixture::hindsight(Stamp::default());
+    let verdict = super::judge(&base, &evidence, &Settings::default(), hindsight)?;
+    verdict.record.assert_follows(&base);
+    Some(verdict.record.view.members.iter().map(|member| member.node.0).collect())
+}
+
+#[test]
+fn in_every_network_of_five_nodes_the_largest_whole_group_survives_and_only_it_acts() {
+    let pairs: Vec<_> = (1..=5).flat_map(|a| (a + 1..=5).map(move |b| (a, b))).collect();
+    for cuts in 1..1_u32 << pairs.len() {
+        let is_cut =
+            |pair| pairs.iter().position(|&it| it == pair).is_some_and(|it| cuts >> it & 1 == 1);
+        let groups = (0..32).map(|set| (1..=5).filter(|it| set >> (it - 1) & 1 == 1).collect());
+        let is_whole =
+            |group: &Vec<u16>| group.iter().all(|&a| group.iter().all(|&b| !is_cut((a, b))));
+        let best = groups.filter(is_whole).min_by_key(|group| (5 - group.len(), group.clone()));
+        // Only the lower end of each cut link reports it.
+        let contact = |from, to| if is_cut((from, to)) { SILENT } else { PROMPT };
+        for judge in 1..=5 {
+            assert_eq!(survivors(5, judge, contact), best.clone().filter(|it| it.contains(&judge)));
+        }
+    }
+}
+
+#[test]
+fn links_cut_together_are_judged_together_although_one_times_out_first() {
+    let split = |first: u64| {
+        move |from, to| {
+            let millis = if (from, to) == (1, 3) { first } else { 1200 };
+            let silent = Contact { silence: Duration::from_millis(millis), ..SILENT };
+            if (from <= 2) == (to <= 2) { PROMPT } else { silent }
+        }
+    };
+    assert_eq!(survivors(5, 4, split(1999)), None);
+    assert_eq!(survivors(5, 4, split(2000)), Some(vec![3, 4, 5]));
+    assert_eq!(survivors(5, 1, split(2000)), None);
+}

@@ -1,0 +1,87 @@
+//! Records and evidence made by hand, for the tests of the decisions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use conclave_disk::{BootId, Stamp};
+use conclave_types::{DiskId, Epoch, NodeId};
+
+use crate::evidence::{DiskEvidence, NodeEvidence, Shown, Sighting};
+use crate::record::{Hindsight, Record, Seat, Token};
+use crate::report::{Contact, Report};
+use crate::{Disk, DiskState};
+
+/// Longer than any timeout.
+pub const AGES: Duration = Duration::from_secs(100);
+
+pub const PROMPT: Contact = Contact { silence: Duration::ZERO, closed: false, prompt: true };
+pub const SILENT: Contact = Contact { silence: AGES, closed: false, prompt: false };
+
+pub fn hindsight(recorded: Stamp) -> Hindsight {
+    Hindsight { recorded, timings: BTreeMap::new(), wall_clock: SystemTime::UNIX_EPOCH }
+}
+
+/// The seat that `node` asks for. Its token is its number.
+pub fn seat(record: &Record, node: u16) -> Seat {
+    Seat { member: record.next_life(NodeId(node)), token: Token(node.into()), addresses: None }
+}
+
+/// Epoch 1, in which the first three disks vote and every disk is online in its boot 0.
+pub fn first_record(nodes: u16, disks: u16, mirror_sets: &[&[u16]]) -> Record {
+    let disk = |number: u16| {
+        let mut disk = Disk::unseen(String::new(), number, Epoch(0));
+        disk.vote = number <= 3;
+        disk.enter(DiskState::Online, Epoch(0));
+        (DiskId(number), disk)
+    };
+    let genesis = Record::genesis((1..=disks).map(disk).collect());
+    let mut record = genesis.successor(&hindsight(Stamp::default()));
+    record.formatted = true;
+    record.view.mirror_sets =
+        mirror_sets.iter().map(|set| set.iter().copied().map(DiskId).collect()).collect();
+    (1..=nodes).for_each(|node| record.admit(seat(&record, node)));
+    record
+}
+
+/// What a steady judge sees of the disks: `None` for one that has long been silent.
+pub fn disk_evidence(shown: impl IntoIterator<Item = Option<Shown>>) -> DiskEvidence {
+    let sighting = |shown: Option<Shown>| {
+        let contact = if shown.is_some() { PROMPT } else { SILENT };
+        Sighting { contact, shown, ..Sighting::default() }
+    };
+    let sightings = (1..).map(DiskId).zip(shown.into_iter().map(sighting)).collect();
+    DiskEvidence { sightings, recorded: Stamp::default(), steady_for: AGES }
+}
+
+pub fn shown(boot: u64, stamp: Stamp) -> Shown {
+    Shown { boot: BootId(boot), epoch: stamp.epoch, stamp, ..Shown::default() }
+}
+
+/// A node that is well, and finds the disks as the judge does.
+pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence) -> NodeEvidence {
+    let report = Report {
+        seat: seat.clone(),
+        sequence: 0,
+        published: Epoch(0),
+        members: Vec::new(),
+        leaving: false,
+        vote_silence: Duration::ZERO,
+        vote_latency: Duration::ZERO,
+        peers,
+        disks: disks.sightings.iter().map(|(&id, sighting)| (id, sighting.contact)).collect(),
+        timings: BTreeMap::new(),
+    };
+    let report = Some(Arc::new(report));
+    NodeEvidence {
+        seat,
+        report,
+        contact: PROMPT,
+        vote_silence: Duration::ZERO,
+        closed_on_disks: false,
+    }
+}
+
+pub fn unheard(seat: Seat) -> NodeEvidence {
+    NodeEvidence { seat, report: None, contact: SILENT, vote_silence: AGES, closed_on_disks: false }
+}
