@@ -4,19 +4,21 @@ use std::sync::Arc;
 
 use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::checkpoint::Round;
-use crate::load::offset_of;
+use crate::load::{Source, offset_of};
 use crate::page::{Block, Mode, PageId, Version};
 use crate::{Error, Pages};
 
 const READ_PAGES: u64 = 256;
 const READS_IN_FLIGHT: usize = 8;
-/// How often a page is examined that keeps being changed or taken away meanwhile.
-const ATTEMPTS: usize = 16;
+/// Suspects are settled after this many pages, which bounds their number.
+const SECTION_PAGES: u64 = 1 << 20;
+/// A repair can be spoiled by the page being taken away, or hidden by a further write.
+const REPAIR_ATTEMPTS: usize = 8;
 const PROBLEMS_LISTED_MAX: usize = 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,90 +64,108 @@ impl std::fmt::Display for Problem {
     }
 }
 
-fn flaw_in(page: PageId, copies: &[&[u8]]) -> Option<Flaw> {
-    let blocks: Vec<_> = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-    if Block::best(&blocks).is_none() {
-        Some(Flaw::NoSoundCopy)
-    } else if blocks.contains(&Block::Damaged) {
-        Some(Flaw::DamagedCopy)
-    } else {
-        copies.iter().any(|copy| *copy != copies[0]).then_some(Flaw::MirrorsDiffer)
+/// A page whose copies looked wrong, which may have been no more than a write in flight.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Suspect {
+    page: PageId,
+    flaw: Flaw,
+    /// The checksum of the worst copy. Any write of the page would change it.
+    witness: u32,
+}
+
+impl Suspect {
+    fn among(page: PageId, copies: &[&[u8]]) -> Option<Self> {
+        let blocks: Vec<_> = copies.iter().map(|copy| Block::parse(page, copy)).collect();
+        let flaw = match Block::best(&blocks) {
+            None => Flaw::NoSoundCopy,
+            Some(_) if blocks.contains(&Block::Damaged) => Flaw::DamagedCopy,
+            Some(_) if copies.iter().any(|copy| *copy != copies[0]) => Flaw::MirrorsDiffer,
+            Some(_) => return None,
+        };
+        let rank = |&index: &usize| match blocks[index] {
+            Block::Damaged => None,
+            Block::Zeros => Some(Version(0)),
+            Block::Sound(version, _) => Some(version),
+        };
+        let worst = (0..copies.len()).min_by_key(rank).expect("a page has copies");
+        Some(Self { page, flaw, witness: crc32c::crc32c(copies[worst]) })
     }
 }
 
 impl Pages {
     /// Compares and checksums every copy of every page. With `repair`, a flawed page is rewritten
-    /// from a cache or from its best copy. Without, it still may be, as it would by any other reader.
+    /// from a cache or from its best copy.
     pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {
         let count = self.0.file.refresh().await? / BLOCK_SIZE as u64;
         let mut report = CheckReport { pages_checked: count, ..CheckReport::default() };
-        let starts = stream::iter((0..count).step_by(READ_PAGES as usize));
-        let reads = starts.map(|first| self.flaws(PageId(first), READ_PAGES.min(count - first)));
-        let mut reads = reads.buffered(READS_IN_FLIGHT);
-        while let Some(flaws) = reads.next().await {
-            for (page, _) in flaws? {
-                let Some(problem) = self.examine(page, repair).await? else { continue };
+        for start in (0..count).step_by(SECTION_PAGES as usize) {
+            let end = count.min(start + SECTION_PAGES);
+            let firsts = (start..end).step_by(READ_PAGES as usize);
+            let reads = firsts.map(|first| (PageId(first), READ_PAGES.min(end - first)));
+            let suspects = self.suspects_in(reads.collect()).await?;
+            for Suspect { page, flaw, .. } in self.confirm_flaws(suspects).await? {
+                let is_repaired = repair && self.repair(page).await?;
                 report.problem_count += 1;
-                report.repaired_count += u64::from(problem.is_repaired);
+                report.repaired_count += u64::from(is_repaired);
                 if report.problems.len() < PROBLEMS_LISTED_MAX {
-                    report.problems.push(problem);
+                    report.problems.push(Problem { page, flaw, is_repaired });
                 }
             }
         }
         Ok(report)
     }
 
-    /// Some of them may be no more than a write in flight.
-    async fn flaws(&self, first: PageId, count: u64) -> Result<Vec<(PageId, Flaw)>, Error> {
-        let length = count as usize * BLOCK_SIZE;
-        let copies =
-            self.0.file.read_copies(offset_of(first), length, Priority::Background).await?;
-        let flaw = |index: usize| {
-            let page = PageId(first.0 + index as u64);
-            let blocks = copies.current.iter().map(|it| &it[index * BLOCK_SIZE..][..BLOCK_SIZE]);
-            Some((page, flaw_in(page, &blocks.collect::<Vec<_>>())?))
+    /// Reads runs of pages, each given by its first and their number.
+    async fn suspects_in(&self, runs: Vec<(PageId, u64)>) -> Result<Vec<Suspect>, Error> {
+        let reads = stream::iter(runs).map(|(first, count)| self.suspects_in_run(first, count));
+        reads.buffered(READS_IN_FLIGHT).try_concat().await
+    }
+
+    async fn suspects_in_run(&self, first: PageId, count: u64) -> Result<Vec<Suspect>, Error> {
+        let (offset, length) = (offset_of(first), count as usize * BLOCK_SIZE);
+        let copies = self.0.file.read_copies(offset, length, Priority::Background).await?.current;
+        let suspect = |index: usize| {
+            let blocks = copies.iter().map(|copy| &copy[index * BLOCK_SIZE..][..BLOCK_SIZE]);
+            Suspect::among(PageId(first.0 + index as u64), &blocks.collect::<Vec<_>>())
         };
-        Ok((0..count as usize).filter_map(flaw).collect())
+        Ok((0..count as usize).filter_map(suspect).collect())
     }
 
-    async fn flaw(&self, page: PageId) -> Result<Option<Flaw>, Error> {
-        Ok(self.flaws(page, 1).await?.first().map(|&(_, flaw)| flaw))
+    /// A checkpoint ends every write that was in flight and every recovery that was under way, so a
+    /// bad copy that outlives one is really bad. Most suspects clear themselves without it.
+    async fn confirm_flaws(&self, suspects: Vec<Suspect>) -> Result<Vec<Suspect>, Error> {
+        let suspects = self.unchanged(suspects).await?;
+        if !suspects.is_empty() {
+            self.checkpoint().await?;
+        }
+        self.unchanged(suspects).await
     }
 
-    /// Tells a flaw from a write in flight by looking again while the page is owned here and clean.
-    async fn examine(&self, page: PageId, repair: bool) -> Result<Option<Problem>, Error> {
-        let Some(first_flaw) = self.flaw(page).await? else { return Ok(None) };
-        let problem = |flaw, is_repaired| Ok(Some(Problem { page, flaw, is_repaired }));
-        let mut confirmed = (first_flaw != Flaw::MirrorsDiffer).then_some(first_flaw);
-        let mut claim = self.claim(self.age_now());
-        for _ in 0..ATTEMPTS {
+    async fn unchanged(&self, before: Vec<Suspect>) -> Result<Vec<Suspect>, Error> {
+        let mut now = self.suspects_in(before.iter().map(|it| (it.page, 1)).collect()).await?;
+        now.retain(|suspect| {
+            let found = before.binary_search_by_key(&suspect.page, |it| it.page);
+            found.is_ok_and(|index| before[index] == *suspect)
+        });
+        Ok(now)
+    }
+
+    /// Returns whether the page's copies were seen to be sound afterwards.
+    async fn repair(&self, page: PageId) -> Result<bool, Error> {
+        let batches = Arc::new(Semaphore::new(1));
+        for _ in 0..REPAIR_ATTEMPTS {
+            let mut claim = self.claim_from(Source::BestCopy);
             match claim.acquire(&[(page, Mode::Exclusive)]).await {
-                Err(Error::Corrupt(_)) => return problem(Flaw::NoSoundCopy, false),
+                Err(Error::Corrupt(_)) => return Ok(false),
                 other => other?,
             }
-            let batches = Arc::new(Semaphore::new(1));
-            self.0.write_all(vec![page], Round(1), &batches).await;
-            self.0.start_writes(&[page], Priority::Read, &batches).await;
-            drop(batches.acquire().await);
-
-            let before = self.clean_version(page);
-            let Some(flaw) = self.flaw(page).await? else {
-                return confirmed.map_or(Ok(None), |flaw| problem(flaw, true));
-            };
-            if before.is_some() && before == self.clean_version(page) {
-                if !repair {
-                    return problem(flaw, false);
-                }
-                confirmed = Some(flaw);
-                self.mark_for_repair(page).await?;
+            self.mark_for_repair(page).await?;
+            self.0.write_all(vec![page], Round::BEFORE_ALL.next(), &batches).await;
+            if self.suspects_in_run(page, 1).await?.is_empty() {
+                return Ok(true);
             }
         }
-        problem(first_flaw, false)
-    }
-
-    fn clean_version(&self, page: PageId) -> Option<Version> {
-        let latch = self.write(page)?;
-        latch.frame.unwritten_since().is_none().then(|| latch.version())
+        Ok(false)
     }
 
     /// Makes the page dirty, after taking the best copy if the cache was filled from a worse one.
@@ -153,13 +173,11 @@ impl Pages {
         let copies = self.0.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await?;
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
         let Some(mut latch) = self.write(page) else { return Ok(()) };
-        if let Some((version, body)) = Block::best(&blocks).filter(|best| best.0 > latch.version())
-        {
+        if let Some((version, body)) = Block::best(&blocks).filter(|it| it.0 > latch.version()) {
             latch.contents.version = version;
             *latch.contents.body_mut() = *body;
         }
         latch.frame.mark_dirty(Round::BEFORE_ALL);
-        self.0.counters.repaired_pages.add(1);
         Ok(())
     }
 }

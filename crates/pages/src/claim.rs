@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::load::Source;
 use crate::page::{Age, Mode, PageId};
 use crate::roster::NODE_MAX;
 use crate::{Error, Instance, Pages};
@@ -25,8 +26,7 @@ pub(crate) type Pins = Arc<OwnedSemaphorePermit>;
 /// What a claim shares with its keepers.
 struct Claimant {
     age: Age,
-    /// Whether its pages are known never to have been changed.
-    is_blank: bool,
+    source: Source,
     wave: Mutex<Wave>,
 }
 
@@ -129,8 +129,8 @@ impl Keepers {
         waiting.map(|it| (it.mode, it.claimant.age)).reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
     }
 
-    pub fn expect_blank(&self) -> bool {
-        self.keepers.iter().any(|keeper| keeper.claimant.is_blank)
+    pub fn source(&self) -> Source {
+        self.keepers.iter().map(|keeper| keeper.claimant.source).max().unwrap_or(Source::AnyCopy)
     }
 
     pub fn grant_turns(&mut self) {
@@ -192,10 +192,15 @@ impl Pages {
         Claim { instance, age, claimant: None, is_first_call: true, kept: Vec::new() }
     }
 
+    pub(crate) fn claim_from(&self, source: Source) -> Claim {
+        let mut claim = self.claim(self.age_now());
+        claim.claimant = Some(claim.new_claimant(source));
+        claim
+    }
+
     /// Locks pages exclusively without reading the disk. They must never have been changed.
     pub async fn acquire_blank(&self, pages: &[PageId]) -> Result<(), Error> {
-        let mut claim = self.claim(self.age_now());
-        claim.claimant = Some(claim.new_claimant(true));
+        let mut claim = self.claim_from(Source::Blank);
         for wave in pages.chunks(self.0.cache.pin_limit()) {
             let wanted: Vec<_> = wave.iter().map(|&page| (page, Mode::Exclusive)).collect();
             claim.acquire(&wanted).await?;
@@ -235,7 +240,7 @@ impl Claim {
     }
 
     async fn fetch(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
-        let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(false));
+        let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(Source::AnyCopy));
         self.claimant = Some(claimant.clone());
         self.note_kept(wanted);
         let (instance, runtime) = (&self.instance, &self.instance.runtime);
@@ -259,9 +264,9 @@ impl Claim {
         }
     }
 
-    fn new_claimant(&self, is_blank: bool) -> Arc<Claimant> {
+    fn new_claimant(&self, source: Source) -> Arc<Claimant> {
         let wave = Wave { patience: self.instance.settings.patience, ..Wave::default() };
-        Arc::new(Claimant { age: self.age, is_blank, wave: Mutex::new(wave) })
+        Arc::new(Claimant { age: self.age, source, wave: Mutex::new(wave) })
     }
 
     fn note_kept(&mut self, wanted: &[(PageId, Mode)]) {

@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::cache::{Contents, Frame, FrameId};
 use crate::checkpoint::Round;
 use crate::claim::{Keeper, Keepers, Pins};
-use crate::load::Job;
+use crate::load::{Job, Source};
 use crate::message::{Holding, Selection, ToDirectory, ToHolder, unpack_image};
 use crate::page::{Age, BLANK, Body, Mode, PageId, Version};
 use crate::recall::Recall;
@@ -136,6 +136,16 @@ impl<'a> Visit<'a> {
         self.held.frame.is_some()
     }
 
+    fn begin_load(&self, activity: &mut Activity) {
+        match activity.keepers.source() {
+            Source::Blank => self.install(Version(0), None, |body| *body = BLANK),
+            source => {
+                activity.is_loading = true;
+                self.instance.loads.push((self.page, Job::Load(source)));
+            }
+        }
+    }
+
     fn begin_rebuild(&mut self, activity: &mut Activity, redo: &Bytes) {
         if !activity.is_loading && self.find_frame(activity) {
             activity.is_loading = true;
@@ -186,7 +196,7 @@ impl<'a> Visit<'a> {
         }
     }
 
-    fn handle(
+    fn accept(
         &mut self,
         activity: &mut Activity,
         generation: Epoch,
@@ -197,30 +207,24 @@ impl<'a> Visit<'a> {
         assert_eq!(request.generation, generation, "page {} was granted twice", self.page);
         let had_lock = self.held.lock.replace(Mode::Exclusive).is_some();
         match grant {
-            ToHolder::GrantFromDisk if activity.keepers.expect_blank() => {
-                assert!(!had_lock, "the directory overlooked a holder of page {}", self.page);
-                self.install(Version(0), None, |body| *body = BLANK);
-            }
             ToHolder::GrantFromDisk => {
                 assert!(!had_lock, "the directory overlooked a holder of page {}", self.page);
-                activity.is_loading = true;
-                self.instance.loads.push((self.page, Job::Load));
+                self.begin_load(activity);
             }
             ToHolder::Upgrade if activity.is_loading => {}
             ToHolder::Upgrade if had_lock => {
                 self.set_access(&mut self.frame().contents.write(), self.held.lock);
             }
-            ToHolder::Upgrade => {
-                // Only a failed rebuild drops a lock while a request is under way.
-                activity.is_loading = true;
-                self.instance.loads.push((self.page, Job::Load));
-            }
+            // Only a failed rebuild drops a lock while a request is under way.
+            ToHolder::Upgrade => self.begin_load(activity),
             ToHolder::Transfer { mode, version, dirty_since } => {
                 self.held.lock = Some(mode);
                 self.install(version, dirty_since, |body| unpack_image(image, body));
                 self.instance.counters.transfers_in.add(1);
                 if generation == self.roster.generation {
                     self.tell_directory(ToDirectory::Received);
+                } else {
+                    self.instance.runtime.probe("pages: a page arrived from an earlier generation");
                 }
             }
             other => unreachable!("{other:?} grants no lock"),
@@ -295,7 +299,7 @@ impl Holder {
                 activity.recall.iter_mut().for_each(|recall| recall.urge(age));
             }),
             grant => self.update(instance, page, |visit, activity| {
-                visit.handle(activity, generation, grant, image);
+                visit.accept(activity, generation, grant, image);
             }),
         }
     }
@@ -409,7 +413,9 @@ impl Holder {
         let generation = self.roster.generation;
         for page in self.active_pages() {
             self.update(instance, page, |_, activity| {
-                activity.request.take_if(|request| request.generation < generation);
+                if activity.request.take_if(|request| request.generation < generation).is_some() {
+                    instance.runtime.probe("pages: a request was repeated");
+                }
             });
         }
     }

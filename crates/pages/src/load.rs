@@ -16,9 +16,19 @@ const READ_PAGES_MAX: u64 = 32;
 /// The most unwanted pages that are read to join two reads into one.
 const GAP_PAGES_MAX: u64 = 3;
 
+/// Where a page comes from if no cache has it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    AnyCopy,
+    /// Nowhere: it is known never to have been changed.
+    Blank,
+    /// The copies are known to differ.
+    BestCopy,
+}
+
 pub(crate) enum Job {
     /// Fill the page's frame.
-    Load,
+    Load(Source),
     /// Fill it after applying these entries from the logs.
     Rebuild(Bytes),
     Borrow(oneshot::Sender<PageCopy>),
@@ -57,7 +67,7 @@ impl Instance {
         for (page, job) in run {
             let start = (offset_of(page) - offset_of(first)) as usize;
             match blocks.as_ref().map(|blocks| Block::parse(page, &blocks[start..][..BLOCK_SIZE])) {
-                Ok(Block::Sound(version, body)) => {
+                Ok(Block::Sound(version, body)) if !matches!(job, Job::Load(Source::BestCopy)) => {
                     self.finish(page, job, Loaded { version, body, is_dirty: false });
                 }
                 _ => self.spawn(|instance| instance.read_all_copies(page, job)),
@@ -82,7 +92,7 @@ impl Instance {
             // Only the owner may repair it. The borrower will come back for the lock.
             return Ok(());
         }
-        if is_dirty && matches!(job, Job::Load) {
+        if is_dirty && matches!(job, Job::Load(_)) {
             tracing::warn!(%page, "a copy of a page is damaged, and will be repaired");
             self.runtime.probe("pages: a damaged copy was repaired");
             self.counters.repaired_pages.add(1);
@@ -97,7 +107,7 @@ impl Instance {
     fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>) {
         let copy = || PageCopy::new(page, loaded.version, loaded.body);
         match job {
-            Job::Load => self.holder(page).finish_load(self, page, Ok(loaded)),
+            Job::Load(_) => self.holder(page).finish_load(self, page, Ok(loaded)),
             Job::Rebuild(ref redo) => {
                 let mut copy = copy();
                 if replay(self.apply, &mut copy, redo) {

@@ -19,6 +19,7 @@ pub(crate) struct Envelope {
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::enum_variant_names, reason = "each is named for its addressee")]
 pub(crate) enum Message {
     ToDirectory(PageId, ToDirectory),
     ToHolder(PageId, ToHolder),

@@ -94,7 +94,7 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub fn of(view: &View) -> Self {
-        Self::new(view.members_since, view.members.iter().copied().collect())
+        Self::new(view.members_since, view.members.clone())
     }
 
     /// Each share goes to the node that scores highest on it, so a change of membership moves only

@@ -115,6 +115,12 @@ where
     Cluster::start(world, shape, format, open).await
 }
 
+/// Returns a function that tells whether the memory of the incarnation behind `pages` has been freed.
+pub fn watch_memory(pages: &Pages) -> impl Fn() -> bool + use<> {
+    let instance = Arc::downgrade(&pages.0);
+    move || instance.strong_count() == 0
+}
+
 /// The crate's first three invariants, watched from outside.
 #[derive(Default)]
 struct Checker {

@@ -55,6 +55,27 @@ async fn deaths_during_recovery(world: World) {
     rig.heal_and_verify().await;
 }
 
+/// Deaths and joins while pages are always in transit, and rounds always under way.
+async fn storm(world: World) {
+    let rig = Rig::varied(&world).await;
+    rig.set_storm(true);
+    for _ in 0..8 {
+        world.sleep(world.random_duration(Duration::ZERO..SECOND / 3)).await;
+        let victim = world.choose(&rig.cluster.nodes()).clone();
+        if let Some(life) = rig.cluster.life(world.random_in(1..3) as u16) {
+            life.runtime.clone().spawn(async move { drop(life.layers.checkpoint().await) });
+            world.sleep(world.random_duration(Duration::ZERO..SECOND / 10)).await;
+        }
+        if victim.is_alive() && world.chance(0.5) {
+            victim.kill();
+        } else {
+            victim.restart();
+        }
+    }
+    rig.set_storm(false);
+    rig.heal_and_verify().await;
+}
+
 async fn power_cuts(world: World) {
     let rig = Rig::varied(&world).await;
     for _ in 0..4 {
@@ -93,6 +114,14 @@ fn nothing_is_lost_or_stale_when_nodes_and_disks_fail() {
 #[test]
 fn recovery_can_be_interrupted_anywhere() {
     simulate(0..16, deaths_during_recovery).assert_reached(&["pages: recovery took another pass"]);
+}
+
+#[test]
+fn pages_in_transit_survive_deaths_and_joins() {
+    simulate(0..16, storm).assert_reached(&[
+        "pages: a page arrived from an earlier generation",
+        "pages: a request was repeated",
+    ]);
 }
 
 #[test]

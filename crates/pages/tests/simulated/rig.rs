@@ -15,6 +15,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Clients {
     are_running: AtomicBool,
+    skip_lulls: AtomicBool,
     busy: AtomicUsize,
     unavailable: AtomicUsize,
 }
@@ -76,6 +77,11 @@ impl Rig {
 
     pub fn run_clients(&self) {
         self.clients.are_running.store(true, Relaxed);
+    }
+
+    /// Makes the clients work without a break, so that pages are always in transit, or stops that.
+    pub fn set_storm(&self, is_storm: bool) {
+        self.clients.skip_lulls.store(is_storm, Relaxed);
     }
 
     pub async fn stop_clients(&self) {
@@ -141,9 +147,9 @@ async fn client(pages: Pages, workload: Workload, clients: Arc<Clients>) {
     let runtime = pages.runtime();
     loop {
         // Bursts make contention, and the lulls between them keep a long run cheap.
-        runtime
-            .sleep(Duration::from_millis(150 - runtime.now().as_nanos() / 1_000_000 % 150))
-            .await;
+        let lull = 150 - runtime.now().as_nanos() / 1_000_000 % 150;
+        let lull = if clients.skip_lulls.load(Relaxed) { 0 } else { lull };
+        runtime.sleep(Duration::from_millis(lull) + Duration::from_micros(50)).await;
         for _ in 0..runtime.random_in(0..6) {
             if !clients.are_running.load(Relaxed) {
                 break;

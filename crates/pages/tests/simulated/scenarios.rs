@@ -1,1 +1,228 @@
 //! One promise at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_pages::testing::{PATIENCE, Setup, Shape, watch_memory};
+use conclave_pages::{Error, Mode, PageId, Version, record_size};
+use conclave_simulator::{World, simulate};
+use parking_lot::Mutex;
+
+use crate::common::Workload;
+use crate::rig::{Rig, SECOND};
+
+/// Three nodes whose clients are not running, and no forced rare paths.
+pub async fn quiet(world: &World, setup: Setup) -> Rig {
+    world.configure(|settings| settings.buggify = false);
+    Rig::start(world, Shape::new(3, 4), setup, Workload::new(48, 4, 16, 0)).await
+}
+
+pub async fn change(rig: &Rig, node: u16, page: PageId) -> Result<(), Error> {
+    rig.on(node, |pages, workload| async move {
+        workload.transact(&pages, &[(page, Mode::Exclusive)]).await
+    })
+    .await
+}
+
+async fn change_all(rig: &Rig, node: u16) {
+    for index in 0..rig.workload.page_count {
+        change(rig, node, rig.workload.page(index)).await.unwrap();
+    }
+}
+
+#[test]
+fn dirty_pages_move_between_caches_without_the_disk() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        for node in [1, 2, 3, 1] {
+            change(&rig, node, PageId(0)).await.unwrap();
+        }
+        let all = [1, 2, 3].map(|node| rig.life(node).layers.statistics());
+        assert_eq!(all.map(|it| (it.transfers_in, it.pages_written)), [(1, 0); 3]);
+        assert_eq!(all.map(|it| it.pages_read), [1, 0, 0]);
+    });
+}
+
+#[test]
+fn a_borrower_leaves_the_lock_with_the_writer() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        change(&rig, 1, PageId(0)).await.unwrap();
+        let copy = rig.on(2, |pages, _| async move { pages.borrow(PageId(0)).await }).await;
+        assert_eq!(copy.unwrap().version(), Version(1));
+        assert!(rig.life(1).layers.write(PageId(0)).is_some());
+        assert_eq!(rig.life(2).layers.statistics().cached_pages, 0);
+    });
+}
+
+#[test]
+fn blank_pages_cost_no_read_and_a_wave_must_fit_the_cache() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        rig.on(1, |pages, _| async move {
+            let ids: Vec<_> = (0..60).map(PageId).collect();
+            pages.acquire_blank(&ids).await.unwrap();
+            assert!(ids.iter().all(|&page| pages.write(page).unwrap().version() == Version(0)));
+            assert_eq!(pages.statistics().pages_read, 0);
+
+            let wanted: Vec<_> = (60..111).map(|page| (PageId(page), Mode::Shared)).collect();
+            assert_eq!(pages.claim(pages.age_now()).acquire(&wanted).await, Err(Error::TooLarge));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_forgotten_claim_keeps_its_page_only_briefly() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        let _claim = rig
+            .on(1, |pages, _| async move {
+                let mut claim = pages.claim(conclave_pages::Age(0));
+                claim.acquire(&[(PageId(0), Mode::Exclusive)]).await.unwrap();
+                claim
+            })
+            .await;
+        world.within(SECOND / 4, change(&rig, 2, PageId(0))).await.unwrap();
+    });
+}
+
+#[test]
+fn a_join_reads_no_log() {
+    simulate(0..4, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        rig.cluster.node(3).kill();
+        rig.cluster.members([1, 2]).await;
+        change_all(&rig, 1).await;
+        let scanned = || [1, 2].map(|node| rig.life(node).layers.statistics().scanned_bytes);
+        let before = scanned();
+        rig.cluster.node(3).restart();
+        rig.cluster.whole().await;
+        change_all(&rig, 3).await;
+        assert_eq!(scanned(), before);
+        rig.verify_on(2).await;
+    });
+}
+
+/// Each page goes back and forth between nodes 1 and 2, while node 3 pauses, is evicted and rejoins.
+#[test]
+fn work_that_needs_nothing_of_a_paused_node_goes_on_throughout() {
+    simulate(0..4, |world| async move {
+        let rig = Arc::new(quiet(&world, Setup::small(100)).await);
+        change_all(&rig, 1).await;
+        rig.cluster.node(3).pause();
+        let until = world.elapsed() + 8 * SECOND;
+        let waits = Mutex::new(Vec::new());
+        let shuttle = async |page: PageId| {
+            let mut times = Vec::new();
+            while world.elapsed() < until {
+                let started = world.elapsed();
+                change(&rig, 2 - times.len() as u16 % 2, page).await.unwrap();
+                times.push(world.elapsed() - started);
+                world.sleep(Duration::from_millis(50)).await;
+            }
+            waits.lock().push(times);
+        };
+        let shuttles = (0..rig.workload.page_count).map(|index| shuttle(rig.workload.page(index)));
+        let resume = async {
+            world.sleep(5 * SECOND).await;
+            rig.cluster.node(3).resume();
+        };
+        tokio::join!(biased; futures::future::join_all(shuttles), resume);
+
+        let (free, blocked): (Vec<_>, Vec<_>) =
+            waits.into_inner().into_iter().partition(|times| times[0] < SECOND / 2);
+        assert!(free.len() >= 20 && blocked.len() >= 5, "a third of the directory was paused");
+        assert!(free.iter().flatten().all(|&time| time < SECOND / 2));
+        assert!(blocked.iter().all(|times| times[0] < 4 * SECOND));
+        assert!(blocked.iter().flat_map(|times| &times[1..]).all(|&time| time < SECOND / 2));
+        rig.verify_on(3).await;
+    });
+}
+
+#[test]
+fn a_blocked_request_gives_up() {
+    simulate(0..2, |world| async move {
+        let mut setup = Setup::small(100);
+        setup.pages.blocked_limit = SECOND / 2;
+        let rig = quiet(&world, setup).await;
+        change(&rig, 3, PageId(0)).await.unwrap();
+        rig.cluster.node(3).pause();
+        assert_eq!(change(&rig, 1, PageId(0)).await, Err(Error::Unavailable));
+        rig.cluster.members([1, 2]).await;
+        change(&rig, 1, PageId(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn an_evicted_instance_fails_its_waiters_and_is_freed() {
+    simulate(0..4, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        change_all(&rig, 1).await;
+        let pages = rig.life(3).layers;
+        let is_freed = watch_memory(&pages);
+        world.cut(&rig.cluster.node(3), &rig.cluster.node(1));
+        world.cut(&rig.cluster.node(3), &rig.cluster.node(2));
+        // Outside the incarnation's scope, as a client's session is.
+        let waiters = rig.cluster.node(3).runtime().spawn_owned(async move {
+            let mut claim = pages.claim(pages.age_now());
+            let (locked, borrowed) = tokio::join!(
+                biased;
+                claim.acquire(&[(PageId(0), Mode::Shared)]),
+                pages.borrow(PageId(16)),
+            );
+            (locked, borrowed.map(drop))
+        });
+        let results = world.within(6 * SECOND, waiters).await.unwrap();
+        assert_eq!(results, (Err(Error::Evicted), Err(Error::Evicted)));
+        world.until(SECOND, is_freed).await;
+    });
+}
+
+#[test]
+fn a_dead_members_notes_can_be_read_until_its_log_is_retired() {
+    simulate(0..4, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        let dead = rig.life(3).membership.me();
+        let since = rig
+            .on(3, |pages, _| async move {
+                let mut ends = Vec::new();
+                for note in [b"a", b"b", b"c"] {
+                    let mut record = pages.record(pages.reserve(record_size(1, 1)).await.unwrap());
+                    record.note(note);
+                    ends.push(record.commit([]));
+                }
+                pages.durable(ends[2]).await.unwrap();
+                ends[0]
+            })
+            .await;
+        rig.cluster.node(3).kill();
+        let notes = || rig.on(1, |pages, _| async move { pages.notes_of(dead, since).await });
+        assert_eq!(notes().await, Ok(Some(vec![b"b".to_vec(), b"c".to_vec()])));
+        rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
+        assert_eq!(notes().await, Ok(None));
+    });
+}
+
+#[test]
+fn a_full_disk_group_stops_growth_and_nothing_else() {
+    simulate(0..4, |world| async move {
+        let shape = Shape { disk_capacity: 24 << 20, ..Shape::new(3, 4) };
+        let mut setup = Setup::small(40);
+        setup.pages.redo.capacity_bytes = 256 << 10;
+        let rig = Rig::start(&world, shape, setup, Workload::new(100, 4, 5, 1000)).await;
+        rig.on(2, |pages, _| async move {
+            while pages.ensure_capacity(pages.capacity() + 1).await.is_ok() {}
+            assert_eq!(pages.ensure_capacity(pages.capacity() + 1).await, Err(Error::NoSpace));
+        })
+        .await;
+        rig.run_clients();
+        for node in [1, 2, 3] {
+            world.sleep(2 * SECOND).await;
+            rig.cluster.node(node).restart();
+        }
+        world.within(PATIENCE, rig.cluster.whole()).await;
+        rig.heal_and_verify().await;
+        assert_eq!(rig.unavailable(), 0);
+    });
+}

@@ -1,0 +1,159 @@
+//! Copies of pages that have gone bad on disk.
+
+use bytes::Bytes;
+use conclave_pages::testing::Setup;
+use conclave_pages::{CheckReport, Error, Flaw, PageId};
+use conclave_simulator::{Drive, World, simulate};
+use conclave_types::BLOCK_SIZE;
+
+use crate::rig::{Rig, SECOND};
+use crate::scenarios::{change, quiet};
+
+const PAGE: PageId = PageId(32);
+
+/// One mirror of `PAGE`, and what it held at version 1.
+struct Mirror {
+    drive: Drive,
+    offset: u64,
+    old: Bytes,
+}
+
+/// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
+async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
+    let rig = quiet(world, Setup::small(100)).await;
+    change(&rig, 1, PAGE).await.unwrap();
+    checkpoint(&rig).await;
+    let identity = [PAGE.0, 1].map(u64::to_le_bytes).concat();
+    let mut mirrors = Vec::new();
+    for drive in (1..=4).map(|disk| rig.cluster.drive(disk)) {
+        for offset in drive.used_blocks() {
+            let old = drive.peek(offset, BLOCK_SIZE);
+            if old[4..8] == 1u32.to_le_bytes() && old[8..24] == identity {
+                mirrors.push(Mirror { drive: drive.clone(), offset, old });
+            }
+        }
+    }
+    assert_eq!(mirrors.len(), 2);
+    change(&rig, 1, PAGE).await.unwrap();
+    checkpoint(&rig).await;
+    restart_all(&rig).await;
+    (rig, mirrors)
+}
+
+async fn checkpoint(rig: &Rig) {
+    rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
+}
+
+async fn restart_all(rig: &Rig) {
+    rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    rig.cluster.whole().await;
+}
+
+async fn check(rig: &Rig, repair: bool) -> CheckReport {
+    rig.on(2, |pages, _| async move { pages.check(repair).await.unwrap() }).await
+}
+
+fn flaws(report: &CheckReport) -> Vec<(PageId, Flaw)> {
+    report.problems.iter().map(|problem| (problem.page, problem.flaw)).collect()
+}
+
+#[test]
+fn a_damaged_or_zeroed_copy_is_never_served_and_is_repaired() {
+    for (which, is_zeroed) in [(0, false), (0, true), (1, false), (1, true)] {
+        simulate(0..2, |world| async move {
+            let (rig, mirrors) = prepare(&world).await;
+            let Mirror { drive, offset, .. } = &mirrors[which];
+            if is_zeroed {
+                drive.poke(*offset, &[0; BLOCK_SIZE])
+            } else {
+                drive.corrupt(*offset)
+            }
+            rig.verify_on(3).await;
+            world.sleep(SECOND).await;
+            // Reading repaired it if it was the copy that is read; otherwise the check must.
+            let was_read = rig.life(3).layers.statistics().repaired_pages == 1;
+            let report = check(&rig, true).await;
+            assert!(report.is_sound() && report.problems.len() == usize::from(!was_read));
+            assert_eq!(flaws(&check(&rig, false).await), []);
+            mirrors[1 - which].drive.corrupt(mirrors[1 - which].offset);
+            restart_all(&rig).await;
+            rig.verify_on(1).await;
+        });
+    }
+}
+
+#[test]
+fn the_check_keeps_the_newer_of_two_sound_copies() {
+    for which in [0, 1] {
+        simulate(0..2, |world| async move {
+            let (rig, mirrors) = prepare(&world).await;
+            let Mirror { drive, offset, old } = &mirrors[which];
+            drive.poke(*offset, old);
+            let report = check(&rig, true).await;
+            assert_eq!(flaws(&report), [(PAGE, Flaw::MirrorsDiffer)]);
+            assert!(report.is_sound());
+            restart_all(&rig).await;
+            rig.verify_on(1).await;
+        });
+    }
+}
+
+#[test]
+fn recovery_uses_the_mirror_of_a_damaged_or_old_copy() {
+    for (which, is_old) in [(0, false), (0, true), (1, false), (1, true)] {
+        simulate(0..2, |world| async move {
+            let (rig, mirrors) = prepare(&world).await;
+            change(&rig, 3, PAGE).await.unwrap();
+            let Mirror { drive, offset, old } = &mirrors[which];
+            if is_old {
+                drive.poke(*offset, old)
+            } else {
+                drive.corrupt(*offset)
+            }
+            rig.cluster.node(3).kill();
+            rig.verify_on(1).await;
+            checkpoint(&rig).await;
+            assert_eq!(flaws(&check(&rig, false).await), []);
+        });
+    }
+}
+
+#[test]
+fn a_page_with_no_sound_copy_fails_alone() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        mirrors.iter().for_each(|mirror| mirror.drive.corrupt(mirror.offset));
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        assert_eq!(change(&rig, 2, PAGE).await, Err(Error::Corrupt(PAGE)));
+        change(&rig, 1, PAGE.next()).await.unwrap();
+        let report = check(&rig, true).await;
+        assert_eq!(flaws(&report), [(PAGE, Flaw::NoSoundCopy)]);
+        assert!(!report.is_sound());
+    });
+}
+
+#[test]
+fn a_gap_before_the_redo_is_never_skipped_even_once_the_redo_is_gone() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        change(&rig, 3, PAGE).await.unwrap();
+        mirrors.iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
+        rig.cluster.node(3).kill();
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        checkpoint(&rig).await;
+        restart_all(&rig).await;
+        assert_eq!(change(&rig, 2, PAGE).await, Err(Error::Corrupt(PAGE)));
+    });
+}
+
+#[test]
+fn the_check_finds_nothing_wrong_with_pages_in_use() {
+    simulate(0..8, |world| async move {
+        let rig = Rig::varied(&world).await;
+        rig.set_storm(true);
+        for _ in 0..5 {
+            assert_eq!(flaws(&check(&rig, false).await), []);
+            world.sleep(SECOND / 10).await;
+        }
+    });
+}

@@ -1,0 +1,135 @@
+//! Three instances on real threads, sockets and files. The simulator runs one task at a time, so it
+//! cannot show the races between latches, lock messages, eviction and checkpoints that this can.
+
+mod common;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use common::{Workload, apply};
+use conclave_cluster::Config;
+use conclave_disk::DiskServer;
+use conclave_pages::testing::{Setup, Shape};
+use conclave_pages::{Error, Pages};
+use conclave_runtime::{Runtime, Scope, Task};
+use conclave_types::NodeId;
+
+const CLIENTS_PER_NODE: usize = 24;
+const STEPS_PER_LIFE: u64 = 2000;
+
+/// Longer runs: `CONCLAVE_LIVES=100 cargo test --release -p conclave-pages --test threads`.
+fn life_count() -> usize {
+    std::env::var("CONCLAVE_LIVES").map_or(4, |text| text.parse().expect("a number"))
+}
+
+async fn start_disks(runtime: &Runtime, directory: &Path) -> (Config, Vec<DiskServer>) {
+    let mut config = Shape::new(3, 3).config();
+    let mut servers = Vec::new();
+    for (&disk, entry) in &mut config.disks {
+        let (listen, path) = ("127.0.0.1:0".into(), directory.join(disk.to_string()));
+        let own = conclave_disk::Config { disk, listen, path, capacity: 64 << 20 };
+        let server = DiskServer::start(runtime, &config.credentials, own, &config.settings.disk);
+        let server = server.await.unwrap();
+        entry.address = server.address().to_owned();
+        servers.push(server);
+    }
+    // An address of this process's own, so that nobody takes a port between a node's lives.
+    let [_, a, b, c] = (std::process::id() | 1 << 23).to_be_bytes();
+    for (node, addresses) in &mut config.nodes {
+        addresses.mesh = format!("127.{a}.{b}.{c}:{}", 7000 + node.0);
+        addresses.heartbeat = format!("127.{a}.{b}.{c}:{}", 7100 + node.0);
+    }
+    (config, servers)
+}
+
+struct Test {
+    config: Config,
+    setup: Setup,
+    workload: Workload,
+    is_stopping: AtomicBool,
+}
+
+/// A node that rejoins whenever it is evicted, as it may be on a starved machine.
+struct Node {
+    _scope: Scope,
+    finished: Task<(Scope, Pages)>,
+}
+
+impl Node {
+    fn start(runtime: &Runtime, test: &Arc<Test>, node: u16) -> Self {
+        let (scope, test) = (runtime.scope(), test.clone());
+        let runtime = scope.runtime();
+        let finished = scope.runtime().spawn_owned(async move {
+            loop {
+                let scope = runtime.scope();
+                match live(&scope.runtime(), &test, NodeId(node)).await {
+                    Some(pages) => return (scope, pages),
+                    None => runtime.sleep(Duration::from_millis(10)).await,
+                }
+            }
+        });
+        Self { _scope: scope, finished }
+    }
+}
+
+async fn live(runtime: &Runtime, test: &Arc<Test>, node: NodeId) -> Option<Pages> {
+    let membership = conclave_cluster::join(runtime, &test.config, node).await.ok()?;
+    let pages = test.setup.open(runtime, &membership, apply).await.ok()?;
+    pages.ensure_capacity(test.workload.capacity()).await.ok()?;
+    let client = |_| {
+        let (pages, test) = (pages.clone(), test.clone());
+        runtime.spawn_owned(async move {
+            while !test.is_stopping.load(Ordering::Relaxed) {
+                match test.workload.step(&pages).await {
+                    Ok(()) | Err(Error::Unavailable) => {}
+                    Err(Error::Evicted) => return None,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            Some(())
+        })
+    };
+    for client in (0..CLIENTS_PER_NODE).map(client).collect::<Vec<_>>() {
+        client.await.ok()??;
+    }
+    Some(pages)
+}
+
+#[test]
+fn many_threads_lose_nothing_while_nodes_die() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |runtime: Runtime| {
+        let (config, _servers) = start_disks(&runtime, directory.path()).await;
+        let mut setup = Setup::small(200);
+        setup.pages.checkpoint_interval = Duration::from_millis(50);
+        setup.pages.checkpoint_duration = Duration::from_millis(50);
+        let formatter = conclave_cluster::format(&runtime, &config).await.unwrap();
+        setup.format(&runtime, &formatter).await;
+        formatter.finish_format().await.unwrap();
+
+        let workload = Workload::new(800, 40, 3, 100);
+        let test = Arc::new(Test { config, setup, workload, is_stopping: AtomicBool::new(false) });
+        let mut nodes: Vec<_> = (1..=3).map(|node| Node::start(&runtime, &test, node)).collect();
+        for life in 0..=life_count() {
+            if life > 0 {
+                nodes[life % 3] = Node::start(&runtime, &test, (life % 3) as u16 + 1);
+            }
+            let target = test.workload.acknowledged() + STEPS_PER_LIFE;
+            let deadline = runtime.now() + Duration::from_secs(120);
+            while test.workload.acknowledged() < target {
+                assert!(runtime.now() < deadline, "the cluster is stuck");
+                runtime.sleep(Duration::from_millis(10)).await;
+            }
+        }
+
+        test.is_stopping.store(true, Ordering::Relaxed);
+        let mut lives = Vec::new();
+        for node in &mut nodes {
+            lives.push((&mut node.finished).await.unwrap());
+        }
+        test.workload.verify(&lives[0].1).await;
+    };
+    Runtime::run(8, run).unwrap();
+}
