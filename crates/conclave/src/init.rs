@@ -20,6 +20,10 @@ pub struct Shape {
     /// The size of each instance's cache.
     #[arg(long, value_name = "SIZE", default_value_t = Layout::default().cache)]
     cache: ByteSize,
+    /// The size of each instance's redo log. The default is a quarter of its share of the disks,
+    /// and at most 1536MiB.
+    #[arg(long, value_name = "SIZE")]
+    redo: Option<ByteSize>,
     /// The first instance's SQL port. All other ports lie within the next 1,000.
     #[arg(long, default_value_t = Layout::default().port)]
     port: u16,
@@ -49,6 +53,7 @@ impl Shape {
             disks: self.disks,
             disk_size: self.disk_size,
             cache: self.cache,
+            redo: self.redo,
             port: self.port,
             instance_hosts: self.instance_hosts.clone(),
             disk_hosts: self.disk_hosts.clone(),

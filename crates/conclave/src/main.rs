@@ -122,7 +122,7 @@ fn block_on(command: impl AsyncFnOnce(&Runtime) -> Result<()>) -> Result<()> {
 
 async fn format(runtime: &Runtime, directory: &Directory) -> Result<()> {
     let deployment = directory.load()?;
-    let settings = Settings::of(&deployment, &deployment.config.instances[0]);
+    let settings = Settings::of(&deployment.config, &deployment.config.instances[0]);
     conclave_instance::format(runtime, &deployment, &settings).await?;
     print(format_args!("Formatted {} disks.\n", deployment.config.disks.len()))
 }

@@ -123,7 +123,7 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
     Runtime::run(threads, async |runtime| {
         let stop = stop_requested(&[])?;
         let instance =
-            Instance::new(&runtime, &deployment, own.id, Settings::of(&deployment, own))?;
+            Instance::new(&runtime, &deployment, own.id, Settings::of(&deployment.config, own))?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         instance.run(stop).await
     })?

@@ -69,7 +69,7 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
     let config = directory.join("cluster.toml");
     fs::write(&config, fs::read_to_string(&config).unwrap().replace("tls = true", "tls = 1"))
         .unwrap();
-    assert_fails(run("instance 1"), 1, "cluster.toml: line 6");
+    assert_fails(run("instance 1"), 1, "cluster.toml: line 7");
 }
 
 #[test]

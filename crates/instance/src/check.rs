@@ -1,5 +1,7 @@
 //! Verifying every layer of a running cluster, from the bottom up.
 
+use std::fmt::Display;
+
 use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,10 @@ pub struct CheckReport {
     pub sound: bool,
     pub files: u64,
     pub extents: u64,
+    pub pages: u64,
+    pub trees: u64,
+    /// Rows and index entries.
+    pub entries: u64,
     /// Those that were not online, so that their copies could not be looked at.
     pub unchecked_disks: Vec<DiskId>,
     pub problems: Vec<Problem>,
@@ -32,6 +38,7 @@ impl CheckReport {
     }
 }
 
+/// Trees and tables are checked only if what they are read through is sound.
 pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Error> {
     let mut report = CheckReport { sound: true, ..CheckReport::default() };
     let storage = stack.group.check(repair).await?;
@@ -40,5 +47,30 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
     for problem in storage.problems {
         report.note("storage", problem.description, problem.repaired);
     }
+
+    let pages = stack.pages.check(repair).await.map_err(unfinished("pages", repair))?;
+    report.pages = pages.pages_checked;
+    for problem in &pages.problems {
+        let description = conclave_pages::Problem { is_repaired: false, ..*problem }.to_string();
+        report.note("pages", description, problem.is_repaired);
+    }
+    if let unlisted @ 1.. = pages.problem_count - pages.problems.len() as u64 {
+        report.note("pages", format!("{unlisted} more pages have such flaws"), pages.is_sound());
+    }
+
+    if report.sound {
+        let forest = stack.forest.check_all().await.map_err(unfinished("trees", repair))?;
+        (report.trees, report.entries) = (forest.trees, forest.entries);
+        forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));
+    }
+    if report.sound {
+        let problems = stack.engine.check().await.map_err(unfinished("tables", repair))?;
+        problems.into_iter().for_each(|problem| report.note("tables", problem, false));
+    }
     Ok(report)
+}
+
+fn unfinished<E: Display>(layer: &str, repair: bool) -> impl FnOnce(E) -> Error {
+    let outcome = if repair { Error::Unknown } else { Error::Failed };
+    move |error| outcome(format!("cannot finish checking the {layer}: {error}"))
 }

@@ -1,6 +1,7 @@
 //! An instance's life: join, open, serve until evicted, and start over.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
@@ -8,6 +9,8 @@ use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 
 use crate::{Deployment, Settings, Stack, admin};
+
+const LAST_CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How far the present incarnation has come.
 #[derive(Clone)]
@@ -24,6 +27,7 @@ pub struct Instance {
     cluster: conclave_cluster::Config,
     settings: Settings,
     phase: Watched<Phase>,
+    sql: conclave_wire::Server,
 }
 
 impl Instance {
@@ -36,15 +40,28 @@ impl Instance {
     ) -> Result<Self> {
         let own =
             deployment.config.instance(node).ok_or(conclave_cluster::Error::UnknownNode(node))?;
-        let listen = |address: &crate::config::Address| {
-            runtime
-                .listen(&address.to_string())
-                .with_context(|| format!("cannot listen on {address}"))
+        let cannot_listen = |address| format!("cannot listen on {address}");
+        let tls = deployment.server_identity.as_ref().map(|identity| {
+            conclave_wire::Tls::from_pem(
+                identity.certificate_pem.as_bytes(),
+                identity.key_pem.as_bytes(),
+            )
+        });
+        let sql = conclave_wire::Config {
+            listen: own.sql.to_string(),
+            administrator: deployment.config.user.clone(),
+            password: deployment.password.clone(),
+            tls: tls.transpose().context("cannot use the certificate for SQL clients")?,
+            settings: settings.wire.clone(),
         };
+        let sql =
+            conclave_wire::Server::start(runtime, sql).with_context(|| cannot_listen(&own.sql))?;
+        let admin =
+            runtime.listen(&own.admin.to_string()).with_context(|| cannot_listen(&own.admin))?;
         let phase = Watched::new(Phase::Joining);
-        admin::serve(runtime, &deployment.credentials, listen(&own.admin)?, phase.clone());
+        admin::serve(runtime, &deployment.credentials, admin, phase.clone());
         let cluster = deployment.cluster_config(&settings.cluster);
-        Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase })
+        Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, sql })
     }
 
     /// The layers of the present incarnation, if it is serving.
@@ -68,10 +85,23 @@ impl Instance {
         match self.phase.get() {
             Phase::Joining => {}
             Phase::Opening(membership) => membership.leave().await,
-            Phase::Serving(stack) => stack.membership.leave().await,
+            Phase::Serving(stack) => self.wind_down(&stack).await,
         }
         self.enter(Phase::Joining);
         Ok(())
+    }
+
+    /// Nothing depends on this. It only spares the others most of a recovery.
+    async fn wind_down(&self, stack: &Stack) {
+        self.sql.set_engine(None);
+        if stack.membership.in_contact() {
+            let checkpoint =
+                self.runtime.timeout(LAST_CHECKPOINT_PATIENCE, stack.pages.checkpoint());
+            if !matches!(checkpoint.await, Ok(Ok(()))) {
+                tracing::warn!("leaving without a last checkpoint");
+            }
+        }
+        stack.membership.leave().await;
     }
 
     async fn live_for_ever(&self) -> Result<Infallible> {
@@ -91,7 +121,7 @@ impl Instance {
         let opened = tokio::select! {
             biased;
             () = membership.evicted() => None,
-            opened = Stack::open(runtime.clone(), membership.clone(), &self.settings) => Some(opened),
+            opened = Stack::open(runtime.clone(), membership.clone(), self.settings.clone()) => Some(opened),
         };
         match opened {
             Some(Ok(stack)) => {
@@ -111,6 +141,10 @@ impl Instance {
     }
 
     fn enter(&self, phase: Phase) {
+        self.sql.set_engine(match &phase {
+            Phase::Serving(stack) => Some(stack.engine.clone()),
+            _ => None,
+        });
         // The last phase may hold a whole cache, which is not to be freed under the lock.
         drop(self.phase.update(|current| std::mem::replace(current, phase)));
     }

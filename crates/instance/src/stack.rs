@@ -1,24 +1,48 @@
 //! The layers of one incarnation, from the bottom up.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
+use conclave_pages::Pages;
 use conclave_runtime::Runtime;
+use conclave_sql::Engine;
 use conclave_storage::DiskGroup;
+use conclave_transaction::Database;
+use conclave_tree::Forest;
 
 use crate::Deployment;
-use crate::config::InstanceConfig;
+use crate::config::{Config, InstanceConfig};
 
 /// The timeouts and sizes of every layer.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub cluster: conclave_cluster::Settings,
     pub storage: conclave_storage::Settings,
+    pub pages: conclave_pages::Settings,
+    pub tree: conclave_tree::Settings,
+    pub transaction: conclave_transaction::Settings,
+    pub sql: conclave_sql::Settings,
+    pub wire: conclave_wire::Settings,
 }
 
 impl Settings {
-    /// The settings that suit `instance` of `deployment`.
-    pub fn of(_deployment: &Deployment, _instance: &InstanceConfig) -> Self {
-        Self::default()
+    /// The defaults, but for what `config` says of `instance`.
+    pub fn of(config: &Config, instance: &InstanceConfig) -> Self {
+        let mut settings = Self::default();
+        let (pages, tuning) = (&mut settings.pages, &config.tuning);
+        pages.cache_bytes = instance.cache.0;
+        pages.redo.capacity_bytes = instance.redo.0;
+        if let Some(target) = tuning.redo_target {
+            pages.redo_target_bytes = target.0;
+        }
+        if let Some(seconds) = tuning.checkpoint_interval_seconds {
+            pages.checkpoint_interval = Duration::from_secs(seconds.into());
+        }
+        if let Some(forwarding) = tuning.forwarding {
+            settings.transaction.forwarding = forwarding;
+        }
+        settings
     }
 }
 
@@ -30,18 +54,43 @@ pub struct Stack {
     pub runtime: Runtime,
     pub membership: Membership,
     pub group: DiskGroup,
+    pub pages: Pages,
+    pub forest: Forest,
+    pub database: Database,
+    pub engine: Engine,
 }
 
 impl Stack {
     pub(crate) async fn open(
         runtime: Runtime,
         membership: Membership,
-        settings: &Settings,
+        settings: Settings,
     ) -> Result<Self> {
-        let group = DiskGroup::open(&runtime, &membership, settings.storage.clone())
+        // Nothing slow may come before the pages: a share of the lock directory is waiting for them.
+        let group = DiskGroup::open(&runtime, &membership, settings.storage)
             .await
             .context("cannot open the disk group")?;
-        Ok(Self { runtime, membership, group })
+        let pages =
+            Pages::open(&runtime, &membership, &group, settings.pages, conclave_tree::apply)
+                .await
+                .context("cannot open the database's pages")?;
+        let forest = loop {
+            match Forest::open(
+                runtime.clone(),
+                pages.clone(),
+                membership.me(),
+                settings.tree.clone(),
+            )
+            .await
+            {
+                // Another node's failure is no reason to give up.
+                Err(conclave_tree::Error::Pages(conclave_pages::Error::Unavailable)) => {}
+                opened => break opened.context("cannot open the database's trees")?,
+            }
+        };
+        let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
+        let engine = Engine::start(runtime.clone(), database.clone(), settings.sql);
+        Ok(Self { runtime, membership, group, pages, forest, database, engine })
     }
 }
 
@@ -52,6 +101,7 @@ pub async fn format(runtime: &Runtime, deployment: &Deployment, settings: &Setti
     let runtime = scope.runtime();
     let config = deployment.cluster_config(&settings.cluster);
     let membership = conclave_cluster::format(&runtime, &config).await?;
-    conclave_storage::format(&runtime, &membership, settings.storage.clone()).await?;
+    let group = conclave_storage::format(&runtime, &membership, settings.storage.clone()).await?;
+    conclave_pages::format(&group).await?;
     Ok(membership.finish_format().await?)
 }

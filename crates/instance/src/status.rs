@@ -15,7 +15,7 @@ use crate::Deployment;
 use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// Zero if no disk that answered has been formatted.
     pub epoch: Epoch,
@@ -31,7 +31,7 @@ pub struct Status {
     pub history: Vec<EpochStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InstanceStatus {
     pub id: NodeId,
     pub state: InstanceState,
@@ -44,6 +44,14 @@ pub struct InstanceStatus {
     pub sql: Address,
     /// How long a majority of the vote disks took to answer its last heartbeat.
     pub heartbeat_ms: Option<f64>,
+    pub activity: Option<Activity>,
+}
+
+/// What an instance's present incarnation has done so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Activity {
+    pub pages: conclave_pages::Statistics,
+    pub transactions: conclave_transaction::Statistics,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +64,7 @@ pub enum InstanceState {
     Down,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskStatus {
     pub id: DiskId,
     pub state: DiskState,
@@ -86,7 +94,7 @@ pub enum DiskState {
     Resyncing,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EpochStatus {
     pub epoch: Epoch,
     /// When it was proposed, in milliseconds since 1970.
@@ -166,6 +174,7 @@ fn instance_status(
         pid: None,
         sql: instance.sql.clone(),
         heartbeat_ms: node.heartbeat_latency.map(milliseconds),
+        activity: report.iter().flatten().find_map(|report| report.activity.clone()),
     }
 }
 

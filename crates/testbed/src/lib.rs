@@ -34,7 +34,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use conclave_instance::config::{Address, ByteSize, Config, Layout};
+use conclave_instance::config::{Address, ByteSize, Config, Layout, Tuning};
 use conclave_instance::status::{InstanceState, Status};
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::{Bug, Runtime};
@@ -81,6 +81,9 @@ pub struct Options {
     /// The files are sparse, so only what is written takes space.
     pub disk_size: u64,
     pub cache: u64,
+    /// The size of each instance's log.
+    pub redo: u64,
+    pub tuning: Tuning,
     /// Each instance's worker threads, or `None` for as many as in production.
     pub threads: Option<usize>,
     pub tls: bool,
@@ -97,6 +100,8 @@ impl Default for Options {
             disks: 6,
             disk_size: 4 << 30,
             cache: 64 << 20,
+            redo: 64 << 20,
+            tuning: Tuning::default(),
             threads: Some(2),
             tls: false,
             cuttable: false,
@@ -138,6 +143,7 @@ impl Testbed {
             disks: options.disks,
             disk_size: ByteSize(options.disk_size),
             cache: ByteSize(options.cache),
+            redo: Some(ByteSize(options.redo)),
             port: FIRST_PORT,
             instance_hosts: vec![format!("{subnet}.1")],
             disk_hosts: vec![format!("{subnet}.1")],
@@ -146,6 +152,7 @@ impl Testbed {
         with_runtime(|runtime| {
             let mut config = layout.plan(ClusterId(runtime.random())).expect("a valid shape");
             config.instances.iter_mut().for_each(|instance| instance.threads = options.threads);
+            config.tuning = options.tuning.clone();
             directory.create(runtime, &config).expect("a new directory can be written");
         });
         let deployment = directory.load().expect("a new directory can be read");

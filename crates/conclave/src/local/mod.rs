@@ -131,7 +131,7 @@ impl Launcher<'_> {
                     return Ok(());
                 }
                 if !status.formatted {
-                    let settings = Settings::of(self.deployment, &config.instances[0]);
+                    let settings = Settings::of(config, &config.instances[0]);
                     conclave_instance::format(self.runtime, self.deployment, &settings).await?;
                 }
                 let down = instances

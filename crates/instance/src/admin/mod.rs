@@ -17,6 +17,8 @@ pub use self::client::Session;
 pub(crate) use self::client::ask_for_report;
 pub(crate) use self::server::serve;
 
+use crate::status::Activity;
+
 /// The most bytes that one request reads or writes.
 pub const MAX_TRANSFER: usize = 1 << 20;
 
@@ -48,10 +50,11 @@ enum Opening {
 }
 
 /// What an instance says of itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub member: Option<Member>,
     pub serving: bool,
+    pub activity: Option<Activity>,
     /// Only the control node gives this.
     pub storage: Option<conclave_storage::Status>,
 }

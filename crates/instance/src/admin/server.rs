@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
 use crate::life::Phase;
+use crate::status::Activity;
 use crate::{Stack, check};
 
 const MAX_CONNECTIONS: usize = 256;
@@ -81,17 +82,21 @@ impl Service {
 
     async fn report(&self, phase: Phase) -> Report {
         match phase {
-            Phase::Joining => Report { member: None, serving: false, storage: None },
+            Phase::Joining => Report::default(),
             Phase::Opening(membership) => {
-                Report { member: Some(membership.me()), serving: false, storage: None }
+                Report { member: Some(membership.me()), ..Report::default() }
             }
-            Phase::Serving(Stack { membership, group, .. }) => {
+            Phase::Serving(Stack { membership, group, pages, database, .. }) => {
+                let activity = Some(Activity {
+                    pages: pages.statistics(),
+                    transactions: database.statistics(),
+                });
                 let (me, mut storage) = (membership.me(), None);
                 if membership.view().control == me {
                     let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;
                     storage = usage.ok().and_then(Result::ok);
                 }
-                Report { member: Some(me), serving: membership.in_contact(), storage }
+                Report { member: Some(me), serving: membership.in_contact(), activity, storage }
             }
         }
     }

@@ -3,7 +3,8 @@
 use conclave_types::{ClusterId, DiskId, NodeId};
 
 use super::{
-    Address, ByteSize, Config, DiskConfig, InstanceConfig, MAX_DISKS, MAX_INSTANCES, VERSION,
+    Address, ByteSize, Config, DiskConfig, InstanceConfig, MAX_DISKS, MAX_INSTANCES, MIN_REDO,
+    Tuning, VERSION,
 };
 
 // Where each kind of port starts, counting from the first SQL port.
@@ -13,6 +14,8 @@ const HEARTBEAT_PORTS: u16 = 400;
 const ADMIN_PORTS: u16 = 500;
 const ALL_PORTS: u16 = 1000;
 
+const MAX_DEFAULT_REDO: ByteSize = ByteSize(1536 << 20);
+
 /// The shape of a new cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -21,6 +24,8 @@ pub struct Layout {
     pub disk_size: ByteSize,
     /// For each instance.
     pub cache: ByteSize,
+    /// For each instance. The default depends on the size of the disks.
+    pub redo: Option<ByteSize>,
     /// The first instance's SQL port.
     pub port: u16,
     pub instance_hosts: Vec<String>,
@@ -36,6 +41,7 @@ impl Default for Layout {
             disks: 6,
             disk_size: ByteSize(4 << 30),
             cache: ByteSize(1 << 30),
+            redo: None,
             port: 5433,
             instance_hosts: vec!["127.0.0.1".into()],
             disk_hosts: vec!["127.0.0.1".into()],
@@ -60,6 +66,7 @@ impl Layout {
             tls: self.tls.unwrap_or_else(|| !addresses.all(Address::is_loopback)),
             user: "conclave".into(),
             database: "conclave".into(),
+            tuning: Tuning::default(),
             instances,
             disks,
         };
@@ -84,6 +91,14 @@ impl Layout {
         }
     }
 
+    /// The instance that holds the busy rows writes nearly all the redo, and each time that its log
+    /// fills, every dirty page must be written. So logs are large: up to a quarter of the space.
+    fn default_redo(&self) -> ByteSize {
+        let mirrored = self.disk_size.0.saturating_mul(self.disks.into()) / 2;
+        let share = mirrored / 4 / u64::from(self.instances);
+        ByteSize((share - share % MIN_REDO.0).clamp(MIN_REDO.0, MAX_DEFAULT_REDO.0))
+    }
+
     fn address(&self, hosts: &[String], ports: u16, index: u16) -> Address {
         let host = hosts[usize::from(index) % hosts.len()].clone();
         Address { host, port: self.port + ports + index }
@@ -98,6 +113,7 @@ impl Layout {
             heartbeat: address(HEARTBEAT_PORTS),
             admin: address(ADMIN_PORTS),
             cache: self.cache,
+            redo: self.redo.unwrap_or_else(|| self.default_redo()),
             threads: None,
         }
     }

@@ -16,14 +16,16 @@ pub use self::layout::Layout;
 pub use self::size::{BadSize, ByteSize};
 
 const VERSION: u32 = 1;
-const MAX_INSTANCES: u16 = 64;
+const MAX_INSTANCES: u16 = conclave_pages::NODE_MAX;
 const MAX_DISKS: u16 = 200;
-const MIN_CACHE: ByteSize = ByteSize(4 << 20);
-const MIN_DISK_SIZE: ByteSize = ByteSize(16 << 20);
+const MIN_CACHE: ByteSize = ByteSize(8 << 20);
+const MIN_REDO: ByteSize = ByteSize(4 << 20);
+const MIN_DISK_SIZE: ByteSize = ByteSize(32 << 20);
 
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
+# A [tuning] table may set redo_target, checkpoint_interval_seconds and forwarding.
 
 ";
 
@@ -38,10 +40,30 @@ pub struct Config {
     /// The administrator's name. The password is among the secrets.
     pub user: String,
     pub database: String,
+    #[serde(default, skip_serializing_if = "Tuning::is_empty")]
+    pub tuning: Tuning,
     #[serde(rename = "instance")]
     pub instances: Vec<InstanceConfig>,
     #[serde(rename = "disk")]
     pub disks: Vec<DiskConfig>,
+}
+
+/// Departures from the defaults. None of them affects safety.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tuning {
+    /// How much redo the cluster aims to keep, and so how much a recovery has to read.
+    pub redo_target: Option<ByteSize>,
+    /// The longest that redo waits for a checkpoint.
+    pub checkpoint_interval_seconds: Option<u32>,
+    /// Whether transactions on busy rows are sent to one instance, rather than their pages fetched.
+    pub forwarding: Option<bool>,
+}
+
+impl Tuning {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +75,8 @@ pub struct InstanceConfig {
     pub heartbeat: Address,
     pub admin: Address,
     pub cache: ByteSize,
+    /// The size of its redo log, which is fixed when it first starts.
+    pub redo: ByteSize,
     /// Worker threads. The default depends on the machine's cores, and on who shares them.
     pub threads: Option<usize>,
 }
@@ -181,6 +205,9 @@ impl InstanceConfig {
         self.addresses().into_iter().try_for_each(|address| check_address(address, taken))?;
         if self.cache < MIN_CACHE {
             return Err(format!("the cache must be at least {MIN_CACHE}"));
+        }
+        if self.redo < MIN_REDO {
+            return Err(format!("the redo log must be at least {MIN_REDO}"));
         }
         match self.threads {
             None | Some(1..=1024) => Ok(()),
