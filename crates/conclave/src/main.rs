@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use conclave_instance::{Directory, Settings, admin};
+use conclave_instance::{Deployment, Directory, Settings, admin};
 use conclave_runtime::Runtime;
 use conclave_types::NodeId;
 
@@ -141,14 +141,11 @@ fn print_environment(directory: &Directory, instance: Option<u16>) -> Result<()>
 }
 
 fn bench_target(directory: &Directory) -> Result<conclave_bench::Target> {
-    let conclave_instance::Deployment { config, password, .. } = directory.load()?;
-    Ok(conclave_bench::Target {
-        hosts: config.instances.iter().map(|instance| instance.sql.to_string()).collect(),
-        authority: config.tls.then(|| directory.authority_path()),
-        user: config.user,
-        password,
-        database: config.database,
-    })
+    let Deployment { config, password, .. } = directory.load()?;
+    let hosts = config.instances.iter().map(|instance| instance.sql.to_string()).collect();
+    let authority = config.tls.then(|| directory.authority_path());
+    let (user, database) = (config.user, config.database);
+    Ok(conclave_bench::Target { hosts, user, password, database, authority })
 }
 
 fn no_such(kind: &str, id: u16) -> WrongUsage {

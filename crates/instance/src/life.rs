@@ -126,8 +126,7 @@ impl Instance {
         match opened {
             Some(Ok(stack)) => {
                 tracing::info!(%member, opened_in = ?(runtime.now() - joined), "serving");
-                self.enter(Phase::Serving(stack));
-                membership.evicted().await;
+                self.serve(stack).await;
             }
             // A layer may hear of the eviction, from a disk, before the cluster service does.
             Some(Err(error)) if membership.confirm().await.is_ok() => {
@@ -138,6 +137,21 @@ impl Instance {
         }
         tracing::warn!(%member, "evicted");
         Ok(())
+    }
+
+    /// Serves until the eviction. An instance that is cut off cannot learn of that, so it turns new
+    /// requests away while it has no contact, rather than let them wait.
+    async fn serve(&self, stack: Stack) {
+        self.enter(Phase::Serving(stack.clone()));
+        let (membership, mut had_contact) = (&stack.membership, true);
+        let period = self.settings.cluster.beat_period;
+        while self.runtime.timeout(period, membership.evicted()).await.is_err() {
+            let has_contact = membership.in_contact();
+            if has_contact != std::mem::replace(&mut had_contact, has_contact) {
+                tracing::warn!(has_contact, "contact with the vote disks changed");
+                self.sql.set_engine(has_contact.then(|| stack.engine.clone()));
+            }
+        }
     }
 
     fn enter(&self, phase: Phase) {
