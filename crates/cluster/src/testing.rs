@@ -305,7 +305,8 @@ impl<T> Drop for Listed<T> {
     }
 }
 
-fn install_checkers(world: &World) {
+/// Watches for two records of one epoch, and for a write after an eviction.
+pub fn install_checkers(world: &World) {
     let newest: Arc<Mutex<Option<Arc<View>>>> = Arc::default();
     let published = newest.clone();
     world.observe(move |_, Published { view, .. }| {

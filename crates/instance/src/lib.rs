@@ -22,6 +22,8 @@ mod directory;
 mod life;
 mod stack;
 pub mod status;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use deployment::{Deployment, ServerIdentity};
 pub use directory::{Directory, DirectoryError};

@@ -100,8 +100,7 @@ where
     E: std::fmt::Display,
     Opening: Future<Output = Result<T, E>> + Send,
 {
-    let mut checker = Checker::default();
-    world.observe(move |_, Observation { member, event }| checker.check(*member, event));
+    install_checkers(world);
     let (its_setup, open) = (setup.clone(), Arc::new(open));
     let format = |runtime, membership| async move { its_setup.format(&runtime, &membership).await };
     let open = move |runtime: Runtime, membership: Membership| {
@@ -113,6 +112,12 @@ where
         }
     };
     Cluster::start(world, shape, format, open).await
+}
+
+/// Watches this layer's invariants.
+pub fn install_checkers(world: &World) {
+    let mut checker = Checker::default();
+    world.observe(move |_, Observation { member, event }| checker.check(*member, event));
 }
 
 /// Returns a function that tells whether the memory of the incarnation behind `pages` has been freed.

@@ -1,0 +1,162 @@
+//! Whole instances in the simulator, assembled exactly as in production, with the checkers of every
+//! layer watching. Instance `n` is the process `node{n}`, and disk `d` the process `disk{d}`.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use conclave_cluster::DiskState;
+pub use conclave_cluster::testing::PATIENCE;
+use conclave_disk::DiskServer;
+use conclave_pages::testing::Setup;
+use conclave_simulator::{Drive, Process, World};
+use conclave_transport::Credentials;
+use conclave_types::{ClusterId, NodeId};
+use parking_lot::Mutex;
+
+use crate::config::{DiskConfig, Layout};
+use crate::status::Status;
+use crate::{Deployment, Instance, Settings, Stack};
+
+const POLL_PERIOD: Duration = Duration::from_millis(5);
+
+/// As under a supervisor, a disk server that cannot start is tried again after this long.
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+
+impl Settings {
+    /// Sizes that make the rare paths common, and timings drawn from the seed.
+    pub fn varied(world: &World, cache_pages: u64) -> Self {
+        let Setup { storage, pages } = Setup::varied(world, cache_pages);
+        let (tree, transaction) =
+            (conclave_tree::Settings::small(), conclave_transaction::Settings::small());
+        Self { storage, pages, tree, transaction, ..Self::default() }
+    }
+}
+
+/// A test's handle on a simulated cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct SimulatedCluster {
+    pub world: World,
+    /// Has the addresses and the password that clients need.
+    pub deployment: Deployment,
+    settings: Settings,
+    instances: Arc<Mutex<BTreeMap<NodeId, Weak<Instance>>>>,
+}
+
+impl SimulatedCluster {
+    /// Starts and formats the disks, starts the instances, and waits until they all serve.
+    pub async fn start(world: &World, instances: u16, disks: u16, settings: Settings) -> Self {
+        conclave_cluster::testing::install_checkers(world);
+        conclave_pages::testing::install_checkers(world);
+        let layout = Layout {
+            instances,
+            disks,
+            instance_hosts: (1..=instances).map(|id| format!("node{id}")).collect(),
+            disk_hosts: (1..=disks).map(|id| format!("disk{id}")).collect(),
+            tls: Some(false),
+            ..Layout::default()
+        };
+        let config = layout.plan(ClusterId(1)).expect("a valid shape");
+        let credentials = Credentials::new(config.id, [7; 32]);
+        let deployment =
+            Deployment { config, credentials, password: "password".into(), server_identity: None };
+        let cluster =
+            Self { world: world.clone(), deployment, settings, instances: Arc::default() };
+
+        cluster.deployment.config.disks.iter().for_each(|disk| cluster.start_disk(disk));
+        let formatted =
+            async { crate::format(&world.runtime(), &cluster.deployment, &cluster.settings).await };
+        world.within(PATIENCE, formatted).await.expect("blank disks");
+        (1..=instances).for_each(|id| cluster.start_instance(NodeId(id)));
+        world.within(PATIENCE, cluster.whole()).await;
+        cluster
+    }
+
+    fn start_disk(&self, disk: &DiskConfig) {
+        let (credentials, settings) =
+            (self.deployment.credentials.clone(), self.settings.storage.disk.clone());
+        let (listen, path) = (disk.address.to_string(), disk.address.host.clone().into());
+        let config = conclave_disk::Config { disk: disk.id, listen, path, capacity: disk.size.0 };
+        self.disk(disk.id.0).start(move |runtime| {
+            let (credentials, settings, config) =
+                (credentials.clone(), settings.clone(), config.clone());
+            async move {
+                loop {
+                    match DiskServer::start(&runtime, &credentials, config.clone(), &settings).await
+                    {
+                        Ok(_server) => pending().await,
+                        Err(_) => runtime.sleep(RESTART_PAUSE).await,
+                    }
+                }
+            }
+        });
+    }
+
+    fn start_instance(&self, node: NodeId) {
+        let parts = (self.deployment.clone(), self.settings.clone(), self.instances.clone());
+        self.node(node.0).start(move |runtime| {
+            let (deployment, settings, instances) = parts.clone();
+            async move {
+                let instance = Arc::new(
+                    Instance::new(&runtime, &deployment, node, settings).expect("free ports"),
+                );
+                instances.lock().insert(node, Arc::downgrade(&instance));
+                if let Err(error) = instance.run(pending()).await {
+                    panic!("instance {node} gave up: {error:#}");
+                }
+            }
+        });
+    }
+
+    pub fn node(&self, id: u16) -> Process {
+        self.world.process(&format!("node{id}"))
+    }
+
+    pub fn disk(&self, id: u16) -> Process {
+        self.world.process(&format!("disk{id}"))
+    }
+
+    /// The device under a disk server.
+    pub fn drive(&self, id: u16) -> Drive {
+        self.world.drive(format!("disk{id}"))
+    }
+
+    pub fn nodes(&self) -> Vec<Process> {
+        self.deployment.config.instances.iter().map(|it| self.node(it.id.0)).collect()
+    }
+
+    pub fn disks(&self) -> Vec<Process> {
+        self.deployment.config.disks.iter().map(|it| self.disk(it.id.0)).collect()
+    }
+
+    /// The layers of a serving instance. It may be paused, or evicted without knowing it yet.
+    pub fn stack(&self, id: u16) -> Option<Stack> {
+        let instance = self.instances.lock().get(&NodeId(id)).and_then(Weak::upgrade);
+        instance?.stack().filter(|stack| self.node(id).is_alive() && !stack.membership.is_evicted())
+    }
+
+    /// What `conclave status` would say.
+    pub async fn status(&self) -> Status {
+        let runtime = self.world.runtime();
+        Status::gather(&runtime, &self.deployment, &self.settings.cluster)
+            .await
+            .expect("a sound record")
+    }
+
+    /// Waits until every instance serves in one epoch, in which every disk is online.
+    pub async fn whole(&self) {
+        while self.whole_epoch().is_none() {
+            self.world.sleep(POLL_PERIOD).await;
+        }
+    }
+
+    fn whole_epoch(&self) -> Option<conclave_types::Epoch> {
+        let view_of = |id: NodeId| Some(self.stack(id.0)?.membership.view());
+        let instances = self.deployment.config.instances.iter();
+        let views: Vec<_> = instances.map(|it| view_of(it.id)).collect::<Option<_>>()?;
+        let agreed = views.iter().all(|view| view.epoch == views[0].epoch);
+        let online = views[0].disks.values().all(|disk| disk.state == DiskState::Online);
+        (agreed && online).then_some(views[0].epoch)
+    }
+}
