@@ -16,7 +16,7 @@ pub struct Settings {
     /// How often a member that writes raises the stamp. A disk that restarts is compared with its
     /// mirrors wherever it was written in about this long.
     pub stamp_interval: Duration,
-    /// How fast one returning disk is brought up to date.
+    /// How fast returning disks, all together, are compared with their mirrors.
     pub resync_bytes_per_second: u64,
     /// How many extents a resync or a check works on at once.
     pub batch_extents: usize,

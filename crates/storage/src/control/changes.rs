@@ -6,7 +6,7 @@ use conclave_disk::Priority;
 use conclave_runtime::Bug;
 use conclave_types::{BLOCK_SIZE, codec};
 
-use super::Control;
+use super::{Control, persist};
 use crate::metadata::catalog::{Catalog, Record, RequestId};
 use crate::metadata::map::{ExtentMap, FileId, Kind, Options, Run};
 use crate::mirror::{Payload, Put};
@@ -160,7 +160,7 @@ impl Control {
         let state = self.find_id(file);
         if state.map.as_ref().is_some_and(|map| !map.size.is_multiple_of(node.root.extent_size)) {
             let file = File::from_state(node, state).await?;
-            self.persist(|| file.clear_tail()).await?;
+            persist(node, || file.clear_tail()).await?;
             node.stamps.raise().await?;
         }
         self.commit(Record::Release { file }).await

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::Control;
+use super::{Control, persist};
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::{Error, File};
 
@@ -47,7 +47,7 @@ impl Control {
             node.runtime.probe("storage: a dead writer's mirrors were made equal");
             self.turn_of(&intent).await;
             let file = File::from_id(node, intent.file).await?;
-            self.persist(|| file.make_equal(intent.bytes.clone())).await?;
+            persist(node, || file.make_equal(intent.bytes.clone())).await?;
             node.stamps.raise().await?;
             self.end_write(intent.request).await?;
         }

@@ -12,7 +12,7 @@ mod resync;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_runtime::Watched;
+use conclave_runtime::{Instant, Watched};
 use conclave_types::{DiskId, codec};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
@@ -37,12 +37,14 @@ pub(crate) struct Control {
     /// Held by a change to a file from its first look at the catalog until it is in the catalog.
     changing: Mutex<()>,
     resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
+    /// When the resyncs will have used up the rate that they have drawn on so far.
+    resync_idle_at: parking_lot::Mutex<Instant>,
 }
 
 impl Control {
     /// This member must be the control node of its view, which means that the last one is fenced.
     pub async fn take_over(node: &Arc<Node>) -> Result<Arc<Self>, Error> {
-        let (log, catalog) = Log::recover(node).await.inspect_err(|error| {
+        let (log, catalog) = persist(node, || Log::recover(node)).await.inspect_err(|error| {
             tracing::error!(%error, "cannot take over the disk group");
         })?;
         tracing::info!(files = catalog.contents().files.len(), "took over the disk group");
@@ -56,6 +58,7 @@ impl Control {
             queue,
             changing: Mutex::new(()),
             resyncs: parking_lot::Mutex::default(),
+            resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),
         });
         control.spawn(control.clone().write_log(queued));
         control.spawn(control.clone().end_dead_turns());
@@ -75,21 +78,6 @@ impl Control {
                 Err(error) => panic!("the control node cannot go on: {error}"),
             }
         });
-    }
-
-    /// Repeats `attempt` while the disks cannot read what it needs. They may again: one that is
-    /// away may return, or the blocks may be overwritten.
-    async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        loop {
-            match attempt().await {
-                Err(error @ Error::Unreadable) => tracing::error!(%error, "trying again"),
-                outcome => return outcome,
-            }
-            self.node.runtime.sleep(self.node.settings.retry_pause).await;
-        }
     }
 
     /// Returns once `record` is durable and in the catalog.
@@ -189,6 +177,21 @@ impl Control {
         });
         let damage = damage.map(|description| Problem { description, repaired: repair });
         Ok(damage.into_iter().chain(misplaced).collect())
+    }
+}
+
+/// Repeats `attempt` while the disks cannot read what it needs. They may again: one that is away
+/// may return, or the blocks may be overwritten.
+async fn persist<T, F>(node: &Node, attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match attempt().await {
+            Err(error @ Error::Unreadable) => tracing::error!(%error, "trying again"),
+            outcome => return outcome,
+        }
+        node.runtime.sleep(node.settings.retry_pause).await;
     }
 }
 

@@ -16,9 +16,10 @@ use conclave_runtime::Task;
 use conclave_types::{DiskId, Epoch};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
 
 use super::Control;
-use crate::metadata::map::Location;
+use crate::metadata::map::{Location, Mirrors};
 use crate::mirror::{Changes, ChunkMask, Chunks, Span};
 use crate::protocol::{MemberRequest, WatchId};
 use crate::{Error, File, FileMap, ResyncProgress};
@@ -130,7 +131,7 @@ impl Resync<'_> {
     }
 
     /// Asks every member. Returns `None` if one came or went meanwhile, and so was not heard.
-    async fn ask_all<T: serde::de::DeserializeOwned>(
+    async fn ask_all<T: DeserializeOwned>(
         &self,
         view: &View,
         request: MemberRequest,
@@ -200,7 +201,7 @@ impl Resync<'_> {
     }
 
     /// The copies of a suspect, unless its file has lost it. The next owner zeroes it on all disks.
-    fn mirrors(&self, suspect: &Suspect, map: &FileMap) -> Option<crate::Mirrors> {
+    fn mirrors(&self, suspect: &Suspect, map: &FileMap) -> Option<Mirrors> {
         let mirrors =
             (suspect.index < map.extents.len()).then(|| map.extents.mirrors(suspect.index))?;
         mirrors.contains(&Location { disk: self.disk, extent: suspect.extent }).then_some(mirrors)
@@ -211,30 +212,42 @@ impl Resync<'_> {
         mut suspects: VecDeque<Suspect>,
         total_bytes: u64,
     ) -> Result<(), Stop> {
-        let node = &self.control.node;
         let mut left = self.bytes_in(&suspects);
         while !suspects.is_empty() {
             self.report(total_bytes - left, total_bytes);
             let window = self.next_window(&mut suspects);
-            let (bytes, start) = (self.bytes_in(&window), node.runtime.now());
+            let bytes = self.bytes_in(&window);
+            self.keep_pace(bytes).await;
             let raced = self.copy_window(window).await?;
             left = left - bytes + self.bytes_in(&raced);
             suspects.extend(raced);
-            let seconds = bytes as f64 / node.settings.resync_bytes_per_second as f64;
-            node.runtime.sleep_until(start + Duration::from_secs_f64(seconds)).await;
         }
         self.report(total_bytes, total_bytes);
         Ok(())
     }
 
-    /// Takes a batch of suspects that have lost equally many races.
+    /// Waits for a turn to copy `bytes`. All disks share the rate: it all passes through this node.
+    async fn keep_pace(&self, bytes: u64) {
+        let Control { node, resync_idle_at, .. } = self.control;
+        let seconds = bytes as f64 / node.settings.resync_bytes_per_second as f64;
+        let turn = {
+            let mut idle_at = resync_idle_at.lock();
+            let turn = node.runtime.now().max(*idle_at);
+            *idle_at = turn + Duration::from_secs_f64(seconds);
+            turn
+        };
+        node.runtime.sleep_until(turn).await;
+    }
+
+    /// Takes a batch of suspects, or just one if writers are to hold back for it.
     fn next_window(&self, suspects: &mut VecDeque<Suspect>) -> Vec<Suspect> {
         let node = &self.control.node;
         let limit = node.settings.batch_extents as u64 * node.root.extent_size;
         let mut window = Vec::from_iter(suspects.pop_front());
         while window.len() < WINDOW_EXTENTS
             && self.bytes_in(&window) < limit
-            && let Some(next) = suspects.pop_front_if(|next| next.races == window[0].races)
+            && window[0].races < RACES_BEFORE_HOLD
+            && let Some(next) = suspects.pop_front_if(|next| next.races < RACES_BEFORE_HOLD)
         {
             window.push(next);
         }
