@@ -37,6 +37,12 @@ pub use scope::{Cancelled, Scope, Task};
 pub use time::{Elapsed, Instant, Sleep};
 pub use watched::Watched;
 
+/// In a build with the `planted-bugs` feature, this variable may name a directory of traps. If a
+/// file there is named after a process's id and holds the name of a [probe](Runtime::probe), the
+/// thread that reaches that probe removes the file and goes no further, so that a test can kill the
+/// process at that very step.
+pub const TRAPS_VARIABLE: &str = "CONCLAVE_TRAPS";
+
 /// A cheap handle to one process's view of the world.
 #[derive(Clone)]
 pub struct Runtime {

@@ -91,6 +91,8 @@ pub struct Options {
     pub cuttable: bool,
     /// Planted in every process. The program must have been built with `planted-bugs`.
     pub bugs: Vec<Bug>,
+    /// Makes [`Testbed::kill_at`] work, at the price of a look at a file for each probe.
+    pub traps: bool,
 }
 
 impl Default for Options {
@@ -106,6 +108,7 @@ impl Default for Options {
             tls: false,
             cuttable: false,
             bugs: Vec::new(),
+            traps: false,
         }
     }
 }
@@ -212,6 +215,9 @@ impl Testbed {
         if let (Process::Instance(_), Some(_)) = (process, &self.network) {
             command.env("CONCLAVE_DIR", self.root.path().join(process.to_string()));
         }
+        if self.options.traps {
+            command.env(conclave_runtime::TRAPS_VARIABLE, self.root.path());
+        }
         command.arg("--exit-with-stdin").stdin(Stdio::piped()).stderr(log.expect("a log file"));
         self.children.lock().insert(process, command.spawn().expect("the program can be run"));
         let address = match process {
@@ -236,6 +242,18 @@ impl Testbed {
     /// Kills them all at nearly the same instant.
     pub fn kill_all(&self, processes: &[Process]) {
         self.end(processes, Signal::KILL);
+    }
+
+    /// Sets a trap for a process at a [probe](Runtime::probe). The closure that is returned waits
+    /// until the process has got there, and kills it. This needs [`Options::traps`].
+    pub fn kill_at(&self, process: Process, probe: &str) -> impl FnOnce() + use<'_> {
+        let trap = self.root.path().join(self.pid(process).expect("it is not running").to_string());
+        fs::write(&trap, probe).expect("a trap can be written");
+        let what = format!("{process} reaches {probe:?}");
+        move || {
+            self.await_until(&what, || (!trap.exists()).then_some(()));
+            self.kill(process);
+        }
     }
 
     /// Asks a process to stop, and waits until it has.

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::panic::AssertUnwindSafe;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -44,6 +44,7 @@ pub(crate) fn run<F: Future>(
         origin: std::time::Instant::now(),
         threads,
         bugs: bugs_from_environment()?,
+        trap: trap_from_environment(),
         thread_lease: None,
     };
     let scope = Runtime::over(Arc::new(host)).scope();
@@ -64,6 +65,11 @@ fn bugs_from_environment() -> io::Result<Vec<Bug>> {
     names.split(',').filter(|name| !name.is_empty()).map(find).collect()
 }
 
+fn trap_from_environment() -> Option<PathBuf> {
+    let directory = std::env::var_os(crate::TRAPS_VARIABLE).filter(|_| Bug::CAN_BE_PLANTED)?;
+    Some(Path::new(&directory).join(std::process::id().to_string()))
+}
+
 /// A dedicated thread runs until the last clone of its lease is dropped.
 type ThreadLease = Option<Arc<oneshot::Sender<()>>>;
 
@@ -72,6 +78,7 @@ struct RealHost {
     origin: std::time::Instant,
     threads: usize,
     bugs: Vec<Bug>,
+    trap: Option<PathBuf>,
     thread_lease: ThreadLease,
 }
 
@@ -134,6 +141,7 @@ impl Host for RealHost {
             origin: self.origin,
             threads: 1,
             bugs: self.bugs.clone(),
+            trap: self.trap.clone(),
             thread_lease,
         })
     }
@@ -181,6 +189,17 @@ impl Host for RealHost {
         let (handle, path) = (self.handle.clone(), path.to_owned());
         let opening = self.handle.spawn_blocking(move || device::open(handle, &path, create_size));
         Box::pin(async move { opening.await? })
+    }
+
+    fn probe(&self, name: &'static str) {
+        if let Some(trap) = &self.trap
+            && std::fs::read_to_string(trap).is_ok_and(|wanted| wanted == name)
+            && std::fs::remove_file(trap).is_ok()
+        {
+            loop {
+                std::thread::park();
+            }
+        }
     }
 
     fn planted(&self, bug: Bug) -> bool {

@@ -35,6 +35,7 @@ impl Control {
         }
         // A disk rolled back to before the record must not pass for one that has the whole log.
         self.node.stamps.raise().await?;
+        self.node.runtime.probe("storage: step done");
         Ok(self.find_id(file))
     }
 
@@ -44,6 +45,7 @@ impl Control {
         name: &str,
         change: FileChange,
     ) -> Result<FileId, Error> {
+        self.node.runtime.probe("storage: step asked");
         // A file in quarantine waits, but without keeping other files waiting.
         let (_changing, file) = loop {
             let changing = self.changing.lock().await;
@@ -130,6 +132,7 @@ impl Control {
         let puts: Vec<Put> = extents.runs_from(0).into_iter().map(zeros).collect();
         if !puts.is_empty() {
             self.node.disks.write(&puts, Priority::Read).await?;
+            self.node.runtime.probe("storage: step zeroed");
             // A disk rolled back to before the zeros would show another file's data.
             self.node.stamps.raise().await?;
         }
@@ -157,12 +160,14 @@ impl Control {
         } else {
             node.ask_all::<()>(&view, news).await?;
         }
+        node.runtime.probe("storage: step members told");
         let state = self.find_id(file);
         if state.map.as_ref().is_some_and(|map| !map.size.is_multiple_of(node.root.extent_size)) {
             let file = File::from_state(node, state).await?;
             persist(node, || file.clear_tail()).await?;
             node.stamps.raise().await?;
         }
+        node.runtime.probe("storage: step ready to release");
         self.commit(Record::Release { file }).await
     }
 }

@@ -55,6 +55,7 @@ impl Log {
     /// Reads the log and makes its copies equal. The last control node must have been fenced.
     pub(super) async fn recover(node: &Arc<Node>) -> Result<(Self, Catalog), Error> {
         let Found { log, catalog, rewrite, .. } = Self::read(node).await?;
+        node.runtime.probe("storage: step log read");
         if let Some(frames) = rewrite {
             node.runtime.probe("storage: the copies of the metadata log were made equal");
             log.file.write(log.start(), frames, Priority::Redo).await?;

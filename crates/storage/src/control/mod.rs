@@ -67,6 +67,7 @@ impl Control {
             node.runtime.probe("storage: a new control node finished a quarantine");
             control.spawn(control.clone().end_quarantine(file));
         }
+        node.runtime.probe("storage: step took over");
         Ok(control)
     }
 
@@ -100,6 +101,7 @@ impl Control {
                 self.checkpoint(&mut log).await?;
             }
             log.append(self.catalog.read(|catalog| catalog.contents().sequence), &records).await?;
+            self.node.runtime.probe("storage: step logged");
             self.catalog.update(|catalog| records.iter().for_each(|record| catalog.apply(record)));
             for waiter in waiters {
                 waiter.send(()).ok();

@@ -168,6 +168,7 @@ impl Disks {
         let _tickets = self.track(&steps.concat()).await?;
         for step in steps {
             self.send(step, priority).await?;
+            self.runtime.probe("storage: step one copy written");
         }
         Ok(())
     }
