@@ -1,0 +1,200 @@
+//! Laws that hold for all values. Answers are checked against PostgreSQL by the compatibility tests.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use conclave_value::copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions};
+use conclave_value::{Context, Interval, Numeric, TimeZone, Type, Value, key, row};
+use proptest::prelude::*;
+use proptest::sample::select;
+
+fn any_type() -> impl Strategy<Value = Type> {
+    select(&Type::ALL[2..])
+}
+
+/// Of every length, and often at the edge of one.
+fn integers(bits: u32) -> impl Strategy<Value = i64> {
+    let edges = (0..bits, -1..=1i64, any::<bool>()).prop_map(move |(shift, step, negative)| {
+        let edge = (if negative { -1i64 } else { 1 } << shift).wrapping_add(step);
+        edge << (64 - bits) >> (64 - bits)
+    });
+    prop_oneof![
+        edges,
+        -300..300i64,
+        (any::<i64>(), 64 - bits..64).prop_map(|(integer, shift)| integer >> shift)
+    ]
+}
+
+fn numerics() -> impl Strategy<Value = Numeric> {
+    prop_oneof![
+        "-?[019]{1,3}(\\.[019]{0,3})?",
+        "-?[0-9]{1,45}(\\.[0-9]{0,25})?(e-?[0-9]{1,3})?",
+        "NaN"
+    ]
+    .prop_map(|text| Numeric::parse(&text).unwrap())
+}
+
+fn values(base: Type) -> BoxedStrategy<Value> {
+    let texts = || prop_oneof!["[ a\u{1}\\\\.N\",\t\n\r\u{10FFFF}]{0,5}", "\\PC{0,80}"];
+    let timestamps = || prop_oneof![integers(58), Just(i64::MIN), Just(i64::MAX)];
+    let present = match base {
+        Type::Bool => any::<bool>().prop_map(Value::Bool).boxed(),
+        Type::Int2 | Type::Int4 | Type::Int8 => {
+            integers(8 * base.size() as u32).prop_map(Value::Int).boxed()
+        }
+        Type::Numeric => numerics().prop_map(Value::Numeric).boxed(),
+        Type::Float8 => prop_oneof![any::<f64>(), select(vec![0.0, -0.0, f64::NAN, f64::INFINITY])]
+            .prop_map(Value::Float)
+            .boxed(),
+        Type::Char => texts().prop_map(|text| Value::Char(text.into())).boxed(),
+        Type::Bytea => prop::collection::vec(select(vec![0, 1, 0xFE, 0xFF]), 0..5)
+            .prop_map(|bytes| Value::Bytes(bytes.into()))
+            .boxed(),
+        Type::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
+        Type::Date => integers(22).prop_map(|days| Value::Date(days as i32)).boxed(),
+        Type::Timestamp => timestamps().prop_map(Value::Timestamp).boxed(),
+        Type::TimestampTz => timestamps().prop_map(Value::TimestampTz).boxed(),
+        Type::Interval => (integers(32), integers(32), integers(60))
+            .prop_map(|(months, days, microseconds)| {
+                Value::Interval(Interval { months: months as i32, days: days as i32, microseconds })
+            })
+            .boxed(),
+        _ => texts().prop_map(Value::text).boxed(),
+    };
+    prop_oneof![1 => Just(Value::Null), 15 => present].boxed()
+}
+
+fn typed(count: usize) -> impl Strategy<Value = (Type, Vec<Value>)> {
+    any_type().prop_flat_map(move |base| (Just(base), prop::collection::vec(values(base), count)))
+}
+
+fn encoded(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(&mut bytes);
+    bytes
+}
+
+fn contexts() -> impl Strategy<Value = Context> {
+    select(vec!["UTC", "America/New_York", "Asia/Kolkata", "-3.5"])
+        .prop_map(|name| Context { zone: TimeZone::parse(name).unwrap(), now: 0 })
+}
+
+fn formats() -> impl Strategy<Value = CopyOptions> {
+    (
+        select(vec![CopyFormat::Text, CopyFormat::Csv, CopyFormat::Binary]),
+        select(vec![b'"', b'\\']),
+        any::<bool>(),
+    )
+        .prop_map(|(format, escape, header)| CopyOptions {
+            escape,
+            header,
+            ..CopyOptions::default_for(format)
+        })
+}
+
+fn copy_in(
+    options: CopyOptions,
+    base: Type,
+    data: &[u8],
+    piece: usize,
+) -> conclave_value::Result<Vec<Value>> {
+    let mut decoder = CopyDecoder::new(options, "t", vec![("a".into(), base.into()); 2]);
+    let (mut all, mut row) = (Vec::new(), Vec::new());
+    for piece in data.chunks(piece).map(Some).chain([None]) {
+        match piece {
+            Some(piece) => decoder.push(piece)?,
+            None => decoder.finish(),
+        }
+        while decoder.next_row(&mut row, &Context::default())? {
+            all.append(&mut row);
+        }
+    }
+    Ok(all)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases.max(10_000), ..ProptestConfig::default() })]
+
+    #[test]
+    fn keys_sort_and_hash_as_their_values_do((_, values) in typed(4)) {
+        let (a, b) = values.split_at(2);
+        let ascending = |pair: &[Value]| encoded(|bytes| pair.iter().for_each(|value| key::encode(value, bytes)));
+        let descending = |pair: &[Value]| encoded(|bytes| pair.iter().for_each(|value| key::encode_descending(value, bytes)));
+        prop_assert_eq!(ascending(a).cmp(&ascending(b)), a.cmp(b));
+        prop_assert_eq!(descending(a).cmp(&descending(b)), b.cmp(a));
+        prop_assert!((1..0xFF).contains(&ascending(a)[0]));
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        prop_assert!(a[0] != b[0] || hasher.hash_one(&a[0]) == hasher.hash_one(&b[0]));
+    }
+
+    #[test]
+    fn keys_and_rows_give_their_values_back((base, values) in typed(3)) {
+        let bytes = encoded(|bytes| values.iter().for_each(|value| {
+            key::encode(value, bytes);
+            key::encode_descending(value, bytes);
+            row::encode(value, bytes);
+            row::encode(value, bytes);
+        }));
+        let mut input = &bytes[..];
+        for value in &values {
+            for decoded in [key::decode(base, &mut input)?, key::decode_descending(base, &mut input)?] {
+                prop_assert!(decoded == *value && (decoded.is_identical(value) || !base.key_is_lossless()));
+            }
+            row::skip(&mut input)?;
+            prop_assert!(row::decode(&mut input)?.is_identical(value));
+        }
+        prop_assert!(input.is_empty());
+    }
+
+    #[test]
+    fn text_and_binary_give_their_values_back((base, values) in typed(1), context in contexts()) {
+        let value = &values[0];
+        if !value.is_null() {
+            prop_assert!(Value::from_text(base, &value.to_text(&context), &context)?.is_identical(value));
+            prop_assert!(Value::from_binary(base, &encoded(|bytes| value.write_binary(base, bytes)))?.is_identical(value));
+        }
+    }
+
+    #[test]
+    fn copy_gives_its_rows_back_however_it_is_cut((base, values) in typed(6), options in formats(), piece in 1..40usize) {
+        let encoder = CopyEncoder::new(options.clone(), vec![("a".into(), base); 2]);
+        let data = encoded(|bytes| {
+            encoder.write_header(bytes);
+            values.chunks(2).for_each(|row| encoder.write_row(row, &Context::default(), bytes));
+            encoder.write_trailer(bytes);
+        });
+        prop_assert_eq!(copy_in(options, base, &data, piece)?, values);
+    }
+
+    #[test]
+    fn subtraction_undoes_addition(a in numerics(), b in numerics()) {
+        prop_assert!(b.is_nan() || a.add(&b)?.subtract(&b)? == a);
+    }
+
+    #[test]
+    fn no_damage_makes_a_decoder_panic(
+        (base, values) in typed(1),
+        target in any_type(),
+        damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), select(b"0159-+:.e PT/\\\"".to_vec())], 0..3usize), 0..4),
+        options in formats(),
+        context in contexts(),
+    ) {
+        let value = &values[0];
+        let forms = [
+            encoded(|bytes| key::encode(value, bytes)),
+            encoded(|bytes| row::encode(value, bytes)),
+            encoded(|bytes| value.write_text(&context, bytes)),
+            encoded(|bytes| value.write_binary(base, bytes)),
+        ];
+        for mut bytes in forms {
+            for (place, byte, removed) in &damage {
+                let start = place.index(bytes.len() + 1);
+                bytes.splice(start..bytes.len().min(start + removed), [*byte]);
+            }
+            for base in [base, target] {
+                _ = (key::decode(base, &mut &bytes[..]), row::decode(&mut &bytes[..]), copy_in(options.clone(), base, &bytes, 7));
+                let read = [Value::from_binary(base, &bytes), Value::from_text(base, &String::from_utf8_lossy(&bytes), &context)];
+                read.iter().flatten().for_each(|value| _ = value.to_text(&context));
+            }
+        }
+    }
+}
