@@ -7,7 +7,8 @@
 //! RATE is in requests a second, with 0 for as many as possible. Each SERVER is `stealing:N`, a pool
 //! of N threads that steal work, or `reactors:N`, N threads that each keep their own connections.
 //! A request is shaped like a transfer: about 20 µs of work, some of it under shared latches, and
-//! then a wait for a group commit.
+//! then a wait for a group commit. With `REPORTS` set in the environment, one request in 10,000 also
+//! computes for 30 ms without yielding.
 
 use std::hint::black_box;
 use std::io::{self, BufRead, BufReader};
@@ -43,6 +44,7 @@ fn main() -> io::Result<()> {
 struct Engine {
     pages: Vec<Mutex<u64>>,
     steps_per_microsecond: u64,
+    reports: bool,
     committing: Mutex<Vec<oneshot::Sender<()>>>,
     commit_wanted: Notify,
 }
@@ -65,7 +67,8 @@ fn calibrate(runtime: &Runtime) -> u64 {
 impl Engine {
     /// Every request takes page 0, as every transfer of the busiest account would.
     async fn execute(&self, key: u64) {
-        let mut value = compute(15 * self.steps_per_microsecond, key);
+        let microseconds = if self.reports && key.is_multiple_of(10_000) { 30_000 } else { 15 };
+        let mut value = compute(microseconds * self.steps_per_microsecond, key);
         for (page, microseconds) in [(key as usize % PAGES, 4), (0, 1)] {
             let mut page = self.pages[page].lock();
             value = compute(microseconds * self.steps_per_microsecond, value ^ *page);
@@ -112,6 +115,7 @@ fn run_server(server: &str) -> io::Result<()> {
         let engine = Arc::new(Engine {
             pages: (0..PAGES).map(|_| Mutex::new(0)).collect(),
             steps_per_microsecond: calibrate(&runtime),
+            reports: std::env::var_os("REPORTS").is_some(),
             committing: Mutex::default(),
             commit_wanted: Notify::new(),
         });
