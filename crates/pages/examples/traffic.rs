@@ -76,6 +76,7 @@ fn apply(body: &mut Body, change: &[u8]) {
 impl Options {
     fn config(&self) -> Config {
         let mut config = Shape::new(self.nodes, self.disks).config();
+        config.settings.disk = conclave_disk::Settings::sharing_a_device(self.disks.into());
         for (disk, entry) in &mut config.disks {
             entry.address = format!("127.77.0.1:{}", 7200 + disk.0);
         }
@@ -129,11 +130,13 @@ async fn connection(pages: Pages, options: Options, start: Instant, done: Arc<Mu
     let mut due = start;
     loop {
         let workers = options.workers(node, (due - start).as_secs());
-        let gap = 1_000_000 * CONNECTIONS / u64::from(options.nodes) * workers.unwrap_or(1) / options.rate;
+        let gap = 1_000_000 * CONNECTIONS / u64::from(options.nodes) * workers.unwrap_or(1)
+            / options.rate;
         due += Duration::from_micros(runtime.random_in(0..2 * gap));
         runtime.sleep_until(due).await;
         if workers.is_some() {
-            let ids = (0..PAGES_PER_TRANSACTION).map(|_| PageId(runtime.random_in(0..options.pages)));
+            let ids =
+                (0..PAGES_PER_TRANSACTION).map(|_| PageId(runtime.random_in(0..options.pages)));
             transact(&pages, ids.collect(), runtime.random() as u8).await.unwrap();
             done.lock().push((runtime.now() - due).as_micros() as u32);
         }
@@ -141,14 +144,16 @@ async fn connection(pages: Pages, options: Options, start: Instant, done: Arc<Mu
 }
 
 async fn run_node(runtime: Runtime, options: Options, node: u16, is_idle: bool) {
-    let membership = conclave_cluster::join(&runtime, &options.config(), NodeId(node)).await.unwrap();
+    let membership =
+        conclave_cluster::join(&runtime, &options.config(), NodeId(node)).await.unwrap();
     let pages = options.setup().open(&runtime, &membership, apply).await.unwrap();
     if is_idle {
         return std::future::pending().await;
     }
     pages.ensure_capacity(options.pages).await.unwrap();
     if let Some(workers) = options.workers(node, 0) {
-        let mine = (0..options.pages).filter(|page| page % workers == (u64::from(node) - 1) % workers);
+        let mine =
+            (0..options.pages).filter(|page| page % workers == (u64::from(node) - 1) % workers);
         for ids in mine.map(PageId).collect::<Vec<_>>().chunks(2000) {
             pages.acquire_blank(ids).await.unwrap();
             transact(&pages, ids.into(), 0).await.unwrap();
@@ -157,7 +162,8 @@ async fn run_node(runtime: Runtime, options: Options, node: u16, is_idle: bool) 
     }
     println!("ready");
     let line = std::io::stdin().lines().next().unwrap().unwrap();
-    let start = runtime.now() + Duration::from_micros(line.parse().unwrap()).saturating_sub(wall_clock(&runtime));
+    let start = runtime.now()
+        + Duration::from_micros(line.parse().unwrap()).saturating_sub(wall_clock(&runtime));
 
     let done = Arc::new(Mutex::new(Vec::new()));
     for _ in 0..CONNECTIONS / u64::from(options.nodes) {
@@ -176,8 +182,14 @@ async fn run_node(runtime: Runtime, options: Options, node: u16, is_idle: bool) 
 async fn run_disk(runtime: Runtime, options: Options, disk: DiskId, directory: PathBuf) {
     let config = options.config();
     let (listen, path) = (config.disks[&disk].address.clone(), directory.join(disk.to_string()));
-    let own = conclave_disk::Config { disk, listen, path, capacity: (96 << 30) / u64::from(options.disks) };
-    let server = conclave_disk::DiskServer::start(&runtime, &config.credentials, own, &config.settings.disk);
+    let own = conclave_disk::Config {
+        disk,
+        listen,
+        path,
+        capacity: (96 << 30) / u64::from(options.disks),
+    };
+    let server =
+        conclave_disk::DiskServer::start(&runtime, &config.credentials, own, &config.settings.disk);
     let _server = server.await.unwrap();
     std::future::pending().await
 }
@@ -195,7 +207,10 @@ struct Process {
 impl Process {
     fn start(kind: &str, number: u16, directory: &std::path::Path) -> Self {
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(std::env::args().skip(1)).args(["--role", kind, &number.to_string()]).arg(directory);
+        command
+            .args(std::env::args().skip(1))
+            .args(["--role", kind, &number.to_string()])
+            .arg(directory);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap()).lines();
         Self { child, output, counts: [0; 4] }
@@ -256,7 +271,11 @@ async fn direct(runtime: Runtime, options: Options) {
 
 fn main() {
     let filter = tracing_subscriber::EnvFilter::from_env("CONCLAVE_LOG");
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
     let options = Options::parse();
     let result = match &options.role.clone()[..] {
         [kind, number, directory] if kind == "disk" => {

@@ -7,7 +7,6 @@ use conclave_redo::LogPosition;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
-use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 
 use crate::checkpoint::Round;
@@ -58,8 +57,7 @@ impl Instance {
         let writes = join_neighbours(&pages, blocks.into());
         self.counters.disk_writes.add(writes.len());
         self.counters.pages_written.add(pages.len());
-        let write = |(offset, blocks)| self.file.write(offset, blocks, priority);
-        try_join_all(writes.into_iter().map(write)).await?;
+        self.file.write_many(writes, priority).await?;
 
         for (page, _) in pages {
             self.observe(|| Event::Writing { page, is_in_flight: false });

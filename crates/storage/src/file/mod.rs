@@ -193,6 +193,34 @@ impl File {
         }
     }
 
+    /// Makes several writes to a database file, each an offset and its data, as [`File::write`] does
+    /// one. It costs each disk one flush instead of one for each write.
+    pub async fn write_many(
+        &self,
+        writes: Vec<(u64, Bytes)>,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        assert_eq!(self.cached.kind, Kind::Database, "a plain file's writes need their intents");
+        let file = self.clone();
+        let write = async move {
+            writes
+                .iter()
+                .try_for_each(|(offset, data)| file.require_blocks(*offset, data.len()))?;
+            let Some((offset, data)) =
+                writes.iter().max_by_key(|(offset, data)| offset + data.len() as u64)
+            else {
+                return Ok(());
+            };
+            let access = file.access_to(*offset, data.len()).await?;
+            let mut puts = Vec::new();
+            for (offset, data) in writes {
+                file.for_each_put(&access, offset, data, |_, put| puts.push(put));
+            }
+            file.node.disks.write_many(puts, priority).await
+        };
+        unstoppable(&self.node.runtime, write).await
+    }
+
     async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
         let access = self.access_to(offset, data.len()).await?;
         let mut puts = SmallVec::<[Put; 3]>::new();

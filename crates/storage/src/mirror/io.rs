@@ -12,6 +12,7 @@ use conclave_cluster::Change;
 use conclave_disk::{DataClient, Error as DiskError, Pending, Priority};
 use conclave_runtime::Durability;
 use conclave_types::DiskId;
+use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::Disks;
@@ -59,11 +60,9 @@ impl Put {
         }
     }
 
-    fn send(&self, client: &DataClient, priority: Priority) -> Pending<()> {
+    fn send(&self, client: &DataClient, durability: Durability, priority: Priority) -> Pending<()> {
         match &self.payload {
-            Payload::Data(data) => {
-                client.write(self.offset, data.clone(), Durability::Durable, priority)
-            }
+            Payload::Data(data) => client.write(self.offset, data.clone(), durability, priority),
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
     }
@@ -159,6 +158,35 @@ impl Disks {
         self.send(puts, priority).await
     }
 
+    /// Like [`Disks::write`], but each disk is flushed once instead of once for each put.
+    pub async fn write_many(&self, mut puts: Vec<Put>, priority: Priority) -> Result<(), Error> {
+        let _tickets = self.track(&puts).await?;
+        puts.sort_by_key(|put| put.disk);
+        let to_one_disk = |puts| async move {
+            if self.send_and_flush(puts, priority).await? {
+                return Ok(());
+            }
+            self.send(puts, priority).await
+        };
+        // All are seen to their ends, even after an error, as the tickets must outlast them.
+        join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Makes one attempt at one disk's puts, and returns whether they are durable. A client speaks
+    /// to one boot of its disk, so its flush covers the writes that it has had answered.
+    async fn send_and_flush(&self, puts: &[Put], priority: Priority) -> Result<bool, Error> {
+        let routes = self.routes()?;
+        let Some(client) = routes.client(puts[0].disk).filter(|_| puts.len() > 1) else {
+            return Ok(false);
+        };
+        let writes =
+            join_all(puts.iter().map(|put| put.send(client, Durability::Volatile, priority)));
+        Ok(writes.await.iter().all(Result::is_ok) && client.flush(priority).await.is_ok())
+    }
+
     /// Like [`Disks::write`], but no step starts until the one before is durable.
     pub async fn write_in_steps(
         &self,
@@ -189,7 +217,9 @@ impl Disks {
             let mut sent = Few::new();
             for put in std::mem::take(&mut unwritten) {
                 match routes.client(put.disk) {
-                    Some(client) => sent.push((put, client, put.send(client, priority))),
+                    Some(client) => {
+                        sent.push((put, client, put.send(client, Durability::Durable, priority)));
+                    }
                     None if routes.may_skip(put.disk) => {}
                     None => unwritten.push(put),
                 }
@@ -274,7 +304,8 @@ impl Disks {
             true => Payload::Zeros(wanted.len() as u64),
             false => Payload::Data(wanted),
         };
-        let written = Put { disk, offset, payload }.send(client, priority).await;
+        let written =
+            Put { disk, offset, payload }.send(client, Durability::Durable, priority).await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 }
