@@ -39,7 +39,7 @@ and is all that the reactor arm of the trial needed.
 
 ## What we learned
 
-- **We expected reactors to win clearly on CPU.** They did not. Even on one thread, 18 of the 38 µs are
+- **The scheduler is not where the CPU goes.** Even on one thread, 18 of the 38 µs are
   not the request's own work; we put them down to its two system calls. Fewer system calls is the lever.
 - **Idle threads are not free.** At an eighth of the peak, 32 threads cost 13% more than 4, and half as
   much again as one. Instances that share a machine should each get about their share of its cores.

@@ -6,7 +6,7 @@ instant. Real processes meet the wrong instant too rarely, and never twice.
 **Options** (read, not tried). turmoil cannot pause a host, and a pause is our central failure. madsim can,
 but does not lose unsynced writes, and needs patched crates. Writing protocols as pure state machines
 suits voting, but not SQL or tree descents. So we wrote our own (c688af3): an executor, a network and a device
-behind the `Runtime` handle, in about 2,000 lines.
+behind the `Runtime` handle, in about 2,500 lines.
 
 ## Choices
 
@@ -32,7 +32,7 @@ Measured in the ordinary test build, on a busy 32-core machine:
 
 | test | each seed | CPU a seed |
 |---|---|---|
-| mesh | 3 nodes, 20 s of faults | 12 ms |
+| mesh | 3 nodes, 20 s of faults | 6 ms |
 | redo | 3 nodes and 4 disks, the stack up to redo, 15 s of faults and recovery | 270 ms |
 
 A profile of the second was flat: copying memory took 15%, and no function of the simulator more than
@@ -44,5 +44,5 @@ Tasks change places only at an `await`. Races inside synchronous code need real 
 the mesh and the redo log each have such a test too. Nor does it model CPU time, so it says nothing of speed.
 
 **A wrong guess.** We expected random faults to tear a log's tail often. A hole with blocks beyond it
-appeared in 13 of 1,500 seeds: a disk server finishes the writes that it has received even if their sender
-dies. The probe counts showed this, and that case now has a test of its own.
+appeared in 13 of 1,500 seeds, presumably because a disk server finishes the writes that it has received
+even if their sender dies. The probe counts showed this, and that case now has a test of its own.

@@ -36,5 +36,5 @@ only one copy, and two writes in flight never overlap. The price is padding; see
 
 `cargo run --release -p conclave-redo --example commit` at 15e34c7; real files, a busy 32-core machine.
 Sealing took 10 to 20 ms, with no visible difference between logs of 23 and 192 MiB. One node read and
-parsed 1.1 to 1.5 GiB of log a second. The fault test ran 1,500 seeds clean, and catches a planted
+parsed the longer logs at 1.1 to 1.4 GiB a second. The fault test ran 1,500 seeds clean, and catches a planted
 acknowledgement before the write at its first seed.
