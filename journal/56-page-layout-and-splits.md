@@ -18,3 +18,18 @@ account's run of keys. Redo is per page, so whatever a split moves must be logge
   atomic record, and the bulk build is just a large commit on the last leaf. A separate bottom-up
   builder would have needed its own clean-up after a crash; it was never written.
 - Keys are limited to 960 bytes so that two fences and two children always fit an inner page.
+
+**Measured** at 4b4cffb with `examples/transfers.rs`: two million transfers of five latched leaves and
+five writes each, with a real log. The machine was overloaded with other work (load 40 to 68).
+
+| accounts | threads | transfers/s | redo for each | entries' leaves full | transfers' leaves full |
+|---|---|---|---|---|---|
+| 10,000,000, even | 1 | 80,000 | 235 B | 69% | 68% |
+| 10,000,000, even | 4 | 178,000 | 224 B | 69% | 68% |
+| 10,000,000, skewed | 4 | 227,000 | 201 B | 72% | 67% |
+| 1,000, skewed | 4 | 96,000 | 179 B | 87% | 68% |
+
+The guess had been 3 µs a transfer, not 12. The profile shows waiting for memory: the first touch of
+each page, and the search. Three remedies were tried, uncommitted, in runs side by side. An inline
+comparison of short keys together with loading the slots ahead gave 5% more with ten million accounts
+and 5% less with a thousand, and was dropped. Huge pages gave no clear change.
