@@ -74,20 +74,8 @@ impl Stack {
             Pages::open(&runtime, &membership, &group, settings.pages, conclave_tree::apply)
                 .await
                 .context("cannot open the database's pages")?;
-        let forest = loop {
-            match Forest::open(
-                runtime.clone(),
-                pages.clone(),
-                membership.me(),
-                settings.tree.clone(),
-            )
-            .await
-            {
-                // Another node's failure is no reason to give up.
-                Err(conclave_tree::Error::Pages(conclave_pages::Error::Unavailable)) => {}
-                opened => break opened.context("cannot open the database's trees")?,
-            }
-        };
+        let forest =
+            Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
         let engine = Engine::start(runtime.clone(), database.clone(), settings.sql);
         Ok(Self { runtime, membership, group, pages, forest, database, engine })

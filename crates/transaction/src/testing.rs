@@ -26,8 +26,7 @@ where
         async move {
             let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
             let small = conclave_tree::Settings::small();
-            let forest =
-                Forest::open(runtime.clone(), pages.clone(), membership.me(), small).await?;
+            let forest = Forest::open(pages.clone(), small).await?;
             let database = Database::open(&runtime, &membership, &pages, &forest, settings);
             Result::<T>::Ok(open(runtime, database).await)
         }

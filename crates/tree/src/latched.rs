@@ -68,6 +68,10 @@ impl Forest {
 
     /// Waits until `supplies` meet `needs`. That may take a while, so let go of claims first.
     pub async fn provide(&self, needs: Needs, supplies: &mut Supplies) -> Result<()> {
+        // The spares must all be cached at once, beside the leaves.
+        if needs.spare_pages as u64 > self.pages().statistics().cache_capacity / 3 {
+            return Err(conclave_pages::Error::TooLarge.into());
+        }
         // Fetching spares may itself need the log, so none of that is held meanwhile.
         supplies.reservation = None;
         self.0.pool.top_up(&mut supplies.spares, needs.spare_pages).await?;

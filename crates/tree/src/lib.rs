@@ -168,18 +168,13 @@ struct Shared {
 
 impl Forest {
     /// Opens the trees on `pages`, which must apply changes with [`apply`]. If the pages are all
-    /// blank, it first lays them out. Its background tasks end with `runtime`'s scope.
-    pub async fn open(
-        runtime: Runtime,
-        pages: Pages,
-        me: Member,
-        settings: Settings,
-    ) -> Result<Self> {
+    /// blank, it first lays them out. It waits for as long as a failure blocks them.
+    pub async fn open(pages: Pages, settings: Settings) -> Result<Self> {
         assert!((1..=space::MAX_BATCH_PAGES).contains(&settings.batch_pages));
         let forest = Self(Arc::new(Shared {
-            runtime,
+            runtime: pages.runtime().clone(),
+            me: pages.membership().me(),
             pages,
-            me,
             hints: Arc::new(hints::Hints::new(settings.hint_bytes)),
             outbox: announce::Outbox::default(),
             pool: Arc::new(spares::Pool::new(settings.spare_pages)),

@@ -117,3 +117,20 @@ fn built_trees_are_dense_and_destroyed_ones_are_reused() {
         assert!(pages[2] < pages[0] + 100, "{pages:?}");
     });
 }
+
+#[test]
+fn a_commit_may_split_a_leaf_into_hundreds_but_not_beyond_the_cache() {
+    simulate(0..2, |world| async move {
+        let mut setup = Setup::small(2048);
+        setup.pages.redo.capacity_bytes = 32 << 20;
+        let cluster = start(&world, 1, setup, Settings::small()).await;
+        let forest = cluster.next_life(1).await.layers;
+        let rows = |count| (0..count).map(|number| (key(number, 0), Some(vec![1; 1000]))).collect();
+        let refused = write(&forest, TreeId::ROOT, &rows(3000)).await;
+        assert_eq!(refused, Err(conclave_pages::Error::TooLarge.into()));
+        write(&forest, TreeId::ROOT, &rows(1800)).await.unwrap();
+        assert_eq!(get(&forest, TreeId::ROOT, &key(1799, 0)).await, Ok(Some(vec![1; 1000])));
+        assert_eq!(forest.check(TreeId::ROOT).await.unwrap().entries, 1800);
+        assert_sound(&forest).await;
+    });
+}

@@ -9,10 +9,7 @@ pub type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 pub type Batch = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 pub async fn start(world: &World, nodes: u16, setup: Setup, settings: Settings) -> Cluster<Forest> {
-    let open = move |pages: Pages| {
-        let (runtime, me) = (pages.runtime().clone(), pages.membership().me());
-        Forest::open(runtime, pages, me, settings.clone())
-    };
+    let open = move |pages: Pages| Forest::open(pages, settings.clone());
     testing::start_with(world, Shape::new(nodes, 3), setup, conclave_tree::apply, open).await
 }
 

@@ -40,8 +40,7 @@ pub async fn start(
     for node in (1..=nodes).map(NodeId) {
         let membership = conclave_cluster::join(runtime, &config, node).await.unwrap();
         let pages = setup.open(runtime, &membership, conclave_tree::apply).await.unwrap();
-        let forest = Forest::open(runtime.clone(), pages, membership.me(), settings.clone());
-        forests.push(forest.await.unwrap());
+        forests.push(Forest::open(pages, settings.clone()).await.unwrap());
     }
     (forests, servers)
 }
