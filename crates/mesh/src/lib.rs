@@ -56,6 +56,7 @@ pub enum Channel {
     Transaction,
     Forward,
     Placement,
+    Checkpoint,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

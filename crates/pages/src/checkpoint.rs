@@ -21,10 +21,12 @@ use conclave_types::{Epoch, number_type};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use crate::gather::Plan;
+use crate::inbox::Inbox;
 use crate::message::{Message, ToMember};
 use crate::page::PageId;
 use crate::roster::{Roster, Share};
-use crate::{Error, Instance, Pages, Settings};
+use crate::{Error, Event, Instance, Pages, Settings};
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
 const STEPS: usize = 32;
@@ -53,9 +55,20 @@ number_type! {
 impl Progress {
     const ALL: Self = Self(10_000);
 
-    fn of(fraction: f64) -> Self {
+    pub fn of(fraction: f64) -> Self {
         Self((fraction.clamp(0.0, 1.0) * f64::from(Self::ALL.0)) as u16)
     }
+}
+
+/// How far a member has got in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// It has written the sections that it was to gather.
+    Gathered,
+    /// It will send on no more pages that were dirty before the round.
+    Closed,
+    /// It has no such pages left.
+    Written,
 }
 
 /// A member's report on its log.
@@ -77,8 +90,8 @@ pub(crate) struct Rounds {
     current: AtomicU64,
     /// Pages that are dirty from before this round must be written before they leave.
     closed: AtomicU64,
-    /// Held while the log is being cut.
-    pub cutting: Arc<tokio::sync::Mutex<()>>,
+    /// Shared by the cuts and gatherings under way, which a new generation must wait for.
+    pub unfinished: Arc<tokio::sync::RwLock<()>>,
     /// The last round finished here, and the end of the log when it began.
     finished: Watched<(Round, LogPosition)>,
     /// Somebody is waiting for a round later than this one to finish.
@@ -123,7 +136,7 @@ impl Pages {
 impl Instance {
     pub(crate) async fn run_checkpoints(
         self: &Arc<Self>,
-        roster: &Roster,
+        roster: &Arc<Roster>,
         dead_logs: Vec<LogSpan>,
     ) -> Result<(), Error> {
         let is_coordinator = roster.coordinator() == self.me.node;
@@ -149,18 +162,14 @@ impl Instance {
                 is_urgent: is_awaited || log.waiting,
             };
             if reported.replace(usage) != Some(usage) {
-                self.tell_coordinator(roster, ToMember::Usage(usage));
+                let report = Message::ToMember(ToMember::Usage(usage));
+                self.post.send(roster, roster.coordinator(), report);
             }
             self.runtime.sleep(self.settings.checkpoint_tick).await;
         }
     }
 
-    fn tell_coordinator(&self, roster: &Roster, message: ToMember) {
-        self.post.send(roster, roster.coordinator(), Message::ToMember(message));
-    }
-
-    async fn take_part(self: &Arc<Self>, roster: &Roster) -> Result<(), Error> {
-        let batches = Arc::new(Semaphore::new(self.settings.write_batches));
+    async fn take_part(self: &Arc<Self>, roster: &Arc<Roster>) -> Result<(), Error> {
         let mut round = Round::start_of(roster.generation);
         loop {
             round = round.next();
@@ -168,54 +177,88 @@ impl Instance {
             // In this order: whoever appended up to here had marked its pages with an earlier round.
             let covered = self.redo.end();
             self.rounds.current.store(round.0, Ordering::SeqCst);
-
             if !self.runtime.planted(Bug::CutLogEarly) {
-                self.write_at_pace(round, &batches).await;
-                if !self.runtime.planted(Bug::OverlookMovingPages) {
-                    self.close(roster, round).await;
-                }
-                self.write_all(self.pages_behind(round).await, round, &batches).await;
+                self.write_round(roster, round).await;
             }
-            self.tell_coordinator(roster, ToMember::Written(round));
+            self.tell_all(roster, ToMember::Reached(round, Stage::Written));
             self.await_inbox(|inbox| inbox.cut == round).await;
             self.cut_log(round, covered).await;
         }
     }
 
-    /// Writes in order of page, like everyone else, so that few pages slip past by moving.
-    async fn write_at_pace(self: &Arc<Self>, round: Round, batches: &Arc<Semaphore>) {
-        let progress = || self.inbox.read(|inbox| inbox.pace.1);
-        for step in (0..STEPS).take_while(|_| progress() < Progress::ALL) {
-            let await_part = |part: f64| {
-                let due = Progress::of((step as f64 + part) / STEPS as f64);
-                self.await_inbox(move |inbox| inbox.pace.1 >= due)
-            };
-            let mut pages = self.pages_behind(round).await;
-            let quota = pages.len().div_ceil(STEPS - step);
-            if quota < pages.len() {
-                pages.select_nth_unstable(quota);
-                pages.truncate(quota);
-            }
-            pages.sort_unstable();
-            let size = self.settings.write_batch_pages;
-            for (index, batch) in pages.chunks(size).enumerate() {
-                await_part((index * size) as f64 / quota as f64).await;
-                self.start_writes(batch, Priority::Background, batches).await;
-            }
-            await_part(1.0).await;
+    async fn write_round(self: &Arc<Self>, roster: &Arc<Roster>, round: Round) {
+        let batches = Arc::new(Semaphore::new(self.settings.write_batches));
+        self.write_most(roster, round, &batches).await;
+        if !self.runtime.planted(Bug::OverlookMovingPages) {
+            self.rounds.closed.store(round.0, Ordering::SeqCst);
+            // Whoever looked before the store sends under one of these locks, and so before `meet`.
+            Share::all().for_each(|share| drop(self.holder_of(share)));
+            self.meet(roster, round, Stage::Closed).await;
         }
+        if self.runtime.buggify("pages: dawdle at the close of a round") {
+            self.runtime.sleep(4 * self.settings.checkpoint_tick).await;
+        }
+        self.write_all(self.pages_behind(round).await, round, &batches).await;
+    }
+
+    /// All of this is only for speed: the close would be enough.
+    async fn write_most(
+        self: &Arc<Self>,
+        roster: &Arc<Roster>,
+        round: Round,
+        batches: &Arc<Semaphore>,
+    ) {
+        let plan = self.plan_round(roster, round).await;
+        if self.runtime.buggify("pages: leave all writes to the close of a round") {
+            return self.meet(roster, round, Stage::Gathered).await;
+        }
+        tokio::join!(
+            biased;
+            self.gather_all(roster, round, &plan),
+            self.write_at_pace(round, &plan, batches),
+        );
+        self.meet(roster, round, Stage::Gathered).await;
+
         // What is left at the close delays those who ask for it, so leave little.
         for _ in 0..2 {
-            let mut pages = self.pages_behind(round).await;
-            if pages.len() <= self.settings.write_batch_pages {
-                return;
+            let pages = self.pages_behind(round).await;
+            if pages.len() > self.settings.write_batch_pages {
+                self.write_all(pages, round, batches).await;
             }
-            pages.sort_unstable();
-            self.write_all(pages, round, batches).await;
         }
     }
 
-    async fn pages_behind(&self, round: Round) -> Vec<PageId> {
+    /// Writes the pages that nobody gathers. It goes in order of page, like everyone else, so that
+    /// few slip past by moving.
+    async fn write_at_pace(self: &Arc<Self>, round: Round, plan: &Plan, batches: &Arc<Semaphore>) {
+        let size = self.settings.write_batch_pages;
+        for step in 0..STEPS {
+            let due = |part: f64| Progress::of((step as f64 + part) / STEPS as f64);
+            let is_last = self.inbox.read(|inbox| inbox.pace.1) == Progress::ALL;
+            let mut pages = self.pages_behind(round).await;
+            pages.retain(|&page| !plan.covers(page, &self.settings));
+            if !is_last && !pages.is_empty() {
+                let quota = pages.len().div_ceil(STEPS - step);
+                pages.select_nth_unstable(quota - 1);
+                pages.truncate(quota);
+            }
+            pages.sort_unstable();
+            for (index, batch) in pages.chunks(size).enumerate() {
+                self.await_progress(due((index * size) as f64 / pages.len() as f64)).await;
+                self.start_writes(batch, Priority::Background, batches).await;
+            }
+            if is_last {
+                return;
+            }
+            self.await_progress(due(1.0)).await;
+        }
+    }
+
+    pub(crate) async fn await_progress(&self, due: Progress) {
+        self.await_inbox(|inbox| inbox.pace.1 >= due).await;
+    }
+
+    pub(crate) async fn pages_behind(&self, round: Round) -> Vec<PageId> {
         let mut pages = Vec::new();
         for frames in self.cache.frames().chunks(SCAN_FRAMES) {
             pages.extend(frames.iter().filter(|it| it.is_behind(round)).filter_map(|it| it.page()));
@@ -224,26 +267,27 @@ impl Instance {
         pages
     }
 
-    /// Returns once no page that is dirty from before `round` can arrive or leave.
-    async fn close(&self, roster: &Roster, round: Round) {
-        self.rounds.closed.store(round.0, Ordering::SeqCst);
-        // Whoever looked before the store sends under one of these locks, and so before the message.
-        Share::all().for_each(|share| drop(self.holder_of(share)));
-        self.tell_all(roster, ToMember::Closing(round));
-        let has_closed =
-            |inbox: &crate::inbox::Inbox, node| inbox.closing.get(&node) >= Some(&round);
-        self.await_inbox(|inbox| roster.nodes().iter().all(|node| has_closed(inbox, node))).await;
+    /// Says that this member has reached `stage`, and waits until all have.
+    async fn meet(&self, roster: &Roster, round: Round, stage: Stage) {
+        self.tell_all(roster, ToMember::Reached(round, stage));
+        self.await_stage(roster, round, stage).await;
+    }
+
+    async fn await_stage(&self, roster: &Roster, round: Round, stage: Stage) {
+        let has_reached = |inbox: &Inbox, node| inbox.stages.get(&node) >= Some(&(round, stage));
+        self.await_inbox(|inbox| roster.nodes().iter().all(|node| has_reached(inbox, node))).await;
     }
 
     /// The cut is a task of its own, so that a new generation waits for it instead of cancelling it.
     async fn cut_log(self: &Arc<Self>, round: Round, covered: LogPosition) {
-        let cutting = self.rounds.cutting.clone().lock_owned().await;
+        let unfinished = self.rounds.unfinished.clone().read_owned().await;
         self.spawn(|instance| async move {
             instance.redo.durable(covered).await?;
+            instance.observe(|| Event::Cut { log: instance.me, end: covered });
             instance.redo.cut(covered).await?;
             instance.counters.checkpoints.add(1);
             instance.rounds.finished.set((round, covered));
-            drop(cutting);
+            drop(unfinished);
             Ok(())
         });
     }
@@ -341,14 +385,13 @@ impl Instance {
         round: Round,
         dead_logs: Vec<LogSpan>,
     ) -> Result<(), Error> {
-        let everyone = roster.members.len();
-        self.await_inbox(|it| it.written.values().filter(|&&it| it == round).count() == everyone)
-            .await;
+        self.await_stage(roster, round, Stage::Written).await;
         // Once the redo is gone, a disk that comes back without these writes must be recognised.
         self.group.raise_stamp().await?;
         // Before the cut, since a log that shares its ring with older ones frees nothing until then.
         for log in dead_logs {
             self.runtime.probe("pages: a dead log was retired");
+            self.observe(|| Event::Cut { log: log.member, end: log.end });
             self.persist(|| self.redo.retire(log.member)).await?;
         }
         self.tell_all(roster, ToMember::Cut(round));

@@ -22,6 +22,10 @@ pub enum Event {
     Changed { page: PageId, version: Version, position: LogPosition },
     /// A copy of the page went to a disk or a peer, when the member's log was durable to `durable`.
     Left { page: PageId, version: Version, durable: LogPosition },
-    /// A disk write of the page began or ended.
-    Writing { page: PageId, is_in_flight: bool },
+    /// A disk write of the page, on behalf of `owner`, began or ended.
+    Writing { page: PageId, owner: Member, is_in_flight: bool },
+    /// This version of the page is on every mirror, or else the page has been given up for lost.
+    Stored { page: PageId, version: Version },
+    /// The records of `log` that end at or before `end` are about to be discarded.
+    Cut { log: Member, end: LogPosition },
 }

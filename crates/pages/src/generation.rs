@@ -73,6 +73,7 @@ impl Instance {
             self.holder_of(share).adopt(self, roster.clone());
         }
         self.tickets.cancel_all();
+        self.reclaim_deposits(roster);
         self.tell_all(roster, ToMember::Begun);
         self.open_gate(roster);
     }
@@ -106,7 +107,7 @@ impl Instance {
             }
         }
         let log = {
-            let _no_cut_under_way = self.rounds.cutting.lock().await;
+            let _all_finished = self.rounds.unfinished.write().await;
             self.redo.span()
         };
         self.tell_all(roster, ToMember::Answered(log));

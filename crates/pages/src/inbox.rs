@@ -9,8 +9,9 @@ use conclave_types::{Epoch, HashMap, Member, NodeId, codec};
 use parking_lot::Mutex;
 
 use crate::Instance;
-use crate::checkpoint::{Progress, Round, Usage};
+use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::directory::Outbox;
+use crate::gather::Tally;
 use crate::message::{Envelope, Message, Post, Selection, ToDirectory, ToMember};
 use crate::roster::{NodeSet, Roster, Share};
 
@@ -40,8 +41,8 @@ pub(crate) struct Inbox {
     pub passes: BTreeMap<u32, Pass>,
     pub usage: BTreeMap<NodeId, Usage>,
     pub pace: (Round, Progress),
-    pub closing: BTreeMap<NodeId, Round>,
-    pub written: BTreeMap<NodeId, Round>,
+    pub tallies: BTreeMap<NodeId, Tally>,
+    pub stages: BTreeMap<NodeId, (Round, Stage)>,
     pub cut: Round,
 }
 
@@ -77,8 +78,8 @@ impl Inbox {
             ToMember::Scanned { pass } => self.pass(pass).scanned.insert(from),
             ToMember::Usage(usage) => drop(self.usage.insert(from, usage)),
             ToMember::Pace(round, progress) => self.pace = (round, progress),
-            ToMember::Closing(round) => drop(self.closing.insert(from, round)),
-            ToMember::Written(round) => drop(self.written.insert(from, round)),
+            ToMember::Tally(tally) => drop(self.tallies.insert(from, tally)),
+            ToMember::Reached(round, stage) => drop(self.stages.insert(from, (round, stage))),
             ToMember::Cut(round) => self.cut = round,
         }
     }
@@ -105,7 +106,7 @@ impl Instance {
                 return early.push((from, envelope.generation, bytes.to_vec()));
             }
         }
-        self.dispatch(from.node, envelope, image);
+        self.dispatch(from, envelope, image);
     }
 
     pub(crate) fn open_gate(self: &Arc<Self>, roster: &Roster) {
@@ -113,13 +114,14 @@ impl Instance {
         let due = early.extract_if(.., |(_, generation, _)| *generation <= roster.generation);
         for (from, _, bytes) in due.filter(|(from, ..)| roster.contains(*from)) {
             let (envelope, image) = decode(&bytes);
-            self.dispatch(from.node, envelope, image);
+            self.dispatch(from, envelope, image);
         }
         self.gate.generation.store(roster.generation.0, Ordering::Release);
     }
 
     /// The generation is compared under the lock of the part concerned, as each moves on by itself.
-    fn dispatch(self: &Arc<Self>, from: NodeId, envelope: Envelope, image: &[u8]) {
+    fn dispatch(self: &Arc<Self>, sender: Member, envelope: Envelope, image: &[u8]) {
+        let from = sender.node;
         let Envelope { generation, clock, message } = envelope;
         self.post.clock.advance(clock);
         match message {
@@ -141,6 +143,7 @@ impl Instance {
                 self.holder(page).handle(self, generation, page, message, image);
             }
             Message::ToBorrower(ticket, loan) => self.receive_loan(ticket, loan, image),
+            Message::ToDepositor(round, section) => self.end_deposit(sender, round, section),
             Message::ToMember(message) => self.inbox.update(|inbox| {
                 if inbox.generation == generation {
                     inbox.note(from, message);

@@ -10,7 +10,8 @@
 //! | `claim`, `borrow` | getting those that are not |
 //! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
 //! | `load`, `write`, `evict` | the disk |
-//! | `generation`, `recovery`, `scan`, `checkpoint` | changes of membership, and the logs |
+//! | `generation`, `recovery`, `scan` | changes of membership |
+//! | `checkpoint`, `gather` | bounding the logs |
 //!
 //! # Invariants
 //!
@@ -21,7 +22,7 @@
 //!    a write to the log, both of which it is refused.
 //! 2. **A version leaves its instance, for a peer or a disk, only once its redo is durable.** So the
 //!    logs hold, without gaps, every version that anyone else has seen, and no number is used twice.
-//! 3. **Only a page's owner writes it, once at a time, and stays its owner until the write has
+//! 3. **Only a page's owner has it written, once at a time, and stays its owner until the write has
 //!    ended.** A late write can therefore never land on a newer one. A dead owner's are fenced.
 //! 4. **A page without an owner is current on every mirror, or else is a suspect of its directory
 //!    share.** An owner drops a page only when it is clean, and passes on the duty to write it
@@ -35,8 +36,8 @@
 //! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //!
-//! Mutexes are taken in the order: gate; a directory share or a holder, never both; latches in rising
-//! order of page; anything else.
+//! Mutexes are taken in the order: gate; one directory share, one holder or the deposits; latches
+//! in rising order of page; anything else.
 
 mod borrow;
 mod cache;
@@ -49,6 +50,7 @@ mod entry;
 mod error;
 mod event;
 mod evict;
+mod gather;
 mod generation;
 mod holder;
 mod inbox;
@@ -141,6 +143,7 @@ struct Instance {
     /// Whether a generation's recovery has got far enough for every page to be served.
     is_open: Watched<bool>,
     rounds: checkpoint::Rounds,
+    deposits: Mutex<gather::Deposits>,
 }
 
 impl Pages {
@@ -187,6 +190,7 @@ impl Pages {
             inbox: Watched::default(),
             is_open: Watched::new(false),
             rounds: checkpoint::Rounds::default(),
+            deposits: Mutex::default(),
         });
         instance.start()?;
         tokio::select! {
@@ -231,6 +235,10 @@ impl Instance {
             instance.receive_findings(&bytes);
             std::future::ready(Vec::new())
         });
+        let instance = self.clone();
+        self.post
+            .mesh
+            .serve_calls(Channel::Checkpoint, move |from, it| instance.deposit(from, &it));
 
         let closer = CloseOnDrop(self.clone());
         self.spawn(|instance| async move {

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::holder::Loaded;
 use crate::page::{self, Apply, BLANK, Block, PageCopy, PageId, Version};
-use crate::{Error, Instance, entry};
+use crate::{Error, Event, Instance, entry};
 
 /// The most pages in one read.
 const READ_PAGES_MAX: u64 = 32;
@@ -158,6 +158,7 @@ impl Instance {
             let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
             let block = page::condemned_block(page, remains.version, &remains.body);
             self.file.write(offset_of(page), block.into(), Priority::Read).await?;
+            self.observe(|| Event::Stored { page, version: Version(u64::MAX) });
         }
         self.holder(page).finish_load(&self, page, Err(error));
         Ok(())

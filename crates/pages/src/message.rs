@@ -1,13 +1,14 @@
 //! What instances say to each other. All of it travels on one ordered channel, which the protocols
-//! rely on; only the redo found by recovery takes another.
+//! rely on; only bulk, for recovery and for checkpoints, takes others.
 
 use conclave_mesh::{Channel, Mesh};
 use conclave_redo::LogSpan;
 use conclave_types::{Epoch, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{Progress, Round, Usage};
+use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::clock::Clock;
+use crate::gather::{Section, Tally};
 use crate::page::{Age, Body, Mode, PageId, Version};
 use crate::roster::{Roster, Share};
 
@@ -26,6 +27,8 @@ pub(crate) enum Message {
     ToShare(Share, ToShare),
     /// The answer to a [`ToDirectory::Borrow`] with this ticket.
     ToBorrower(u64, Loan),
+    /// The pages that the receiver gave the sender for this section are on disk.
+    ToDepositor(Round, Section),
     ToMember(ToMember),
 }
 
@@ -124,18 +127,22 @@ pub(crate) enum ToMember {
     /// Asks, in a numbered pass over the logs, for the redo of these pages.
     Want(u32, Share, Selection),
     /// The sender wants no more in this pass.
-    Asked { pass: u32, needs_another: bool },
+    Asked {
+        pass: u32,
+        needs_another: bool,
+    },
     /// All that the sender found in its part of this pass has been delivered.
-    Scanned { pass: u32 },
+    Scanned {
+        pass: u32,
+    },
     /// To the coordinator, once the sender has rebuilt all its lost pages.
     Usage(Usage),
     /// From the coordinator: this round has begun, and this much of it should be done by now.
     Pace(Round, Progress),
-    /// The sender will send no more pages that were dirty before this round.
-    Closing(Round),
-    /// To the coordinator: the sender has no such pages left.
-    Written(Round),
-    /// From the coordinator: nobody has, so redo from before the round can go.
+    /// Where the sender's dirty pages were when the round began.
+    Tally(Tally),
+    Reached(Round, Stage),
+    /// From the coordinator: all have written, so redo from before the round can go.
     Cut(Round),
 }
 

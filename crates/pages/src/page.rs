@@ -97,9 +97,9 @@ impl<'a> Block<'a> {
     pub fn parse(page: PageId, block: &'a [u8]) -> Self {
         let (header, body) = block.split_at(HEADER_SIZE);
         let body: &Body = body.try_into().expect("a whole block");
-        let version = Version(u64::from_le_bytes(header[16..].try_into().expect("eight bytes")));
+        let (found, version) = label_of(block);
         let is_sound = header[4..8] == FORMAT.to_le_bytes()
-            && header[8..16] == page.0.to_le_bytes()
+            && found == page
             && header[..4] == crc32c::crc32c(&block[4..]).to_le_bytes();
         if is_sound {
             Self::Sound(version, body)
@@ -128,6 +128,12 @@ pub(crate) fn append_block(blocks: &mut Vec<u8>, page: PageId, version: Version,
     blocks.extend(page.0.to_le_bytes());
     blocks.extend(version.0.to_le_bytes());
     blocks.extend(body);
+}
+
+/// What a block says that it is.
+pub(crate) fn label_of(block: &[u8]) -> (PageId, Version) {
+    let number = |at: usize| u64::from_le_bytes(block[at..][..8].try_into().expect("eight bytes"));
+    (PageId(number(8)), Version(number(16)))
 }
 
 pub(crate) fn set_checksum(block: &mut [u8]) {

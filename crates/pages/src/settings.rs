@@ -36,6 +36,8 @@ pub struct Settings {
     pub write_batch_pages: usize,
     /// Such batches in flight, for a checkpoint and again for eviction.
     pub write_batches: usize,
+    /// Neighbouring pages that one member gathers from their owners, to write them together.
+    pub section_pages: u64,
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
     pub recovery_bytes: u64,
@@ -61,6 +63,7 @@ impl Default for Settings {
             checkpoint_tick: Duration::from_millis(25),
             write_batch_pages: 256,
             write_batches: 4,
+            section_pages: 256,
             recovery_bytes: 320 * MIB,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,

@@ -1,6 +1,6 @@
 //! Clusters with a page cache in the simulator, for the tests of this layer and those above it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +56,7 @@ impl Setup {
             checkpoint_tick: millis(&[10, 50]),
             write_batch_pages: *world.choose(&[1, 8, 256]),
             write_batches: *world.choose(&[1, 4]),
+            section_pages: *world.choose(&[4, 16, 256]),
             recovery_bytes: *world.choose(&[256, 16_384]) * KIB,
             scan_chunk_bytes: *world.choose(&[8 << 10, 128 << 10]),
             sweep_pages: *world.choose(&[1, 1024]),
@@ -126,12 +127,14 @@ pub fn watch_memory(pages: &Pages) -> impl Fn() -> bool + use<> {
     move || instance.strong_count() == 0
 }
 
-/// The crate's first three invariants, watched from outside.
+/// The crate's first five invariants, watched from outside.
 #[derive(Default)]
 struct Checker {
     newest: (Epoch, Vec<Member>),
     generations: HashMap<Member, Epoch>,
     pages: HashMap<PageId, PageState>,
+    /// The changes in each log that has not been cut beyond them.
+    logs: HashMap<Member, VecDeque<(LogPosition, PageId, Version)>>,
 }
 
 #[derive(Default)]
@@ -141,13 +144,26 @@ struct PageState {
     changes: BTreeMap<Member, Vec<(Version, LogPosition)>>,
     /// The newest version that has left an instance.
     published: Version,
-    writer: Option<Member>,
+    stored: Version,
+    /// Who is writing it, and for which owner.
+    writer: Option<(Member, Member)>,
 }
 
 impl Checker {
     /// An evicted instance may do as it likes with its own memory.
     fn is_evicted(&self, member: Member) -> bool {
         self.generations[&member] < self.newest.0 && !self.newest.1.contains(&member)
+    }
+
+    fn check_cut(&mut self, log: Member, end: LogPosition) {
+        let changes = self.logs.entry(log).or_default();
+        while let Some((_, page, version)) = changes.pop_front_if(|change| change.0 <= end) {
+            let stored = self.pages[&page].stored;
+            assert!(
+                stored >= version,
+                "the redo of page {page} is cut early: {stored} < {version}"
+            );
+        }
     }
 
     fn check(&mut self, member: Member, event: &Event) {
@@ -158,14 +174,19 @@ impl Checker {
                 return;
             }
             _ if self.is_evicted(member) => return,
+            Event::Cut { log, end } => return self.check_cut(log, end),
+            Event::Changed { page, version, position } => {
+                self.logs.entry(member).or_default().push_back((position, page, version));
+                page
+            }
             Event::Access { page, .. }
-            | Event::Changed { page, .. }
+            | Event::Stored { page, .. }
             | Event::Left { page, .. }
             | Event::Writing { page, .. } => page,
         };
         let mut state = self.pages.remove(&page).unwrap_or_default();
         state.access.retain(|&holder, _| !self.is_evicted(holder));
-        state.writer.take_if(|writer| self.is_evicted(*writer));
+        state.writer.take_if(|(writer, _)| self.is_evicted(*writer));
         state.check(member, page, event);
         self.pages.insert(page, state);
     }
@@ -174,7 +195,8 @@ impl Checker {
 impl PageState {
     fn check(&mut self, member: Member, page: PageId, event: &Event) {
         match *event {
-            Event::Adopted { .. } => {}
+            Event::Adopted { .. } | Event::Cut { .. } => {}
+            Event::Stored { version, .. } => self.stored = version,
             Event::Access { access: None, .. } => drop(self.access.remove(&member)),
             Event::Access { access: Some(mode), version, .. } => {
                 self.access.insert(member, mode);
@@ -190,7 +212,7 @@ impl PageState {
                     "{member} has page {page} stale: {version} < {published}"
                 );
                 assert!(
-                    mode == Mode::Shared || self.writer.is_none_or(|writer| writer == member),
+                    mode == Mode::Shared || self.writer.is_none_or(|(_, owner)| owner == member),
                     "page {page} changed owners while it was being written"
                 );
             }
@@ -212,9 +234,9 @@ impl PageState {
                 self.published = self.published.max(version);
             }
             Event::Writing { is_in_flight: false, .. } => self.writer = None,
-            Event::Writing { is_in_flight: true, .. } => {
+            Event::Writing { is_in_flight: true, owner, .. } => {
                 assert_eq!(
-                    self.writer.replace(member),
+                    self.writer.replace((member, owner)),
                     None,
                     "page {page} has two writes in flight"
                 );

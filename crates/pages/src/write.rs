@@ -14,21 +14,27 @@ use crate::load::offset_of;
 use crate::page::{self, Mode, PageId, Version};
 use crate::{Error, Event, Instance, Pages};
 
-/// The most pages in one write.
-const WRITE_PAGES_MAX: usize = 64;
+/// The most pages in one write. A disk lets redo go ahead only between writes.
+const WRITE_PAGES_MAX: usize = 32;
 
 /// Copies of pages, in order, whose frames are marked as being written.
 #[derive(Default)]
-struct Batch {
-    pages: Vec<(PageId, Version)>,
+pub(crate) struct Batch {
+    pub pages: Vec<(PageId, Version)>,
     blocks: Vec<u8>,
     logged_at: LogPosition,
 }
 
+impl Batch {
+    pub fn ids(&self) -> Vec<PageId> {
+        self.pages.iter().map(|&(page, _)| page).collect()
+    }
+}
+
 /// One write for each run of neighbouring pages.
-fn join_neighbours(pages: &[(PageId, Version)], mut blocks: Bytes) -> Vec<(u64, Bytes)> {
-    let runs = pages.chunk_by(|a, b| a.0.next() == b.0).flat_map(|run| run.chunks(WRITE_PAGES_MAX));
-    runs.map(|run| (offset_of(run[0].0), blocks.split_to(run.len() * BLOCK_SIZE))).collect()
+fn join_neighbours(pages: &[PageId], mut blocks: Bytes) -> Vec<(u64, Bytes)> {
+    let runs = pages.chunk_by(|a, b| a.next() == *b).flat_map(|run| run.chunks(WRITE_PAGES_MAX));
+    runs.map(|run| (offset_of(run[0]), blocks.split_to(run.len() * BLOCK_SIZE))).collect()
 }
 
 impl Instance {
@@ -40,37 +46,26 @@ impl Instance {
         priority: Priority,
     ) -> Result<(), Error> {
         pages.sort_unstable();
-        let Batch { pages, mut blocks, logged_at } = self.copy_dirty(&pages);
-        if pages.is_empty() {
-            return Ok(());
-        }
-        blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
-        if !self.runtime.planted(Bug::WriteBeforeRedo) {
-            self.redo.durable(logged_at).await?;
-        }
-        let durable = self.redo.durable_position();
-        for &(page, version) in &pages {
-            self.observe(|| Event::Left { page, version, durable });
-            self.observe(|| Event::Writing { page, is_in_flight: true });
-        }
-
-        let writes = join_neighbours(&pages, blocks.into());
-        self.counters.disk_writes.add(writes.len());
-        self.counters.pages_written.add(pages.len());
-        self.file.write_many(writes, priority).await?;
-
-        for (page, _) in pages {
-            self.observe(|| Event::Writing { page, is_in_flight: false });
-            self.cache.find(page).expect("a page stays while it is written").end_write();
-            self.holder(page).advance(self, page);
-        }
+        let batch = self.copy_dirty(pages.into_iter());
+        let pages = batch.ids();
+        let blocks = self.seal(batch).await?;
+        let observe = |is_in_flight| {
+            for &page in &pages {
+                self.observe(|| Event::Writing { page, owner: self.me, is_in_flight });
+            }
+        };
+        observe(true);
+        self.store(&pages, blocks, priority).await?;
+        observe(false);
+        self.end_writes(&pages);
         Ok(())
     }
 
-    fn copy_dirty(&self, pages: &[PageId]) -> Batch {
+    /// The first step of a write. [`Instance::end_writes`] must follow.
+    pub(crate) fn copy_dirty(&self, pages: impl Iterator<Item = PageId>) -> Batch {
         let mut batch = Batch::default();
-        batch.blocks.reserve(pages.len() * BLOCK_SIZE);
-        for &page in pages {
+        batch.blocks.reserve(pages.size_hint().0 * BLOCK_SIZE);
+        for page in pages {
             let Some(frame) = self.cache.find(page) else { continue };
             let mut contents = frame.contents.write();
             if frame.allows(page, Mode::Shared) && frame.begin_write(&mut contents) {
@@ -82,6 +77,45 @@ impl Instance {
         batch
     }
 
+    /// Returns the batch's blocks once they may leave.
+    pub(crate) async fn seal(&self, mut batch: Batch) -> Result<Vec<u8>, Error> {
+        batch.blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
+        if !self.runtime.planted(Bug::WriteBeforeRedo) {
+            self.redo.durable(batch.logged_at).await?;
+        }
+        let durable = self.redo.durable_position();
+        for (page, version) in batch.pages {
+            self.observe(|| Event::Left { page, version, durable });
+        }
+        Ok(batch.blocks)
+    }
+
+    /// Puts the blocks of `pages`, which are in order, on every mirror.
+    pub(crate) async fn store(
+        &self,
+        pages: &[PageId],
+        blocks: Vec<u8>,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        let blocks = Bytes::from(blocks);
+        let writes = join_neighbours(pages, blocks.clone());
+        self.counters.disk_writes.add(writes.len());
+        self.counters.pages_written.add(pages.len());
+        self.file.write_many(writes, priority).await?;
+        for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
+            self.observe(|| Event::Stored { page, version });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn end_writes(self: &Arc<Self>, pages: &[PageId]) {
+        for &page in pages {
+            self.cache.find(page).expect("a page stays while it is written").end_write();
+            self.holder(page).advance(self, page);
+        }
+        self.batch_written.notify_waiters();
+    }
+
     /// Starts a write that goes on whatever becomes of the caller, and then runs `afterwards`.
     pub(crate) fn spawn_write(
         self: &Arc<Self>,
@@ -91,7 +125,6 @@ impl Instance {
     ) {
         self.spawn(|instance| async move {
             instance.write_batch(pages, priority).await?;
-            instance.batch_written.notify_waiters();
             afterwards(&instance);
             Ok(())
         });
@@ -119,6 +152,7 @@ impl Instance {
         batches: &Arc<Semaphore>,
     ) {
         let frame = |page| self.cache.find(page);
+        pages.sort_unstable();
         loop {
             let written = self.batch_written.notified();
             pages.retain(|&page| frame(page).is_some_and(|frame| frame.is_behind(round)));

@@ -48,6 +48,8 @@ bugs! {
     CutLogEarly,
     /// A checkpoint overlooks dirty pages that move between instances during it.
     OverlookMovingPages,
+    /// Recovery goes ahead while copies from a dead owner are still on their way to the disk.
+    GatherPastCensus,
 
     // Trees.
 

@@ -121,6 +121,7 @@ fn pages_in_transit_survive_deaths_and_joins() {
     simulate(0..16, storm).assert_reached(&[
         "pages: a page arrived from an earlier generation",
         "pages: a request was repeated",
+        "pages: a section was gathered",
     ]);
 }
 
@@ -139,6 +140,11 @@ fn sending_or_writing_a_page_before_its_redo_is_caught() {
 #[test]
 fn sending_a_page_while_it_is_written_is_caught() {
     catch_bug(Bug::ShipWhileWriting, 0..100, no_faults);
+}
+
+#[test]
+fn a_late_write_for_a_dead_owner_is_caught() {
+    catch_bug(Bug::GatherPastCensus, 0..400, storm);
 }
 
 #[test]

@@ -1,0 +1,205 @@
+//! Writing a checkpoint's pages in long runs, although neighbouring pages have different owners.
+//!
+//! Under even traffic nearly every page is dirty by the time of a round, but each member owns only
+//! scattered ones, and a device takes scattered blocks several times more slowly than runs. So for
+//! each section of the file that is densely dirty, one member gathers copies from all owners, writes
+//! them together, and tells the owners. To an owner this is a write like any other, which keeps the
+//! page from leaving until it has ended. Two rules make sure that it has, whoever dies:
+//!
+//! - An owner gives up on a gatherer only once that has been fenced, and the pages are dirty again.
+//! - A gatherer answers no census until its writes have ended, so no page of a dead owner is
+//!   recovered while an older copy is on its way to the disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_mesh::Channel;
+use conclave_runtime::Bug;
+use conclave_storage::Priority;
+use conclave_types::{BLOCK_SIZE, Epoch, HashMap, Member, NodeId, codec, number_type};
+use futures::future::join_all;
+use tokio::sync::Semaphore;
+
+use crate::checkpoint::{Progress, Round};
+use crate::message::{Message, ToMember};
+use crate::page::{self, PageId};
+use crate::roster::Roster;
+use crate::{Error, Event, Instance, Settings};
+
+number_type! {
+    /// A run of [`Settings::section_pages`] pages.
+    Section(u64)
+}
+
+/// How many of a section's pages a member has to write.
+pub(crate) type Tally = Vec<(Section, u64)>;
+
+/// The sections that a round gathers, and who gathers each. Every member works out the same.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Plan(BTreeMap<Section, NodeId>);
+
+impl Plan {
+    fn new(tallies: &BTreeMap<NodeId, Tally>, section_pages: u64) -> Self {
+        let mut sections: BTreeMap<Section, (u64, (u64, NodeId))> = BTreeMap::new();
+        for (&node, tally) in tallies {
+            for &(section, count) in tally {
+                let (total, largest) = sections.entry(section).or_default();
+                *total += count;
+                *largest = (count, node).max(*largest);
+            }
+        }
+        // A sparse section has no runs to make, and a section with one owner has them already.
+        let gains =
+            |total: u64, largest: u64| 3 * total >= section_pages && 8 * largest < 7 * total;
+        let chosen =
+            sections.into_iter().filter(|&(_, (total, (largest, _)))| gains(total, largest));
+        Self(chosen.map(|(section, (_, (_, node)))| (section, node)).collect())
+    }
+
+    pub fn covers(&self, page: PageId, settings: &Settings) -> bool {
+        self.0.contains_key(&Section(page.0 / settings.section_pages))
+    }
+}
+
+/// The pages whose copies are with gatherers.
+#[derive(Default)]
+pub(crate) struct Deposits {
+    generation: Epoch,
+    open: HashMap<(Member, Round, Section), Vec<PageId>>,
+}
+
+/// The gatherer's side.
+impl Instance {
+    pub(crate) async fn plan_round(&self, roster: &Roster, round: Round) -> Plan {
+        let section_pages = self.settings.section_pages;
+        let mut counts: HashMap<Section, u64> = HashMap::default();
+        for page in self.pages_behind(round).await {
+            *counts.entry(Section(page.0 / section_pages)).or_default() += 1;
+        }
+        // Leaving out the stray pages keeps the tally small when the data far outgrows the caches.
+        let tally = counts.into_iter().filter(|&(_, count)| 64 * count >= section_pages).collect();
+        self.tell_all(roster, ToMember::Tally(tally));
+        self.await_inbox(|inbox| inbox.tallies.len() == roster.members.len()).await;
+        Plan::new(&self.inbox.update(|inbox| std::mem::take(&mut inbox.tallies)), section_pages)
+    }
+
+    /// Gathers this member's sections at the round's pace.
+    pub(crate) async fn gather_all(
+        self: &Arc<Self>,
+        roster: &Arc<Roster>,
+        round: Round,
+        plan: &Plan,
+    ) {
+        let mine: Vec<_> = plan.0.iter().filter(|&(_, &node)| node == self.me.node).collect();
+        let limit = self.settings.write_batches;
+        let batches = Arc::new(Semaphore::new(limit));
+        for (index, &(&section, _)) in mine.iter().enumerate() {
+            self.await_progress(Progress::of(index as f64 / mine.len() as f64)).await;
+            let permit = batches.clone().acquire_owned().await;
+            let unfinished = self.rounds.unfinished.clone().read_owned().await;
+            let unfinished = (!self.runtime.planted(Bug::GatherPastCensus)).then_some(unfinished);
+            let roster = roster.clone();
+            self.spawn(|instance| async move {
+                instance.gather(&roster, round, section).await?;
+                drop((permit, unfinished));
+                Ok(())
+            });
+        }
+        drop(batches.acquire_many(limit as u32).await);
+    }
+
+    async fn gather(&self, roster: &Roster, round: Round, section: Section) -> Result<(), Error> {
+        self.runtime.probe("pages: a section was gathered");
+        let request = codec::encode(&(roster.generation, round, section));
+        let call = |&owner| self.post.mesh.call(owner, Channel::Checkpoint, &request);
+        let replies = join_all(roster.members.iter().map(call)).await;
+        let deposits: Vec<(Member, Bytes)> = (roster.members.iter().copied().zip(replies))
+            .filter_map(|(owner, reply)| Some((owner, reply.ok().filter(|it| !it.is_empty())?)))
+            .collect();
+
+        let mut blocks = Vec::new();
+        for (owner, deposit) in &deposits {
+            blocks.extend(deposit.chunks(BLOCK_SIZE).map(|it| (page::label_of(it).0, *owner, it)));
+        }
+        blocks.sort_unstable_by_key(|&(page, ..)| page);
+        assert!(
+            blocks.is_sorted_by(|a, b| a.0 < b.0),
+            "a page of section {section} has two owners"
+        );
+        if self.runtime.buggify("pages: dawdle with gathered pages") {
+            self.runtime.sleep(8 * self.settings.patience).await;
+        }
+        let observe = |is_in_flight| {
+            for &(page, owner, _) in &blocks {
+                self.observe(|| Event::Writing { page, owner, is_in_flight });
+            }
+        };
+        let pages: Vec<PageId> = blocks.iter().map(|&(page, ..)| page).collect();
+        let joined = blocks.iter().map(|&(.., block)| block).collect::<Vec<_>>().concat();
+        observe(true);
+        self.store(&pages, joined, Priority::Background).await?;
+        observe(false);
+
+        for &(owner, _) in &deposits {
+            self.post.send_to(roster.generation, owner, Message::ToDepositor(round, section), None);
+        }
+        Ok(())
+    }
+}
+
+/// The owner's side.
+impl Instance {
+    /// Answers a gatherer with the blocks of the section's pages that are dirty here.
+    pub(crate) fn deposit(
+        self: &Arc<Self>,
+        gatherer: Member,
+        request: &[u8],
+    ) -> impl Future<Output = Vec<u8>> + use<> {
+        let (generation, round, section): (Epoch, Round, Section) =
+            codec::decode(request).expect("members speak one version of the protocol");
+        let size = self.settings.section_pages;
+        let mut deposits = self.deposits.lock();
+        let pages = (section.0 * size..section.next().0 * size).map(PageId);
+        let batch = self.copy_dirty(pages.filter(|_| generation == deposits.generation));
+        if !batch.pages.is_empty() {
+            deposits.open.insert((gatherer, round, section), batch.ids());
+        }
+        let instance = self.clone();
+        // It fails only on eviction, and then the reply goes nowhere.
+        async move { instance.seal(batch).await.unwrap_or_default() }
+    }
+
+    pub(crate) fn end_deposit(self: &Arc<Self>, gatherer: Member, round: Round, section: Section) {
+        let pages = self.deposits.lock().open.remove(&(gatherer, round, section));
+        self.end_writes(&pages.expect("a gatherer reports once on each deposit"));
+    }
+
+    /// Takes back the duty to write what was with members that have been fenced.
+    pub(crate) fn reclaim_deposits(self: &Arc<Self>, roster: &Roster) {
+        let mut deposits = self.deposits.lock();
+        deposits.generation = roster.generation;
+        let lost = deposits.open.extract_if(|&(gatherer, ..), _| !roster.contains(gatherer));
+        let pages: Vec<PageId> = lost.flat_map(|(_, pages)| pages).collect();
+        drop(deposits);
+        for &page in &pages {
+            self.runtime.probe("pages: a gatherer died");
+            let frame = self.cache.find(page).expect("a page stays while it is written");
+            let _latch = frame.contents.write();
+            frame.mark_dirty(Round::BEFORE_ALL);
+        }
+        self.end_writes(&pages);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_dense_sections_with_several_owners_are_gathered() {
+        let tally = |counts: [u64; 3]| (0..).map(Section).zip(counts).collect();
+        let tallies = [(NodeId(1), tally([20, 240, 100])), (NodeId(2), tally([20, 10, 120]))];
+        assert_eq!(Plan::new(&tallies.into(), 256), Plan([(Section(2), NodeId(2))].into()));
+    }
+}
