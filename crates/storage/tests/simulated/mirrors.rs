@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use conclave_cluster::DiskState;
+use conclave_cluster::{Change, DiskState};
 use conclave_disk::Event;
-use conclave_simulator::{DeviceFailure, World, simulate};
+use conclave_simulator::{DeviceFailure, LinkQuality, Probe, World, simulate};
 use conclave_storage::Options;
 use conclave_types::DiskId;
 use futures::future::join_all;
@@ -66,11 +66,79 @@ fn all_readers_agree_after_a_writer_dies_between_its_mirror_writes() {
             world.sleep(Duration::from_millis(10)).await;
         }
         assert!(file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().agree());
-        let map = map_of(&cluster.group(1).await, "file").await.unwrap();
-        cluster.disk(map.extents().next().unwrap()[0].disk.0).kill();
+        cluster.disk(first_mirrors(&cluster).await[0]).kill();
         assert_eq!(read_block(&other, 0).await, seen);
     });
     coverage.assert_reached(&["storage: a dead writer's mirrors were made equal"]);
+}
+
+/// The disks of the file's first extent, the one that is read first.
+async fn first_mirrors(cluster: &Cluster) -> [u16; 2] {
+    let map = map_of(&cluster.group(1).await, "file").await.unwrap();
+    let mirrors = map.extents().next().unwrap();
+    [mirrors[0].disk.0, mirrors[1].disk.0]
+}
+
+#[test]
+fn what_a_reader_has_seen_of_an_unfinished_write_survives_the_disk_it_read() {
+    simulate(0..4, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::plain()).await;
+        let [read_disk, _] = first_mirrors(&cluster).await;
+        let (writer, doomed) = (cluster.next_life(3).await, cluster.file(3, "file").await);
+        world.observe(|origin, probe: &Probe| {
+            if probe.0 == "storage: step one copy written" && &*origin.process.name() == "node3" {
+                origin.process.cut_power();
+            }
+        });
+        assert_eq!(writer.run(async move { write_block(&doomed, 0, 2).await }).await, None);
+        let seen = read_block(&file, 0).await;
+        cluster.disk(read_disk).kill();
+        assert!(read_block(&file, 0).await >= seen);
+    });
+}
+
+#[test]
+fn no_write_skips_a_disk_that_some_member_may_still_read() {
+    simulate(0..16, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let disk = DiskId(first_mirrors(&cluster).await[0]);
+        let (laggard, its_file) = (cluster.next_life(3).await, cluster.file(3, "file").await);
+        cluster.node(3).pause();
+        let membership = cluster.next_life(1).await.membership;
+        let boot = membership.view().disks[&disk].boot;
+        membership.propose(Change::DiskFailed { disk, boot }).await.unwrap();
+
+        let patience = Duration::from_millis(500);
+        let written = world.runtime().timeout(patience, write_block(&file, 0, 2)).await;
+        let least = if written.is_ok() { 2 } else { 1 };
+        let read = laggard.runtime.spawn_owned(async move { read_block(&its_file, 0).await });
+        cluster.node(3).resume();
+        assert!(read.await.unwrap() >= least, "a stale copy was read");
+    });
+}
+
+#[test]
+fn a_resync_waits_for_a_slow_write_that_has_skipped_the_disk() {
+    simulate(0..4, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let ([away, present], its_file) =
+            (first_mirrors(&cluster).await, cluster.file(3, "file").await);
+        world.sleep(Duration::from_secs(12)).await;
+        cluster.disk(away).kill();
+        until_state(&cluster, away, DiskState::Offline, PATIENCE).await;
+        world.sleep(Duration::from_millis(300)).await;
+
+        let delay = Duration::from_millis(800)..Duration::from_millis(900);
+        world.set_link_quality(
+            &cluster.node(3),
+            &cluster.disk(present),
+            LinkQuality { delay, loss: 0.0 },
+        );
+        cluster.disk(away).restart();
+        write_block(&its_file, 0, 2).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().agree());
+    });
 }
 
 #[test]
