@@ -46,6 +46,7 @@ impl fmt::Display for Problem {
 /// The mirrors of database files are left to their owners, who know which blocks matter, when they
 /// are at rest, and which copy is right.
 pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, Error> {
+    let view = node.disks.catch_up().await?;
     let mut problems: Vec<Problem> = node.ask_control(ControlRequest::Check { repair }).await?;
     let files: Vec<Arc<FileMap>> = node.ask_control(ControlRequest::List).await?;
     for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
@@ -64,7 +65,6 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
             problems.push(Problem { description, repaired: repair });
         }
     }
-    let view = node.disks.view()?;
     let away = view.disks.iter().filter(|(_, disk)| disk.state != DiskState::Online);
     Ok(CheckReport {
         files: files.len() as u64,

@@ -54,8 +54,7 @@ impl Service {
     /// Waits for the takeover, and until `asker` is among those whom the control node tells of
     /// changes: it must not give a map to a member that it would not ask to drop it.
     async fn control_for(&self, asker: Member) -> Result<Arc<Control>, Error> {
-        let epoch = self.node.membership.view().epoch;
-        let view = self.node.disks.view_when(|view| view.epoch >= epoch).await?;
+        let view = self.node.disks.catch_up().await?;
         // Either the mesh is one view ahead, or the asker has been evicted since it asked.
         let settled = |later: &View| later.contains(asker) || later.epoch > view.epoch;
         if !self.node.disks.view_when(settled).await?.contains(asker) {

@@ -195,6 +195,9 @@ impl File {
 
     /// Makes several writes to a database file, each an offset and its data, as [`File::write`] does
     /// one. It costs each disk one flush instead of one for each write.
+    ///
+    /// If the writer dies first, copies may agree on data that is not durable. So whoever tidies up
+    /// must write these blocks again, whatever [`Copies::agree`] says.
     pub async fn write_many(
         &self,
         writes: Vec<(u64, Bytes)>,
@@ -207,7 +210,7 @@ impl File {
                 .iter()
                 .try_for_each(|(offset, data)| file.require_blocks(*offset, data.len()))?;
             let Some((offset, data)) =
-                writes.iter().max_by_key(|(offset, data)| offset + data.len() as u64)
+                writes.iter().max_by_key(|(offset, data)| offset.saturating_add(data.len() as u64))
             else {
                 return Ok(());
             };

@@ -120,6 +120,8 @@ impl Disks {
         spans: &[Span],
         priority: Priority,
     ) -> Result<Vec<Copies>, Error> {
+        // A caller who has seen a disk come online expects its copy too.
+        self.catch_up().await?;
         'again: loop {
             let routes = self.routes()?;
             let send = |span: &Span| -> Few<_> {

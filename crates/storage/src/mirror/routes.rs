@@ -190,6 +190,12 @@ impl Disks {
         Ok(self.routes()?.view.clone())
     }
 
+    /// Waits until I/O goes by the view that the cluster service has now, or by a later one.
+    pub async fn catch_up(&self) -> Result<Arc<View>, Error> {
+        let epoch = self.membership.view().epoch;
+        self.view_when(|view| view.epoch >= epoch).await
+    }
+
     pub async fn view_when(&self, condition: impl Fn(&View) -> bool) -> Result<Arc<View>, Error> {
         Ok(self.routes_when(|routes| condition(&routes.view)).await?.view.clone())
     }

@@ -1,11 +1,12 @@
 //! Random faults on nodes and disks, while every node writes, reads and changes files.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::DiskState;
 use conclave_simulator::{Mayhem, World, simulate};
-use conclave_storage::{Error, Options};
+use conclave_storage::{Error, Kind, Options};
 use parking_lot::Mutex;
 
 use crate::*;
@@ -98,15 +99,22 @@ async fn swap_a_disk(world: &World, cluster: &Cluster) {
 
 async fn share(life: Life, index: usize, histories: Histories) -> Result<(), Error> {
     let Life { runtime, membership, layers: group, .. } = life;
-    let file = group.open_file(SHARED[index].0).await?;
+    let (file, node) = (group.open_file(SHARED[index].0).await?, membership.me().node);
     let history = |block: u64| histories.lock()[index][block as usize];
     loop {
-        let block =
-            runtime.random_in(0..BLOCKS / NODES) * NODES + u64::from(membership.me().node.0) - 1;
-        let value = history(block).sent + 1;
-        histories.lock()[index][block as usize].sent = value;
-        file.write(block * BLOCK, block_of(value), Priority::Redo).await?;
-        histories.lock()[index][block as usize].acknowledged = value;
+        let own = |_| runtime.random_in(0..BLOCKS / NODES) * NODES + u64::from(node.0) - 1;
+        let many = file.kind() == Kind::Database && runtime.random_in(0..4) == 0;
+        let blocks = BTreeSet::from_iter((0..if many { 6 } else { 1 }).map(own));
+        let update = |change: fn(&mut History)| {
+            blocks.iter().for_each(|block| change(&mut histories.lock()[index][*block as usize]));
+        };
+        update(|history| history.sent += 1);
+        let write = |block: &u64| (block * BLOCK, block_of(history(*block).sent));
+        match &Vec::from_iter(blocks.iter().map(write))[..] {
+            [(offset, data)] => file.write(*offset, data.clone(), Priority::Redo).await?,
+            writes => file.write_many(writes.to_vec(), Priority::Background).await?,
+        }
+        update(|history| history.acknowledged = history.sent);
 
         let block = runtime.random_in(0..BLOCKS);
         let least = history(block).acknowledged;

@@ -182,7 +182,7 @@ fn a_disk_whose_device_fails_is_given_up_and_taken_back() {
 
 #[test]
 fn a_disk_that_merely_restarted_is_compared_only_where_it_was_written() {
-    let coverage = simulate(0..8, |world| async move {
+    let coverage = simulate((0..8).chain([50, 88]), |world| async move {
         let (cluster, file) = cluster_with_file(&world, Options::database()).await;
         // A member's death is no reason for a full comparison once a stamp has followed it.
         cluster.node(3).restart();
