@@ -26,6 +26,9 @@ bugs! {
     NoHeartbeatLane,
     /// A disk takes five seconds over each heartbeat. The cluster must tolerate this one.
     LateHeartbeats,
+    /// A disk takes a tenth of a second over each background write of one block, so that a test can
+    /// build deep queues on a fast device. The cluster must tolerate this one too.
+    SlowDevice,
     /// A member answers "am I still a member" from its own memory.
     ConfirmWithoutAsking,
 

@@ -336,8 +336,14 @@ impl Testbed {
         self.partition(&[process], &[self.instances(), self.disks()].concat());
     }
 
+    /// Whatever `from` sends reaches `to` at least `delay` late.
+    pub fn delay(&self, from: Process, to: Process, delay: Duration) {
+        self.network().delays.update(|delays| delays.insert((from, to), delay));
+    }
+
     /// Mends every link.
     pub fn heal(&self) {
+        self.network().delays.set(BTreeMap::new());
         self.network().change_cuts(|cuts| cuts.clear());
     }
 

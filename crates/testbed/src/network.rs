@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use conclave_runtime::Watched;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use tokio::task::JoinHandle;
 use crate::Process;
 
 const CHUNK_BYTES: usize = 32 << 10;
+const CHUNKS_IN_FLIGHT: usize = 256;
 
 /// One port of `callee`, as `caller` sees it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,10 +33,14 @@ pub(crate) struct Route {
 /// The (sender, receiver) pairs between which nothing passes.
 type Cuts = Watched<BTreeSet<(Process, Process)>>;
 
+/// For how long what a sender sends to a receiver is held up.
+type Delays = Watched<BTreeMap<(Process, Process), Duration>>;
+
 pub(crate) struct Network {
     executor: tokio::runtime::Runtime,
     routes: Vec<Route>,
     cuts: Cuts,
+    pub delays: Delays,
     listening: Mutex<Listening>,
 }
 
@@ -48,7 +54,8 @@ impl Network {
     pub fn new(routes: Vec<Route>) -> Self {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let executor = builder.worker_threads(4).enable_all().build().expect("an executor");
-        Self { executor, routes, cuts: Cuts::default(), listening: Mutex::default() }
+        let (cuts, delays, listening) = Default::default();
+        Self { executor, routes, cuts, delays, listening }
     }
 
     /// Unlike dropping, this is allowed inside another executor.
@@ -84,12 +91,13 @@ impl Network {
     fn listen(&self, route: Route) -> JoinHandle<()> {
         let listener = std::net::TcpListener::bind(route.relay).expect("a relay's port is free");
         listener.set_nonblocking(true).expect("a socket can be made non-blocking");
-        let (cuts, executor) = (self.cuts.clone(), self.executor.handle().clone());
+        let (cuts, delays) = (self.cuts.clone(), self.delays.clone());
+        let executor = self.executor.handle().clone();
         self.executor.spawn(async move {
             let listener = TcpListener::from_std(listener).expect("a listener can be watched");
             loop {
                 if let Ok((caller, _)) = listener.accept().await {
-                    executor.spawn(relay(route, caller, cuts.clone()));
+                    executor.spawn(relay(route, caller, cuts.clone(), delays.clone()));
                 }
             }
         })
@@ -102,7 +110,7 @@ impl Route {
     }
 }
 
-async fn relay(route: Route, caller: TcpStream, cuts: Cuts) -> std::io::Result<()> {
+async fn relay(route: Route, caller: TcpStream, cuts: Cuts, delays: Delays) -> std::io::Result<()> {
     // A connection cannot be made unless packets pass both ways.
     cuts.wait_for(|cuts| (!route.is_cut(cuts)).then_some(())).await;
     let callee = TcpStream::connect(route.target).await?;
@@ -111,8 +119,8 @@ async fn relay(route: Route, caller: TcpStream, cuts: Cuts) -> std::io::Result<(
     let ((from_caller, to_caller), (from_callee, to_callee)) =
         (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(from_caller, to_callee, (route.caller, route.callee), &cuts),
-        pump(from_callee, to_caller, (route.callee, route.caller), &cuts),
+        pump(from_caller, to_callee, (route.caller, route.callee), &cuts, &delays),
+        pump(from_callee, to_caller, (route.callee, route.caller), &cuts, &delays),
     );
     Ok(())
 }
@@ -122,14 +130,35 @@ async fn pump(
     mut to: OwnedWriteHalf,
     link: (Process, Process),
     cuts: &Cuts,
+    delays: &Delays,
 ) {
-    let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-    loop {
-        chunk.clear();
-        let length = from.read_buf(&mut chunk).await.unwrap_or(0);
-        cuts.wait_for(|cuts| (!cuts.contains(&link)).then_some(())).await;
-        if length == 0 || to.write_all(&chunk).await.is_err() {
-            return;
+    // Reading goes on while a chunk is held up, so that delays do not add up.
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(CHUNKS_IN_FLIGHT);
+    let receive = async {
+        let mut buffer = vec![0; CHUNK_BYTES];
+        loop {
+            let length = from.read(&mut buffer).await.unwrap_or(0);
+            let delay = delays.read(|delays| delays.get(&link).copied());
+            let due = delay.map(|delay| tokio::time::Instant::now() + delay);
+            if sender.send((due, buffer[..length].to_vec())).await.is_err() || length == 0 {
+                return;
+            }
         }
+    };
+    let deliver = async move {
+        while let Some((due, chunk)) = receiver.recv().await {
+            if let Some(due) = due {
+                tokio::time::sleep_until(due).await;
+            }
+            cuts.wait_for(|cuts| (!cuts.contains(&link)).then_some(())).await;
+            if chunk.is_empty() || to.write_all(&chunk).await.is_err() {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = async { receive.await; std::future::pending().await } => {}
+        () = deliver => {}
     }
 }

@@ -97,7 +97,7 @@ impl Agent {
         }
     }
 
-    async fn ask_disk(&self, client: &ControlClient, beat: bool) -> Result<(), Error> {
+    async fn ask_disk(self: &Arc<Self>, client: &ControlClient, beat: bool) -> Result<(), Error> {
         let asked = self.runtime.now();
         let report = beat.then(|| self.know(|knowledge| knowledge.report())).flatten();
         let (header, slots) = match report {
@@ -108,13 +108,23 @@ impl Agent {
             None => (client.header().await?, None),
         };
         let exchange = Exchange { asked, ended: self.runtime.now() };
-        // The record comes first, so that nothing this disk shows is judged by an older one.
-        self.catch_up(client, &header).await?;
+        if !self.know(|knowledge| knowledge.has_met(&header)) {
+            // A disk counts as heard out only once its record has been read.
+            self.catch_up(client, &header).await?;
+        } else if self.is_behind(&header) {
+            // If answers are late, waiting for a second one would make the next beat twice as late.
+            let (agent, client, header) = (self.clone(), client.clone(), header.clone());
+            self.runtime.spawn(async move { drop(agent.catch_up(&client, &header).await) });
+        }
         self.know(|knowledge| {
             knowledge.disk_answered(&header, exchange);
             slots.inspect(|slots| knowledge.read_slots(header.disk, slots, asked));
         });
         Ok(())
+    }
+
+    fn is_behind(&self, header: &Header) -> bool {
+        header.epoch > self.record.read(|record| record.as_ref().map(|record| record.epoch()))
     }
 
     /// Reads the disk's record if it is newer than any known here.
@@ -123,7 +133,7 @@ impl Agent {
         client: &ControlClient,
         header: &Header,
     ) -> Result<(), Error> {
-        if header.epoch > self.record.read(|record| record.as_ref().map(|it| it.epoch())) {
+        if self.is_behind(header) {
             client.survey().await?.record.inspect(|record| self.learn(&record.payload));
         }
         Ok(())

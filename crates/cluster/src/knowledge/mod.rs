@@ -131,6 +131,12 @@ impl Knowledge {
         self.review_epoch();
     }
 
+    /// Whether this boot of the disk has answered before.
+    pub fn has_met(&self, header: &Header) -> bool {
+        let shown = self.disks.get(&header.disk).and_then(|watch| watch.shown);
+        shown.is_some_and(|shown| shown.boot == header.boot)
+    }
+
     /// Takes the answer to a heartbeat or a poll. Those go to a disk one at a time, so only they
     /// can tell which of two boots is the later.
     pub fn disk_answered(&mut self, header: &Header, exchange: Exchange) {

@@ -312,6 +312,22 @@ fn one_node_whose_heartbeats_are_five_seconds_late_is_not_evicted() {
 }
 
 #[test]
+fn a_node_whose_heartbeats_are_late_outlasts_the_eviction_of_another() {
+    simulate(SEEDS, |world| async move {
+        let cluster = start(&world, Shape::new(3, 3)).await;
+        let epoch = settle_in(&cluster).await;
+        for disk in cluster.disks() {
+            let late = LinkQuality { delay: seconds(5)..millis(5001), loss: 0.0 };
+            world.set_link_quality(&cluster.node(1), &disk, late);
+        }
+        world.sleep(world.random_duration(seconds(5)..seconds(10))).await;
+        cluster.node(3).kill();
+        world.sleep(seconds(30)).await;
+        assert_eq!(evictions_after(&cluster, epoch), [(3, Reason::Died)]);
+    });
+}
+
+#[test]
 fn while_all_vote_disks_stall_nobody_is_evicted() {
     simulate(SEEDS, |world| async move {
         let cluster = start_eight(&world).await;

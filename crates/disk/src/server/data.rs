@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_runtime::{Device, Durability, Runtime, Watched};
+use conclave_runtime::{Bug, Device, Durability, Runtime, Watched};
 use conclave_transport::{Connection, FrameReader, Outbox};
 use conclave_types::BLOCK_SIZE;
 use tokio::sync::Semaphore;
@@ -178,6 +178,11 @@ impl Session {
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let _in_flight = self.ticket.enter(Access::Write { bytes: length })?;
+        if self.lane.runtime.planted(Bug::SlowDevice)
+            && (self.ticket.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
+        {
+            self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;
+        }
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         self.observe_write(offset, length, Some(data));
