@@ -32,14 +32,17 @@ fn main() -> Result<(), Box<dyn Error>> {
         let config = Config { credentials, nodes: BTreeMap::new(), disks, settings };
         let member = conclave_cluster::format(&runtime, &config).await?;
         for callers in [1, 16, 128, 1024] {
+            let used = processor_time()?;
             let calls =
                 (0..callers).map(|_| runtime.spawn_owned(call(runtime.clone(), member.clone())));
             let mut waits = try_join_all(calls).await?.concat();
             waits.sort();
             let [median, tail] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
             let rate = waits.len() as u64 / LENGTH.as_secs();
+            let cost = (processor_time()? - used) / waits.len() as u32;
             println!(
-                "{callers:>5} callers: {rate:>8} a second, median {median:.0?}, p99 {tail:.0?}"
+                "{callers:>5} callers: {rate:>8} a second, median {median:.0?}, p99 {tail:.0?}, \
+                 {cost:.1?} of processor time each, disks included"
             );
         }
         Ok(())
@@ -55,4 +58,13 @@ async fn call(runtime: Runtime, member: Membership) -> Vec<Duration> {
         waits.push(runtime.now() - began);
     }
     waits
+}
+
+fn processor_time() -> Result<Duration, Box<dyn Error>> {
+    let mut nanos = 0;
+    for thread in std::fs::read_dir("/proc/self/task")? {
+        let figures = std::fs::read_to_string(thread?.path().join("schedstat"))?;
+        nanos += figures.split(' ').next().unwrap_or_default().parse::<u64>()?;
+    }
+    Ok(Duration::from_nanos(nanos))
 }

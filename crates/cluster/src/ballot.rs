@@ -8,7 +8,7 @@ use bytes::Bytes;
 use conclave_disk::{Ballot, BootId, Register, Stamp};
 use conclave_types::DiskId;
 
-use crate::evidence::{Condition, DiskEvidence};
+use crate::evidence::{Condition, DiskEvidence, Shown};
 use crate::record::Record;
 use crate::{Settings, View};
 
@@ -30,11 +30,27 @@ impl Electorate {
     /// every vote disk that answers and is not visibly rolled back has to grant the ballot, and
     /// every disk is first given its time to show a later record. One that forgot a vote is thus
     /// outweighed by any other that remembers it.
+    ///
+    /// A disk whose device hangs or fails answers heartbeats but cannot vote, so it is treated as
+    /// unreachable if the others will do.
     pub fn choose(view: &View, evidence: &DiskEvidence, settings: &Settings) -> Option<Self> {
+        let is_well =
+            |shown: Shown| !shown.device_failed && shown.stalled_for < settings.disk_timeout;
+        Self::choose_among(view, evidence, settings, is_well)
+            .or_else(|| Self::choose_among(view, evidence, settings, |_| true))
+    }
+
+    fn choose_among(
+        view: &View,
+        evidence: &DiskEvidence,
+        settings: &Settings,
+        is_eligible: impl Fn(Shown) -> bool,
+    ) -> Option<Self> {
         let needed = view.vote_majority();
         let condition = |id: DiskId| evidence.condition(id, &view.disks[&id]);
-        let unchanged = view.vote_disks().filter(|&id| condition(id) == Some(Condition::Unchanged));
-        if unchanged.count() >= needed {
+        let eligible =
+            || view.vote_disks().filter(|&id| evidence.present(id).is_some_and(&is_eligible));
+        if eligible().filter(|&id| condition(id) == Some(Condition::Unchanged)).count() >= needed {
             let voters = view.vote_disks().map(|id| (id, view.disks[&id].boot)).collect();
             return Some(Self { voters, needed });
         }
@@ -42,7 +58,7 @@ impl Electorate {
         if worth_hearing.any(|(&id, _)| evidence.is_awaited(id, settings)) {
             return None;
         }
-        let sound = view.vote_disks().filter(|&id| condition(id) != Some(Condition::RolledBack));
+        let sound = eligible().filter(|&id| condition(id) != Some(Condition::RolledBack));
         let voters: Vec<_> =
             sound.filter_map(|id| Some((id, evidence.present(id)?.boot))).collect();
         (voters.len() >= needed).then_some(Self { needed: voters.len(), voters })

@@ -16,6 +16,9 @@ use crate::{Timing, View};
 
 const FORMAT_VERSION: u8 = 1;
 
+/// Keeps the record of a cluster with very many disks within what a disk will store.
+const HISTORY_EVENTS: usize = 1024;
+
 /// The node that formats the disks. It is a member only until that is done, and has no address.
 pub const FORMATTER: NodeId = NodeId(0);
 
@@ -126,7 +129,11 @@ impl Record {
             events: Vec::new(),
             timing: Timing::default(),
         });
-        next.history.drain(..next.history.len().saturating_sub(HISTORY_LENGTH));
+        let events =
+            |history: &[EpochSummary]| history.iter().map(|it| it.events.len()).sum::<usize>();
+        while next.history.len() > HISTORY_LENGTH || events(&next.history) > HISTORY_EVENTS {
+            next.history.remove(0);
+        }
         next
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_disk::{Confirmation, ControlClient};
+use conclave_disk::{Confirmation, ControlClient, Endpoint};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_types::{DiskId, Epoch, Member};
 use futures::future::BoxFuture;
@@ -79,8 +79,12 @@ impl Rounds {
 
 impl Agent {
     pub(super) async fn run_confirmations(self: Arc<Self>) {
-        let mut canvass =
-            Canvass { agent: &self, voters: BTreeMap::new(), answers: FuturesUnordered::new() };
+        let mut canvass = Canvass {
+            agent: &self,
+            epoch: Epoch(0),
+            voters: BTreeMap::new(),
+            answers: FuturesUnordered::new(),
+        };
         loop {
             let round = self.rounds.start_next().await;
             let began = self.workers.now();
@@ -95,12 +99,15 @@ impl Agent {
 
 struct Canvass<'a> {
     agent: &'a Agent,
+    /// That of the record which `voters` follows.
+    epoch: Epoch,
     voters: BTreeMap<DiskId, Voter>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
 }
 
 /// A connection of its own, since the heartbeats' must stay idle enough to be prompt.
 struct Voter {
+    endpoint: Endpoint,
     client: ControlClient,
     /// It has at most one question at a time, so that a slow disk gathers no backlog.
     is_asked: bool,
@@ -142,12 +149,20 @@ impl Canvass<'_> {
 
     fn ask(&mut self, record: &Record, member: Member, round: u64) {
         let (agent, now) = (self.agent, self.agent.workers.now());
+        if std::mem::replace(&mut self.epoch, record.epoch()) != record.epoch() {
+            let view = &record.view;
+            let is_current = |voter: &Voter| {
+                view.vote_disks().any(|disk| voter.endpoint == agent.endpoint(disk, Some(view)))
+            };
+            self.voters.retain(|_, voter| is_current(voter));
+        }
         for disk in record.view.vote_disks() {
             let voter = self.voters.entry(disk).or_insert_with(|| {
                 let endpoint = agent.endpoint(disk, Some(&record.view));
                 let (credentials, settings) = (&agent.config.credentials, &agent.settings().disk);
-                let client = ControlClient::new(&agent.workers, credentials, endpoint, settings);
-                Voter { client, is_asked: false, rests_until: now, admitted: None }
+                let client =
+                    ControlClient::new(&agent.workers, credentials, endpoint.clone(), settings);
+                Voter { endpoint, client, is_asked: false, rests_until: now, admitted: None }
             });
             let has_answered = voter.admitted.is_some_and(|(when, _)| when == round);
             if !has_answered && !voter.is_asked && now >= voter.rests_until {
@@ -159,7 +174,7 @@ impl Canvass<'_> {
     }
 
     fn take(&mut self, answer: Answer) {
-        let voter = self.voters.get_mut(&answer.disk).expect("it was asked");
+        let Some(voter) = self.voters.get_mut(&answer.disk) else { return };
         voter.is_asked = false;
         match answer.confirmation {
             Some(Confirmation { epoch: Some(epoch), open: true, admitted: true }) => {

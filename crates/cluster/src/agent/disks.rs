@@ -12,6 +12,7 @@ use crate::View;
 use crate::knowledge::Exchange;
 
 pub(super) struct DiskLink {
+    endpoint: Endpoint,
     client: ControlClient,
     _watcher: Task<()>,
 }
@@ -25,9 +26,12 @@ impl Agent {
                 Some(record) => record.view.disks.keys().copied().collect(),
                 None => self.config.disks.keys().copied().collect(),
             };
-            self.disks.lock().retain(|disk, _| disks.contains(disk));
+            let view = record.as_ref().map(|record| &record.view);
+            self.disks.lock().retain(|&disk, link| {
+                disks.contains(&disk) && link.endpoint == self.endpoint(disk, view)
+            });
             for disk in disks {
-                self.disk_client(disk, record.as_ref().map(|record| &record.view));
+                self.disk_client(disk, view);
             }
             record = Some(self.record_other_than(record.map(|record| record.epoch())).await);
         }
@@ -42,10 +46,14 @@ impl Agent {
         let mut links = self.disks.lock();
         let link = links.entry(disk).or_insert_with(|| {
             let (credentials, endpoint) = (&self.config.credentials, self.endpoint(disk, view));
-            let client =
-                ControlClient::new(&self.runtime, credentials, endpoint, &self.settings().disk);
+            let client = ControlClient::new(
+                &self.runtime,
+                credentials,
+                endpoint.clone(),
+                &self.settings().disk,
+            );
             let watcher = self.runtime.spawn_owned(self.clone().watch_disk(client.clone()));
-            DiskLink { client, _watcher: watcher }
+            DiskLink { endpoint, client, _watcher: watcher }
         });
         link.client.clone()
     }

@@ -194,6 +194,20 @@ fn a_cold_start_goes_on_without_one_disk() {
 }
 
 #[test]
+fn a_cold_start_goes_on_without_a_vote_disk_whose_device_hangs_or_fails() {
+    simulate(SEEDS, |world| async move {
+        let cluster = start_small(&world).await;
+        stop_everything(&cluster);
+        cluster.disks().iter().for_each(|disk| drop(disk.restart()));
+        world.sleep(millis(100)).await;
+        let failure = [DeviceFailure::Frozen, DeviceFailure::Writes][world.seed() as usize % 2];
+        cluster.drive(victim(&world).div_ceil(2)).fail(failure);
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.within(seconds(20), cluster.members(1..=3)).await;
+    });
+}
+
+#[test]
 fn a_disk_whose_device_hangs_does_not_hold_up_an_eviction() {
     simulate(SEEDS, |world| async move {
         let (cluster, disk) = (start_small(&world).await, victim(&world));
