@@ -24,6 +24,7 @@ use hdrhistogram::Histogram;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MEMBER: Member = Member { node: NodeId(1), incarnation: Incarnation(1) };
+const HOLE_BYTES: u64 = 1 << 30;
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Parser)]
@@ -54,6 +55,8 @@ enum Load {
     Read,
     Write,
     DurableWrite,
+    /// Durable writes one after another into a hole, as in the first lap of a redo log.
+    FirstWrite,
 }
 
 fn main() -> Result<()> {
@@ -73,7 +76,7 @@ async fn serve(runtime: Runtime, arguments: Arguments, disk: DiskId) -> Result<(
         disk,
         listen: "127.0.0.1:0".into(),
         path: arguments.directory.join((disk.0 - 1).to_string()),
-        capacity: arguments.mebibytes << 20,
+        capacity: (arguments.mebibytes << 20) + HOLE_BYTES,
     };
     let settings = Settings::sharing_a_device(arguments.disks.into());
     let server = DiskServer::start(&runtime, &credentials(), config, &settings).await?;
@@ -135,9 +138,12 @@ async fn measure_all(runtime: Runtime, arguments: Arguments) -> Result<()> {
         (Load::DurableWrite, all, arguments.depth),
         (Load::DurableWrite, all, 1),
         (Load::DurableWrite, 1, 1),
+        (Load::FirstWrite, all, 1),
+        (Load::FirstWrite, 1, 1),
     ] {
         let arguments = Arguments { depth, disks: count as u16, ..arguments.clone() };
-        let reference = (!arguments.no_fio).then(|| fio(directory.path(), &arguments, load));
+        let compare = !arguments.no_fio && !matches!(load, Load::FirstWrite);
+        let reference = compare.then(|| fio(directory.path(), &arguments, load));
         measure(&runtime, &arguments, &disks[..count], load, reference.transpose()?).await?;
     }
 
@@ -194,13 +200,20 @@ async fn drive(
     until: Instant,
 ) -> Result<Micros> {
     let (mut latency, block) = (Micros::new(2)?, Bytes::from(vec![0xa5; BLOCK_SIZE]));
+    if let Load::FirstWrite = load {
+        data.zero(blocks * BLOCK_SIZE as u64, HOLE_BYTES, Priority::Background).await?;
+    }
     while runtime.now() < until {
-        let (offset, sent) = (runtime.random_in(0..blocks) * BLOCK_SIZE as u64, runtime.now());
+        let number = match load {
+            Load::FirstWrite => blocks + latency.len(),
+            _ => runtime.random_in(0..blocks),
+        };
+        let (offset, sent) = (number * BLOCK_SIZE as u64, runtime.now());
         let write = |durability| data.write(offset, block.clone(), durability, Priority::Redo);
         match load {
             Load::Read => drop(data.read(offset, BLOCK_SIZE, Priority::Read).await?),
             Load::Write => write(Durability::Volatile).await?,
-            Load::DurableWrite => write(Durability::Durable).await?,
+            Load::DurableWrite | Load::FirstWrite => write(Durability::Durable).await?,
         }
         latency.record((runtime.now() - sent).as_micros() as u64)?;
     }
@@ -231,7 +244,7 @@ fn fio(directory: &Path, arguments: &Arguments, load: Load) -> Result<f64> {
     let (pattern, side, sync) = match load {
         Load::Read => ("randread", "read", "none"),
         Load::Write => ("randwrite", "write", "none"),
-        Load::DurableWrite => ("randwrite", "write", "dsync"),
+        Load::DurableWrite | Load::FirstWrite => ("randwrite", "write", "dsync"),
     };
     let Arguments { disks, mebibytes, depth, seconds, .. } = arguments;
     let options = format!(
