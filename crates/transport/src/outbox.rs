@@ -72,10 +72,7 @@ impl Outbox {
     /// Sends frames as they are queued, until the outbox is closed or the connection fails.
     pub async fn run(&self, mut writer: FrameWriter) -> Result<(), Error> {
         let mut batch = Vec::new();
-        while self.wait_for_frames().await {
-            // Whoever queued the first frame may have company that is ready to run.
-            tokio::task::yield_now().await;
-            mem::swap(&mut self.0.queue.lock().frames, &mut batch);
+        while self.take(&mut batch).await {
             self.0.emptied.notify_waiters();
             writer.write_frames(&batch).await?;
             batch.clear();
@@ -84,15 +81,16 @@ impl Outbox {
         Ok(())
     }
 
-    /// Returns false when no more will come.
-    async fn wait_for_frames(&self) -> bool {
+    /// Swaps the empty `batch` for everything queued. Returns false when no more will come.
+    async fn take(&self, batch: &mut Vec<u8>) -> bool {
         poll_fn(|context| {
             let mut queue = self.0.queue.lock();
             if queue.frames.is_empty() && !queue.closed {
                 queue.idle_sender = Some(context.waker().clone());
                 return Poll::Pending;
             }
-            Poll::Ready(!queue.frames.is_empty())
+            mem::swap(&mut queue.frames, batch);
+            Poll::Ready(!batch.is_empty())
         })
         .await
     }
