@@ -133,6 +133,7 @@ impl Launcher<'_> {
                 if !status.formatted {
                     let settings = Settings::of(config, &config.instances[0]);
                     conclave_instance::format(self.runtime, self.deployment, &settings).await?;
+                    eprintln!("Formatted {} blank disks.", disks.len());
                 }
                 let down = instances
                     .iter()

@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -26,6 +27,9 @@ use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream};
 
 /// Room for thousands of clients that reconnect at once. The kernel may lower it.
 const LISTEN_BACKLOG: u32 = 8192;
+
+/// An idle connection is probed this often, and given up after some ten probes go unanswered.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(15);
 
 /// Parsing and planning recurse, so tasks get the stack of an ordinary main thread.
 const STACK_BYTES: usize = 8 << 20;
@@ -155,7 +159,7 @@ impl Host for RealHost {
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        Box::pin(self.entered(async move { without_delay(TcpStream::connect(address).await?) }))
+        Box::pin(self.entered(async move { tuned(TcpStream::connect(address).await?) }))
     }
 
     fn listen(&self, address: &str) -> io::Result<Listener> {
@@ -225,8 +229,12 @@ fn address_to_bind(address: &str) -> io::Result<SocketAddr> {
     Ok(SocketAddr::new(any, resolved.port()))
 }
 
-fn without_delay(socket: TcpStream) -> io::Result<Stream> {
+fn tuned(socket: TcpStream) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
+    // Or the connections of a machine that lost its power would be kept for ever.
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_PERIOD)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_PERIOD)?;
     Ok(Stream(Socket::Tcp(socket)))
 }
 
@@ -240,6 +248,6 @@ impl Acceptor for TcpAcceptor {
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Stream, String)>> {
         let _entered = self.handle.enter();
         let (socket, peer) = ready!(self.listener.poll_accept(context))?;
-        Poll::Ready(Ok((without_delay(socket)?, peer.to_string())))
+        Poll::Ready(Ok((tuned(socket)?, peer.to_string())))
     }
 }
