@@ -1,30 +1,176 @@
 //! What all the sessions of one incarnation share.
 
-use conclave_runtime::Runtime;
-use conclave_transaction::Database;
-use conclave_value::SqlError;
+use std::sync::Arc;
+use std::time::Duration;
 
-#[derive(Clone, Debug, Default)]
-pub struct Settings {}
+use conclave_runtime::Runtime;
+use conclave_transaction::{Database, Transaction};
+use conclave_value::SqlError;
+use parking_lot::RwLock;
+
+use crate::catalog::{Catalog, SchemaVersion, read_version};
+use crate::execute::{MemoryPool, Stocks};
+use crate::statement::StatementCache;
+use crate::stop::{Flow, Stop};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// What one sort, hash table or stored result may hold.
+    pub operator_memory_bytes: usize,
+    /// What all of them on one instance may hold together.
+    pub query_memory_bytes: usize,
+    /// An insert whose rows take more memory than this becomes a bulk load.
+    pub load_threshold_bytes: usize,
+    /// A table with fewer rows is indexed or checked without keeping its writers out.
+    pub small_table_rows: usize,
+    /// A result that is streamed leaves in pieces of this size.
+    pub stream_chunk_bytes: usize,
+    /// A transaction that is not on a snapshot holds back this much of its answers, so that it can
+    /// still be run again unseen.
+    pub held_answer_bytes: usize,
+    /// An open transaction whose statements take more than this fails at its next conflict, instead
+    /// of being run again.
+    pub replay_bytes: usize,
+    /// How long a writer waits for a table that is being loaded or indexed.
+    pub hold_wait_limit: Duration,
+    /// The same, for one that may itself be keeping the other waiting.
+    pub deadlock_timeout: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            operator_memory_bytes: 160 << 20,
+            query_memory_bytes: 256 << 20,
+            load_threshold_bytes: 8 << 20,
+            small_table_rows: 2000,
+            stream_chunk_bytes: 128 << 10,
+            held_answer_bytes: 2 << 20,
+            replay_bytes: 32 << 20,
+            hold_wait_limit: Duration::from_secs(3600),
+            deadlock_timeout: Duration::from_secs(30),
+        }
+    }
+}
 
 /// The SQL layer of one incarnation.
 #[derive(Clone)]
-pub struct Engine {}
+pub struct Engine(Arc<Shared>);
+
+struct Shared {
+    runtime: Runtime,
+    database: Database,
+    settings: Settings,
+    /// The newest committed catalog that any transaction here has seen.
+    catalog: RwLock<Arc<Catalog>>,
+    statements: StatementCache,
+    stocks: Stocks,
+    memory: Arc<MemoryPool>,
+}
 
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
-    pub fn start(_runtime: Runtime, _database: Database, _settings: Settings) -> Self {
-        Self {}
+    pub fn start(runtime: Runtime, database: Database, settings: Settings) -> Self {
+        let (catalog, statements, stocks, memory) = Default::default();
+        let engine = Self(Arc::new(Shared {
+            runtime,
+            database,
+            settings,
+            catalog,
+            statements,
+            stocks,
+            memory,
+        }));
+        // The database keeps the handler, so a strong reference would keep both for ever.
+        let shared = Arc::downgrade(&engine.0);
+        engine.database().serve_forwarded(move |work| {
+            Box::pin(crate::session::serve(shared.upgrade().map(Self), work))
+        });
+        engine
     }
 
     /// The SCRAM verifier of a role made by `CREATE ROLE`, in PostgreSQL's notation, if it exists
     /// and may log in. The administrator's password is in the cluster's secrets, not here.
-    pub async fn verifier(&self, _role: &str) -> Result<Option<String>, SqlError> {
-        Ok(None)
+    pub async fn verifier(&self, role: &str) -> Result<Option<String>, SqlError> {
+        let catalog = self.current_catalog().await.map_err(Stop::into_error)?;
+        Ok(catalog.role(role).filter(|role| role.can_log_in).and_then(|role| role.verifier.clone()))
     }
 
     /// Checks every row against its table, and every index against its table. Returns what is wrong.
     pub async fn check(&self) -> Result<Vec<String>, SqlError> {
-        todo!()
+        crate::check::check(self).await.map_err(Stop::into_error)
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
+    pub(crate) fn database(&self) -> &Database {
+        &self.0.database
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    pub(crate) fn statements(&self) -> &StatementCache {
+        &self.0.statements
+    }
+
+    pub(crate) fn stocks(&self) -> &Stocks {
+        &self.0.stocks
+    }
+
+    pub(crate) fn memory(&self) -> &Arc<MemoryPool> {
+        &self.0.memory
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// It may be out of date.
+    pub(crate) fn latest_catalog(&self) -> Arc<Catalog> {
+        self.0.catalog.read().clone()
+    }
+
+    /// The catalog of the version that `transaction` has just read.
+    pub(crate) async fn catalog_at(
+        &self,
+        version: SchemaVersion,
+        transaction: &mut Transaction,
+    ) -> Flow<Arc<Catalog>> {
+        let latest = self.latest_catalog();
+        if latest.version == version {
+            return Ok(latest);
+        }
+        let loaded = Arc::new(Catalog::load(transaction, version).await?);
+        let mut latest = self.0.catalog.write();
+        if latest.version < version {
+            self.0.stocks.forget_dropped(&loaded);
+            *latest = loaded.clone();
+        }
+        Ok(if latest.version == version { latest.clone() } else { loaded })
+    }
+
+    pub(crate) async fn read_catalog(&self, transaction: &mut Transaction) -> Flow<Arc<Catalog>> {
+        let version = read_version(transaction).await?;
+        self.catalog_at(version, transaction).await
+    }
+
+    /// The catalog as it is at some instant during the call.
+    pub(crate) async fn current_catalog(&self) -> Flow<Arc<Catalog>> {
+        let mut transaction = self.database().begin();
+        loop {
+            let attempt = async {
+                let catalog = self.read_catalog(&mut transaction).await?;
+                transaction.confirm().await?;
+                Ok(catalog)
+            };
+            match attempt.await {
+                Err(Stop::Conflict) => transaction.restart().await?,
+                other => return other,
+            }
+        }
     }
 }

@@ -1,8 +1,48 @@
 //! SQL: the catalog, the planner, the executor, PL/pgSQL and sessions.
+//!
+//! A [`Session`] turns a client's messages into steps (`session`). A statement is parsed once for
+//! each instance (`statement`), bound to a catalog (`bind`, `catalog`) to make a plan (`plan`), and
+//! run on a transaction of the layer below (`execute`, `routine`, `define`).
+//!
+//! # Invariants
+//!
+//! 1. **Nothing that depends on data leaves unconfirmed.** Statements run on optimistic reads that
+//!    may not fit together. So rows, notices and errors alike are held in `answers`, and delivered
+//!    only after the transaction's `confirm` or `commit` has succeeded. The errors that bypass this
+//!    (cancellation, eviction, giving up) say nothing about data.
+//! 2. **A transaction commits only with the answers that its client saw.** After a conflict it runs
+//!    again from its first step, and must reproduce, byte for byte, all that has left. The run that
+//!    commits is therefore one that the client cannot tell from what it observed.
+//! 3. **Every transaction reads the schema version first, and every change of the catalog raises
+//!    it.** So a change of schema is atomic on all instances, with no message sent. A catalog or a
+//!    plan is shared only if its version is committed, and used only by a transaction that read
+//!    that version, or else as a hint.
+//! 4. **A table is read outside the transaction only while nobody else can change it:** its trees
+//!    are the transaction's own, or a committed hold keeps writers out. A hold ends with its
+//!    transaction, or with its instance's membership.
+//! 5. **A row and its index entries change together,** in one function (`write_row`) or one bulk
+//!    load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
+//! 6. **A statement does not see its own changes.** They are worked out before any is made; and if
+//!    a function that it calls may write, its scans are read to their ends first.
+//! 7. **Forwarded work runs at most once.** The origin runs it itself only after a reply that says
+//!    that nothing happened, or after the layer below has proved as much.
+//! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and
+//!    every loop yields its thread and notices cancellation.
 
+mod answers;
+mod bind;
+mod catalog;
+mod check;
+mod configuration;
+mod define;
 mod engine;
+mod execute;
+mod plan;
 mod protocol;
+mod routine;
 mod session;
+mod statement;
+mod stop;
 
 pub use engine::{Engine, Settings};
 pub use protocol::*;

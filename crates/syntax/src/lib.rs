@@ -29,6 +29,13 @@ pub fn parse(text: &str) -> Result<Vec<ast::Sourced<ast::Statement>>> {
     Parser::whole(text, Parser::statements)
 }
 
+/// The highest `$n` in a text that has been parsed.
+pub fn parameter_count(text: &str) -> usize {
+    let tokens = if text.contains('$') { lexer::tokenize(text).ok() } else { None };
+    let parameters = tokens.into_iter().flatten().filter(|t| t.kind == lexer::Kind::Parameter);
+    parameters.filter_map(|token| token.text.parse::<u16>().ok()).max().unwrap_or(0).into()
+}
+
 pub fn parse_expression(text: &str) -> Result<ast::Expr> {
     Parser::whole(text, Parser::expression)
 }

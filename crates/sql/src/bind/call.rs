@@ -1,0 +1,287 @@
+//! Binds calls of functions and procedures.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{FunctionCall, Privilege};
+use conclave_value::{
+    Coercion, NoChoice, Result, SqlError, Type, Value, choose_overload, is_aggregate,
+    resolve_function,
+};
+
+use super::Binder;
+use super::scalar::types_of;
+use super::scope::Scope;
+use crate::Field;
+use crate::catalog::{Object, Routine};
+use crate::plan::{Builtin, Call, Expression, Node, Operation, Series, Task};
+use crate::stop::{error, fail, unsupported};
+
+const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
+    use Type::*;
+    &[
+        ("random", &[], Float8, Builtin::Random),
+        ("gen_random_uuid", &[], Uuid, Builtin::RandomUuid),
+        ("clock_timestamp", &[], TimestampTz, Builtin::Clock),
+        ("pg_sleep", &[Float8], Void, Builtin::Sleep),
+        ("nextval", &[Text], Int8, Builtin::NextValue),
+        ("currval", &[Text], Int8, Builtin::CurrentValue),
+        ("lastval", &[], Int8, Builtin::LastValue),
+        ("setval", &[Text, Int8], Int8, Builtin::SetValue),
+        ("setval", &[Text, Int8, Bool], Int8, Builtin::SetValue),
+        ("pg_get_serial_sequence", &[Text, Text], Text, Builtin::SerialSequence),
+        ("current_setting", &[Text], Text, Builtin::CurrentSetting),
+        ("current_setting", &[Text, Bool], Text, Builtin::CurrentSetting),
+        ("set_config", &[Text, Text, Bool], Text, Builtin::SetSetting),
+        ("current_user", &[], Text, Builtin::CurrentUser),
+        ("current_role", &[], Text, Builtin::CurrentUser),
+        ("user", &[], Text, Builtin::CurrentUser),
+        ("session_user", &[], Text, Builtin::SessionUser),
+        ("current_database", &[], Text, Builtin::CurrentDatabase),
+        ("current_catalog", &[], Text, Builtin::CurrentDatabase),
+    ]
+};
+
+/// What a call of a function comes to.
+pub(super) enum Called {
+    Value(Expression),
+    /// Rows, and the names and values of their columns.
+    Rows(Node, Vec<(String, Expression)>),
+}
+
+/// A routine that a call might mean, and the parameter that each of its arguments would go to.
+struct Candidate {
+    routine: Arc<Routine>,
+    positions: Vec<usize>,
+}
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, call: &FunctionCall) -> Result<Expression> {
+        if call.over.is_some() {
+            return self.window_function(call);
+        }
+        if is_aggregate(&call.name) {
+            return self.aggregate(call);
+        }
+        match self.plain_function(call)? {
+            Called::Value(value) => Ok(value),
+            Called::Rows(node, mut columns) => {
+                if columns.len() != 1 {
+                    unsupported!("a function that returns a record, outside FROM,");
+                }
+                let scope = self.scope();
+                if scope.forbids_windows.is_some() || scope.set_function.replace(node).is_some() {
+                    unsupported!("a set-returning function here, or a second one,");
+                }
+                Ok(columns.remove(0).1)
+            }
+        }
+    }
+
+    pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
+        let name = &*call.name;
+        if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
+            fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
+        }
+        if super::grouping::is_window_function(name) {
+            fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+        }
+        let arguments = self.arguments(call)?;
+        let types = types_of(&arguments);
+        let built_in =
+            resolve_function(name, &types).and_then(|resolved| match call.named_arguments[..] {
+                [] => Ok(resolved),
+                _ => unsupported!("naming the arguments of {name}"),
+            });
+        if let Some(candidate) = self.choose_routine(call, &types)?
+            && (built_in.is_err() || candidate.types() == types)
+        {
+            return self.routine_function(candidate, arguments);
+        }
+        if name == "generate_series" && call.named_arguments.is_empty() {
+            return self.series(arguments);
+        }
+        let fits = |(own, parameters, ..): &&(&str, &[Type], _, _)| {
+            *own == name && choose_overload(&[parameters], &types).is_ok()
+        };
+        Ok(Called::Value(match BUILTINS.iter().find(fits) {
+            Some(&(_, parameters, result, builtin)) => {
+                let arguments = self.convert_all(arguments, parameters)?;
+                self.task(Task::Builtin(builtin), arguments, result)
+            }
+            None => self.apply(built_in?, arguments)?,
+        }))
+    }
+
+    pub(super) fn task(
+        &mut self,
+        task: Task,
+        operands: Vec<Expression>,
+        result: Type,
+    ) -> Expression {
+        let expression = Expression::task(task, operands, result);
+        self.volatile_count += usize::from(expression.is_volatile());
+        expression
+    }
+
+    fn arguments(&mut self, call: &FunctionCall) -> Result<Vec<Expression>> {
+        let named = call.named_arguments.iter().map(|(_, value)| value);
+        call.arguments.iter().chain(named).map(|argument| self.expression(argument)).collect()
+    }
+
+    fn series(&mut self, mut arguments: Vec<Expression>) -> Result<Called> {
+        let types = types_of(&arguments);
+        let steps = |base| match base {
+            Type::Timestamp | Type::TimestampTz => vec![base, base, Type::Interval],
+            _ => vec![base; types.len().clamp(2, 3)],
+        };
+        use Type::{Int4, Int8, Numeric, Timestamp, TimestampTz};
+        let forms = [Int4, Int8, Numeric, Timestamp, TimestampTz].map(steps);
+        let forms: Vec<&[Type]> =
+            forms.iter().map(Vec::as_slice).filter(|f| f.len() == types.len()).collect();
+        let chosen = choose_overload(&forms, &types);
+        let form =
+            forms[chosen.map_err(|why| no_routine("function", "generate_series", &types, why))?];
+        arguments.resize(3, Expression::constant(Value::Int(1), Int4));
+        let base = form[0];
+        let bounds = self.convert_all(arguments, &[base, base, *form.get(2).unwrap_or(&base)])?;
+        let slot = self.allocate(2).start;
+        let (value, step) =
+            (Expression::slot(slot, base), Expression::slot(slot + 1, bounds[2].base()));
+        let successor = self.operator("+", Some(value.clone()), step)?;
+        let bounds = bounds.try_into().unwrap_or_else(|_| unreachable!("there are three"));
+        let node = Node::Series(Box::new(Series { bounds, slot, successor }));
+        Ok(Called::Rows(node, vec![("generate_series".to_owned(), value)]))
+    }
+
+    fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
+        let named = self.catalog.routines().filter(|routine| routine.name == call.name);
+        let mut candidates: Vec<_> =
+            named.filter_map(|routine| Candidate::of(routine, call)).collect();
+        let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
+        match choose_overload(&signatures.iter().map(Vec::as_slice).collect::<Vec<_>>(), types) {
+            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
+            Err(NoChoice::NoneFits) => Ok(None),
+            Err(why) => Err(no_routine(candidates[0].routine.kind(), &call.name, types, why)),
+        }
+    }
+
+    /// Puts the arguments in the order of the parameters, and fills in the defaults.
+    fn routine_call(&mut self, candidate: &Candidate, given: Vec<Expression>) -> Result<Call> {
+        let routine = &candidate.routine;
+        let mut arguments = vec![None; routine.parameters.len()];
+        for (&position, argument) in candidate.positions.iter().zip(given) {
+            arguments[position] = Some(argument);
+        }
+        let complete =
+            routine.parameters.iter().zip(arguments).map(|(parameter, argument)| {
+                match (argument, &parameter.default) {
+                    (Some(argument), _) if parameter.is_input => {
+                        self.widen(argument, parameter.base)
+                    }
+                    (None, Some(text)) => {
+                        let default = self.stored_expression(text)?;
+                        self.convert(default, parameter.base, Coercion::Assignment)
+                    }
+                    _ => Ok(Expression::null(parameter.base)),
+                }
+            });
+        let arguments = complete.collect::<Result<_>>()?;
+        self.need(Object::Routine(routine.clone()), Privilege::Execute);
+        self.uses.routines.push(routine.id);
+        Ok(Call { routine: routine.id, arguments })
+    }
+
+    /// Binds a text from the catalog, which sees none of the statement's names.
+    pub(super) fn stored_expression(&mut self, text: &str) -> Result<Expression> {
+        let expr = conclave_syntax::parse_expression(text)?;
+        self.isolated(|binder| {
+            binder
+                .within(Scope::default(), "DEFAULT expressions", |binder| binder.expression(&expr))
+        })
+    }
+
+    fn routine_function(&mut self, candidate: Candidate, given: Vec<Expression>) -> Result<Called> {
+        let routine = &candidate.routine;
+        if routine.is_procedure {
+            let error = error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.name);
+            return Err(error.with_hint("To call a procedure, use CALL."));
+        }
+        let call = self.routine_call(&candidate, given)?;
+        let results = routine.results();
+        if let (false, [(_, base)]) = (routine.returns_set, &results[..]) {
+            let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
+            return Ok(Called::Value(self.task(task, call.arguments, *base)));
+        }
+        self.volatile_count += usize::from(routine.volatile);
+        let slots = self.allocate(results.len());
+        let column = |((name, base), slot)| (name, Expression::slot(slot, base));
+        let columns = results.into_iter().zip(slots.clone()).map(column).collect();
+        Ok(Called::Rows(Node::Routine { call, slots }, columns))
+    }
+
+    pub(super) fn procedure_call(&mut self, call: &FunctionCall) -> Result<(Call, Vec<Field>)> {
+        let (candidate, given) = self.choose_procedure(call)?;
+        let results = candidate.routine.results().into_iter();
+        let fields = results.map(|(name, base)| Field { name, declared: base.into() }).collect();
+        Ok((self.routine_call(&candidate, given)?, fields))
+    }
+
+    /// For each output parameter of the procedure that `call` means, the position of its argument.
+    pub fn output_arguments(mut self, call: &FunctionCall) -> Result<Vec<Option<usize>>> {
+        let (Candidate { routine, positions }, _) = self.choose_procedure(call)?;
+        let outputs = routine.arguments().filter(|(_, parameter)| parameter.is_output);
+        Ok(outputs.map(|(output, _)| positions.iter().position(|&at| at == output)).collect())
+    }
+
+    fn choose_procedure(&mut self, call: &FunctionCall) -> Result<(Candidate, Vec<Expression>)> {
+        let given =
+            self.within(Scope::default(), "CALL arguments", |binder| binder.arguments(call))?;
+        let is_subquery = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Subquery(_)));
+        if given.iter().any(|argument| argument.any(&is_subquery)) {
+            unsupported!("a subquery in a CALL argument");
+        }
+        let types = types_of(&given);
+        match self.choose_routine(call, &types)? {
+            Some(candidate) if candidate.routine.is_procedure => Ok((candidate, given)),
+            Some(_) => Err(error!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name)
+                .with_hint("To call a function, use SELECT.")),
+            None => Err(no_routine("procedure", &call.name, &types, NoChoice::NoneFits)),
+        }
+    }
+}
+
+impl Candidate {
+    fn of(routine: &Arc<Routine>, call: &FunctionCall) -> Option<Self> {
+        let leading = routine.arguments().take(call.arguments.len());
+        let mut positions: Vec<_> = leading.map(|(position, _)| position).collect();
+        if positions.len() < call.arguments.len() {
+            return None;
+        }
+        for (name, _) in &call.named_arguments {
+            let mut free =
+                routine.arguments().filter(|(position, _)| !positions.contains(position));
+            let (position, _) =
+                free.find(|(_, parameter)| parameter.name.as_ref() == Some(name))?;
+            positions.push(position);
+        }
+        let mut parameters = routine.arguments();
+        parameters
+            .all(|(position, parameter)| {
+                positions.contains(&position) || parameter.default.is_some()
+            })
+            .then(|| Self { routine: routine.clone(), positions: positions.clone() })
+    }
+
+    fn types(&self) -> Vec<Type> {
+        self.positions.iter().map(|&position| self.routine.parameters[position].base).collect()
+    }
+}
+
+fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError {
+    let types = types.iter().map(|base| base.name()).collect::<Vec<_>>().join(", ");
+    match why {
+        NoChoice::NoneFits => error!(UNDEFINED_FUNCTION, "{kind} {name}({types}) does not exist"),
+        NoChoice::Ambiguous => error!(AMBIGUOUS_FUNCTION, "{kind} {name}({types}) is not unique"),
+    }
+    .with_hint("You might need to add explicit type casts.")
+}

@@ -1,0 +1,386 @@
+//! Binds `FROM` and `WITH` clauses.
+
+use std::mem::{replace, take};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use conclave_syntax::ast::{
+    self, FromItem, JoinCondition, JoinKind, LockWait, Privilege, Statement,
+};
+use conclave_transaction::Intent;
+use conclave_value::Result;
+
+use super::Binder;
+use super::call::Called;
+use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name};
+use crate::catalog::{Object, Table, View};
+use crate::plan::{Expression, JoinShape, Node, Query, Scan};
+use crate::stop::{error, fail, unsupported};
+
+/// What a level of query costs of the depth that a statement may have.
+const QUERY_DEPTH: usize = 4;
+/// In one `FROM` list. Ordering them takes time that grows with the cube.
+const JOINED_MAX: usize = 32;
+
+impl Binder<'_> {
+    /// Runs `bind` with the tables of a `WITH` clause in sight.
+    pub(super) fn with<T>(
+        &mut self,
+        with: Option<&ast::With>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let (first, is_top) = (self.common_tables.len(), self.depth == 0);
+        self.descend(QUERY_DEPTH, |binder| {
+            for table in with.iter().flat_map(|with| &with.tables) {
+                let name = table.name.clone();
+                if binder.common_tables[first..].iter().any(|other| other.name == name) {
+                    fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
+                }
+                let source = match &table.statement {
+                    Statement::Query(query) => CommonSource::Query {
+                        query: Rc::new((**query).clone()),
+                        scope_count: binder.scopes.len(),
+                        is_used: false,
+                        is_recursive: with.is_some_and(|with| with.recursive),
+                    },
+                    _ if !is_top => unsupported!("a data-modifying WITH below the top level"),
+                    statement => {
+                        let (modify, fields) = binder.modification(statement)?;
+                        binder.preludes.push(modify);
+                        CommonSource::Prelude { position: binder.preludes.len() - 1, fields }
+                    }
+                };
+                binder.common_tables.push(CommonTable {
+                    name,
+                    columns: table.columns.clone(),
+                    source,
+                });
+            }
+            let bound = bind(binder)?;
+            binder.common_tables.truncate(first);
+            Ok(bound)
+        })
+    }
+
+    /// Runs `bind` on a text from the catalog, with all the statement's names out of sight.
+    pub(super) fn isolated<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let hidden = (take(&mut self.scopes), take(&mut self.common_tables), self.variables.take());
+        let was_in_view = replace(&mut self.is_in_view, true);
+        let bound = self.descend(1, bind).map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
+        (self.scopes, self.common_tables, self.variables) = hidden;
+        self.is_in_view = was_in_view;
+        Ok(bound)
+    }
+
+    pub(super) fn from_list(
+        &mut self,
+        items: &[FromItem],
+        locking: Option<&ast::Locking>,
+    ) -> Result<(Node, Names)> {
+        if locking.is_some_and(|locking| locking.wait != LockWait::Wait) {
+            unsupported!("NOWAIT or SKIP LOCKED");
+        }
+        let mut joined: Option<(Node, Names)> = None;
+        for item in items {
+            joined = Some(match joined {
+                None => self.from_item(item, locking)?,
+                Some((left, mut names)) => {
+                    let (right, right_names, is_lateral) = self.beside(&names, item, locking)?;
+                    names.add(right_names)?;
+                    (
+                        left.joined(right, Vec::new(), JoinShape { is_lateral, is_outer: false }),
+                        names,
+                    )
+                }
+            });
+        }
+        let (node, names) = joined.unwrap_or_default();
+        let mut locked = locking.iter().flat_map(|locking| &locking.tables);
+        if let Some(name) = locked.find(|name| names.relation(name).is_none()) {
+            fail!(
+                UNDEFINED_TABLE,
+                "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
+            );
+        }
+        Ok((node, names))
+    }
+
+    /// Binds an item that follows others, and says whether it reads their columns.
+    fn beside(
+        &mut self,
+        left: &Names,
+        item: &FromItem,
+        locking: Option<&ast::Locking>,
+    ) -> Result<(Node, Names, bool)> {
+        if left.relations.len() >= JOINED_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "a query can join at most {JOINED_MAX} tables");
+        }
+        let first_reference = self.references.len();
+        let visible = if may_be_lateral(item) { left.clone() } else { Names::default() };
+        let (node, names) =
+            self.within(Scope::new(visible), "FROM", |b| b.from_item(item, locking))?;
+        let mut read = self.references[first_reference..].iter();
+        Ok((node, names, read.any(|&slot| left.owner_of(slot).is_some())))
+    }
+
+    fn from_item(
+        &mut self,
+        item: &FromItem,
+        locking: Option<&ast::Locking>,
+    ) -> Result<(Node, Names)> {
+        self.count_relation()?;
+        let (node, mut relation, alias) = match item {
+            FromItem::Join(join) => return self.descend(2, |binder| binder.join(join, locking)),
+            FromItem::Table { schema, name, alias, position } => {
+                let own = alias.as_ref().map_or(name, |alias| &alias.name);
+                let locking = locking.filter(|l| l.tables.is_empty() || l.tables.contains(own));
+                let bound = self.named_relation(schema.as_deref(), name, locking);
+                let (node, relation) = bound.map_err(|error| error.at(*position))?;
+                (node, relation, alias.as_ref())
+            }
+            FromItem::Subquery { query, alias, .. } => {
+                let (query, names) = self.query(query)?;
+                let (node, relation) = self.derived(query, names, &alias.name)?;
+                (node, relation, Some(alias))
+            }
+            FromItem::Function { call, alias } => {
+                let (node, relation) = self.function_relation(call, alias.as_ref())?;
+                (node, relation, alias.as_ref())
+            }
+        };
+        if let Some(alias) = alias {
+            relation.alias.clone_from(&alias.name);
+            rename(&mut relation, &alias.columns)?;
+        }
+        Ok((node, Names::of(relation)))
+    }
+
+    fn named_relation(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+        locking: Option<&ast::Locking>,
+    ) -> Result<(Node, Relation)> {
+        let common = self.common_tables.iter().rposition(|table| table.name == name);
+        match (schema, common) {
+            (None, Some(position)) => return self.common_table(position),
+            (None | Some("public"), _) if self.catalog.is_name_taken(name) => {}
+            (Some("pg_catalog" | "information_schema"), _) => {
+                unsupported!("the system catalog {name}")
+            }
+            (None, _) if name.starts_with("pg_") => unsupported!("the system catalog {name}"),
+            (None | Some("public"), _) => {}
+            (Some(schema), _) => {
+                fail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist")
+            }
+        }
+        let object = self.catalog.relation(name)?;
+        self.need(object.clone(), Privilege::Select);
+        if locking.is_some() {
+            self.need(object.clone(), Privilege::Update);
+        }
+        match object {
+            Object::Table(table) => {
+                let (mut scan, mut names) = self.scan(table, name);
+                // Shared locks only keep a row as it is, and the check at commit does that.
+                scan.queues = locking.is_some_and(|locking| locking.exclusive);
+                scan.intent = if scan.queues { Intent::Write } else { Intent::Read };
+                Ok((Node::Scan(Box::new(scan)), names.relations.remove(0)))
+            }
+            Object::View(view) => self.view(view),
+            _ => unsupported!("reading a sequence as a table"),
+        }
+    }
+
+    pub(super) fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Scan, Names) {
+        let base = self.allocate(table.width()).start;
+        self.uses.tables.push(table.clone());
+        (Scan::new(table.clone(), base), Names::of_table(table, alias, base))
+    }
+
+    pub(super) fn view(&mut self, view: &View) -> Result<(Node, Relation)> {
+        let parsed = conclave_syntax::parse(&view.text)?;
+        let Some(Statement::Query(query)) = parsed.first().map(|statement| &statement.tree) else {
+            fail!(DATA_CORRUPTED, "the text of view \"{}\" is not a query", view.name);
+        };
+        let (mut query, names) = self.isolated(|binder| binder.query(query))?;
+        let mut available = names.into_iter().zip(take(&mut query.outputs));
+        for column in &view.columns {
+            let Some((_, output)) = available.find(|(name, _)| *name == column.source) else {
+                fail!(
+                    UNDEFINED_COLUMN,
+                    "view \"{}\" needs column \"{}\"",
+                    view.name,
+                    column.source
+                );
+            };
+            query.outputs.push(output);
+        }
+        let names = view.columns.iter().map(|column| column.name.clone()).collect();
+        self.derived(query, names, &view.name)
+    }
+
+    fn common_table(&mut self, position: usize) -> Result<(Node, Relation)> {
+        let CommonTable { name, columns, source } = self.common_tables[position].clone();
+        let (node, mut relation) = match source {
+            CommonSource::Prelude { fields, .. } if fields.is_empty() => {
+                unsupported!("reading WITH query \"{name}\", which has no RETURNING clause,")
+            }
+            CommonSource::Prelude { position, fields } => {
+                let slots = self.allocate(fields.len());
+                let column = |(field, slot): (crate::Field, _)| Name {
+                    name: field.name,
+                    slot,
+                    declared: field.declared,
+                };
+                let columns = fields.into_iter().zip(slots.clone()).map(column).collect();
+                (
+                    Node::Prelude { position, slots },
+                    Relation { alias: name, columns, key: Vec::new() },
+                )
+            }
+            CommonSource::Query { is_recursive: true, .. } => unsupported!("WITH RECURSIVE"),
+            CommonSource::Query { query, scope_count, is_used, .. } => {
+                let mut later = self.common_tables.split_off(position);
+                let (mut inner, volatile_count) =
+                    (self.scopes.split_off(scope_count), self.volatile_count);
+                let (query, names) = self.query(&query)?;
+                let is_repeated =
+                    is_used || inner.iter().any(|scope| !scope.names.columns.is_empty());
+                if is_repeated && self.volatile_count > volatile_count {
+                    unsupported!("reading a volatile WITH query twice, or in a subquery,");
+                }
+                if let CommonSource::Query { is_used, .. } = &mut later[0].source {
+                    *is_used = true;
+                }
+                self.common_tables.append(&mut later);
+                self.scopes.append(&mut inner);
+                self.derived(query, names, &name)?
+            }
+        };
+        rename(&mut relation, &columns)?;
+        Ok((node, relation))
+    }
+
+    /// Makes a relation of a query's result.
+    fn derived(
+        &mut self,
+        query: Query,
+        names: Vec<String>,
+        alias: &str,
+    ) -> Result<(Node, Relation)> {
+        let outputs = self.settle_all(query.outputs)?;
+        let assignments: Vec<_> = self.allocate(outputs.len()).zip(outputs).collect();
+        let column = |(name, (slot, output)): (_, &(_, Expression))| Name {
+            name,
+            slot: *slot,
+            declared: output.declared,
+        };
+        let columns = names.into_iter().zip(&assignments).map(column).collect();
+        let relation = Relation { alias: alias.to_owned(), columns, key: Vec::new() };
+        Ok((query.node.projected(assignments, true), relation))
+    }
+
+    fn function_relation(
+        &mut self,
+        call: &ast::FunctionCall,
+        alias: Option<&ast::Alias>,
+    ) -> Result<(Node, Relation)> {
+        let called =
+            self.within(Scope::default(), "functions in FROM", |b| b.plain_function(call))?;
+        let (node, mut columns) = match called {
+            Called::Value(value) => (Node::Once, vec![(call.name.clone(), value)]),
+            Called::Rows(node, columns) => (node, columns),
+        };
+        if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
+            && *name == call.name
+        {
+            name.clone_from(&alias.name);
+        }
+        let (names, outputs) = columns.into_iter().unzip();
+        self.derived(Query { node, outputs }, names, &call.name)
+    }
+
+    fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
+        let (left, left_names) = self.from_item(&join.left, locking)?;
+        let (right, right_names, is_lateral) = self.beside(&left_names, &join.right, locking)?;
+        let mut names = left_names.clone();
+        names.add(right_names.clone())?;
+        let shared = match &join.condition {
+            JoinCondition::Using(shared) => shared.clone(),
+            JoinCondition::Natural => (left_names.columns.iter().map(|column| column.name.clone()))
+                .filter(|name| right_names.columns.iter().any(|column| column.name == *name))
+                .collect(),
+            JoinCondition::On(_) | JoinCondition::Cross => Vec::new(),
+        };
+        let mut conditions = Vec::new();
+        if let JoinCondition::On(condition) = &join.condition {
+            let bind = |binder: &mut Self| binder.condition(condition, "JOIN/ON");
+            conditions =
+                self.within(Scope::new(names.clone()), "JOIN conditions", bind)?.into_conjuncts();
+        }
+        names.columns.retain(|column| !shared.contains(&column.name));
+        for (position, name) in shared.iter().enumerate() {
+            let (condition, merged) =
+                self.shared_column(name, [&left_names, &right_names], join.kind)?;
+            conditions.push(condition);
+            names.columns.insert(position, merged);
+        }
+        let shape = JoinShape { is_outer: join.kind != JoinKind::Inner, is_lateral };
+        match join.kind {
+            JoinKind::Inner | JoinKind::Left => Ok((left.joined(right, conditions, shape), names)),
+            JoinKind::Right if !is_lateral => Ok((right.joined(left, conditions, shape), names)),
+            JoinKind::Right | JoinKind::Full => unsupported!("FULL JOIN, or a lateral RIGHT JOIN,"),
+        }
+    }
+
+    /// For a column of `USING`: its condition, and what its bare name means.
+    fn shared_column(
+        &mut self,
+        name: &str,
+        sides: [&Names; 2],
+        kind: JoinKind,
+    ) -> Result<(Expression, Name)> {
+        let find = |side: usize| {
+            find_name(&sides[side].columns, name)?.ok_or_else(|| {
+                let side = ["left", "right"][side];
+                error!(
+                    UNDEFINED_COLUMN,
+                    "column \"{name}\" specified in USING clause does not exist in {side} table"
+                )
+            })
+        };
+        let columns = [find(0)?, find(1)?];
+        let values = columns.map(|column| self.read(column));
+        let (mut values, declared) = self.unify(values.into(), "JOIN/USING")?;
+        let Some(slot) = values[usize::from(kind == JoinKind::Right)].as_slot() else {
+            unsupported!("USING between columns of these two types");
+        };
+        let (right, left) = (values.remove(1), values.pop());
+        Ok((self.operator("=", left, right)?, Name { name: name.to_owned(), slot, declared }))
+    }
+}
+
+fn may_be_lateral(item: &FromItem) -> bool {
+    match item {
+        FromItem::Table { .. } => false,
+        FromItem::Subquery { lateral, .. } => *lateral,
+        FromItem::Function { .. } => true,
+        FromItem::Join(join) => may_be_lateral(&join.left) || may_be_lateral(&join.right),
+    }
+}
+
+fn rename(relation: &mut Relation, names: &[String]) -> Result<()> {
+    let (alias, available, given) = (&relation.alias, relation.columns.len(), names.len());
+    if given > available {
+        fail!(
+            INVALID_COLUMN_REFERENCE,
+            "table \"{alias}\" has {available} columns available but {given} columns specified"
+        );
+    }
+    relation.columns.iter_mut().zip(names).for_each(|(column, name)| column.name.clone_from(name));
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! Resolves the names and types of a statement against a catalog, and makes its [`Plan`].
+
+mod call;
+mod from;
+mod grouping;
+mod modify;
+mod query;
+mod scalar;
+mod scope;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
+use conclave_types::HashSet;
+use conclave_value::{Coercion, DeclaredType, Result, Type};
+
+use self::scope::{CommonTable, Names, Scope};
+use crate::Field;
+use crate::catalog::{Catalog, Object, Table, View};
+use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize};
+use crate::routine::{Source, Variables};
+use crate::stop::{fail, unsupported};
+
+/// Binding, optimizing and executing all recurse, on a stack of fixed size.
+const DEPTH_MAX: usize = 256;
+/// Views and `WITH` tables are expanded at each use, so a short text can mean a huge plan.
+const RELATIONS_MAX: usize = 256;
+const PARAMETERS_MAX: usize = u16::MAX as usize;
+
+pub(crate) struct Binder<'a> {
+    catalog: &'a Catalog,
+    /// Those of the routine that the statement is part of.
+    variables: Option<&'a Variables>,
+    /// The types of the first slots. Those that are unknown are inferred from their use.
+    parameters: Vec<Type>,
+    slot_count: usize,
+    /// From the outermost query inwards.
+    scopes: Vec<Scope>,
+    common_tables: Vec<CommonTable>,
+    /// The column slots that expressions read, in the order in which they were bound.
+    references: Vec<Slot>,
+    /// How many expressions bound so far are volatile.
+    volatile_count: usize,
+    preludes: Vec<Modify>,
+    uses: Uses,
+    /// Within a view, which may read what its user may not.
+    is_in_view: bool,
+    depth: usize,
+    relation_count: usize,
+}
+
+/// Binds a client's statement. `parameters` has one type for each, which may be unknown.
+pub(crate) fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Type]) -> Result<Plan> {
+    if parameters.len() > PARAMETERS_MAX {
+        fail!(PROGRAM_LIMIT_EXCEEDED, "a statement can have at most {PARAMETERS_MAX} parameters");
+    }
+    Binder::new(catalog, parameters.to_vec()).plan(statement)
+}
+
+/// The columns of a query that is to define a view or a table.
+pub(crate) fn bind_view(catalog: &Catalog, query: &ast::Query) -> Result<Vec<Field>> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    let (_, fields) = binder.result(query)?;
+    if !binder.preludes.is_empty() {
+        unsupported!("a data-modifying WITH in the definition of a view or a table");
+    }
+    Ok(fields)
+}
+
+/// The types that a view's columns have in this catalog.
+pub(crate) fn bind_stored_view(catalog: &Catalog, view: &View) -> Result<Vec<DeclaredType>> {
+    let (_, relation) = Binder::new(catalog, Vec::new()).view(view)?;
+    Ok(relation.columns.iter().map(|column| column.declared).collect())
+}
+
+/// Binds a check constraint over a frame that is just the row. `columns` are the names that it may
+/// use. Returns also the positions of those that it does.
+pub(crate) fn bind_check(
+    table: &Table,
+    text: &str,
+    columns: &[(String, usize)],
+) -> Result<(Expression, Vec<usize>)> {
+    let catalog = Catalog::default();
+    let mut binder = Binder::new(&catalog, Vec::new());
+    binder.allocate(table.width());
+    binder.scopes.push(Scope::new(Names::of_check(table, columns)));
+    let condition = binder.condition(&conclave_syntax::parse_expression(text)?, "CHECK")?;
+    if condition.has_task() {
+        unsupported!("a subquery or a volatile function in a check constraint");
+    }
+    Ok((condition, binder.references))
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(catalog: &'a Catalog, parameters: Vec<Type>) -> Self {
+        Self {
+            catalog,
+            variables: None,
+            slot_count: parameters.len(),
+            parameters,
+            scopes: Vec::new(),
+            common_tables: Vec::new(),
+            references: Vec::new(),
+            volatile_count: 0,
+            preludes: Vec::new(),
+            uses: Uses::default(),
+            is_in_view: false,
+            depth: 0,
+            relation_count: 0,
+        }
+    }
+
+    pub fn in_routine(catalog: &'a Catalog, variables: &'a Variables) -> Self {
+        Self { variables: Some(variables), ..Self::new(catalog, variables.types().to_vec()) }
+    }
+
+    pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
+        let (body, fields) = self.body(statement)?;
+        let mut plan = Plan::new(self.catalog, body, fields);
+        // A parameter that nothing gives a type is text, as such a literal is.
+        let settle = |base| if base == Type::Unknown { Type::Text } else { base };
+        plan.parameters = self.parameters.into_iter().map(settle).collect();
+        (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
+        Ok(plan)
+    }
+
+    /// Binds an expression that stands alone, converted for assignment to `target` if there is one.
+    pub fn value(&mut self, expr: &ast::Expr, target: Option<DeclaredType>) -> Result<Expression> {
+        let value =
+            self.within(Scope::default(), "this place", |binder| binder.expression(expr))?;
+        match target {
+            Some(target) => self.convert(value, target, Coercion::Procedural),
+            None => self.settle(value),
+        }
+    }
+
+    /// How many slots the expressions bound so far need, and what they use.
+    pub fn finish(self) -> (usize, Uses) {
+        (self.slot_count, self.uses)
+    }
+
+    fn body(&mut self, statement: &Statement) -> Result<(Body, Option<Vec<Field>>)> {
+        Ok(match statement {
+            Statement::Query(query) => {
+                let (query, fields) = self.result(query)?;
+                (Body::Query(query), Some(fields))
+            }
+            Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => {
+                let (modify, fields) = self.modification(statement)?;
+                (Body::Modify(Box::new(modify)), Some(fields).filter(|fields| !fields.is_empty()))
+            }
+            Statement::Call(call) => {
+                let (call, fields) = self.procedure_call(call)?;
+                (Body::Call(call), Some(fields).filter(|fields| !fields.is_empty()))
+            }
+            Statement::Do(block) => (Body::Block(Arc::new(Source::anonymous(block))), None),
+            Statement::Copy(copy) => match &copy.direction {
+                CopyDirection::In { table, columns } => {
+                    (Body::Modify(Box::new(self.copy_in(table, columns, &copy.options)?)), None)
+                }
+                CopyDirection::Out(query) => {
+                    let (query, fields) = self.result(query)?;
+                    (Body::CopyOut(query, copy.options.clone()), Some(fields))
+                }
+            },
+            Statement::Explain { analyze: true, .. } => unsupported!("EXPLAIN ANALYZE"),
+            Statement::Explain { statement, .. } => {
+                let mut explained = Plan::new(self.catalog, self.body(statement)?.0, None);
+                explained.preludes = std::mem::take(&mut self.preludes);
+                let field = Field { name: "QUERY PLAN".to_owned(), declared: Type::Text.into() };
+                (Body::Explain(explained.explain()), Some(vec![field]))
+            }
+            definition => (Body::Define(Box::new(definition.clone())), None),
+        })
+    }
+
+    /// Binds a query whose rows leave the statement.
+    fn result(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
+        let (query, names) = self.query(query)?;
+        let outputs = self.settle_all(query.outputs)?;
+        let fields = fields_of(names, &outputs);
+        Ok((Query { node: self.optimize(query.node), outputs }, fields))
+    }
+
+    /// Must come after everything that may read the node's slots has been bound.
+    fn optimize(&mut self, node: Node) -> Node {
+        let used: HashSet<Slot> = self.references.iter().copied().collect();
+        let node = optimize(node, &|slot| used.contains(&slot));
+        self.uses.scans |= node.has_range_scan();
+        node
+    }
+
+    fn allocate(&mut self, count: usize) -> Range<Slot> {
+        self.slot_count += count;
+        self.slot_count - count..self.slot_count
+    }
+
+    /// Runs `bind` one level deeper.
+    fn descend<T>(&mut self, cost: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.depth += cost;
+        if self.depth > DEPTH_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
+        }
+        let bound = bind(self)?;
+        self.depth -= cost;
+        Ok(bound)
+    }
+
+    fn count_relation(&mut self) -> Result<()> {
+        self.relation_count += 1;
+        if self.relation_count > RELATIONS_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {RELATIONS_MAX} parts");
+        }
+        Ok(())
+    }
+
+    fn need(&mut self, object: Object, privilege: Privilege) {
+        if !self.is_in_view {
+            self.uses.needs.push((object, privilege));
+        }
+    }
+}
+
+fn fields_of(names: Vec<String>, outputs: &[Expression]) -> Vec<Field> {
+    let field = |(name, output): (_, &Expression)| Field { name, declared: output.declared };
+    names.into_iter().zip(outputs).map(field).collect()
+}

@@ -1,0 +1,392 @@
+//! Binds inserts, updates, deletes and `COPY FROM`.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_syntax::ast::{
+    self, ConflictAction, ConflictTarget, ExprKind, Privilege, QueryBody, Statement,
+};
+use conclave_transaction::Intent;
+use conclave_value::copy::CopyOptions;
+use conclave_value::{Coercion, Result, Type, Value};
+
+use super::scope::{Names, Scope};
+use super::{Binder, fields_of};
+use crate::Field;
+use crate::catalog::{Column, ColumnDefault, Object, Path, Table};
+use crate::plan::*;
+use crate::stop::{error, fail, unsupported};
+
+/// The rows of an insert, and the values that they give to the columns named.
+type Source = (Node, Vec<Expression>);
+
+impl Binder<'_> {
+    /// Returns also the columns of `RETURNING`.
+    pub(super) fn modification(&mut self, statement: &Statement) -> Result<(Modify, Vec<Field>)> {
+        let (mut modify, fields) = match statement {
+            Statement::Insert(insert) => self.with(insert.with.as_ref(), |b| b.insert(insert))?,
+            Statement::Update(update) => self.with(update.with.as_ref(), |b| b.update(update))?,
+            Statement::Delete(delete) => self.with(delete.with.as_ref(), |b| b.delete(delete))?,
+            _ => unsupported!("this statement in WITH"),
+        };
+        modify.source = self.optimize(modify.source);
+        if !matches!(modify.action, Action::Insert { .. }) {
+            modify.carried.extend(modify.source.slots());
+        }
+        Ok((modify, fields))
+    }
+
+    fn target(&mut self, name: &str, privilege: Privilege) -> Result<Arc<Table>> {
+        if let Object::View(_) = self.catalog.relation(name)? {
+            unsupported!("changing rows through a view");
+        }
+        let table = self.catalog.table(name)?;
+        self.need(Object::Table(table.clone()), privilege);
+        Ok(table.clone())
+    }
+
+    /// Whoever reads the target's columns, from `first_reference` on, must be allowed to.
+    fn note_reads(&mut self, table: &Arc<Table>, first_reference: usize, slots: Range<Slot>) {
+        if self.references[first_reference..].iter().any(|slot| slots.contains(slot)) {
+            self.need(Object::Table(table.clone()), Privilege::Select);
+        }
+    }
+
+    pub fn assigned(&mut self, value: Expression, column: &Column) -> Result<Expression> {
+        let (found, Column { name, declared, .. }) = (value.base(), column);
+        self.try_convert(value, *declared, Coercion::Assignment)?.ok_or_else(|| {
+            let base = declared.base;
+            error!(
+                DATATYPE_MISMATCH,
+                "column \"{name}\" is of type {base} but expression is of type {found}"
+            )
+            .with_hint("You will need to rewrite or cast the expression.")
+        })
+    }
+
+    pub fn default_of(&mut self, column: &Column) -> Result<Expression> {
+        let name_of = |sequence| {
+            let name = Value::text(conclave_syntax::quote_identifier(sequence));
+            vec![Expression::constant(name, Type::Text)]
+        };
+        let value = match &column.default {
+            None => Expression::default(),
+            Some(ColumnDefault::Text(text)) => self.stored_expression(text)?,
+            Some(ColumnDefault::Serial { sequence }) => {
+                self.task(Task::Builtin(Builtin::NextValue), name_of(sequence), Type::Int8)
+            }
+            Some(ColumnDefault::Identity { sequence, .. }) => {
+                self.task(Task::Identity, name_of(sequence), Type::Int8)
+            }
+        };
+        self.assigned(value, column)
+    }
+
+    fn value_for(&mut self, expr: &ast::Expr, column: &Column) -> Result<Expression> {
+        if expr.kind == ExprKind::Default {
+            return self.default_of(column);
+        }
+        let value = self.expression(expr)?;
+        self.assigned(value, column).map_err(|error| error.at(expr.position))
+    }
+
+    fn insert(&mut self, insert: &ast::Insert) -> Result<(Modify, Vec<Field>)> {
+        let target = &insert.table;
+        let table =
+            self.target(&target.name, Privilege::Insert).map_err(|e| e.at(target.position))?;
+        let columns = listed_columns(&table, &insert.columns)?;
+        let source = match &insert.source {
+            None => (Node::Once, Vec::new()),
+            Some(query) => self.insert_source(insert, query, &table, &columns)?,
+        };
+        let mut modify = self.insertion(table.clone(), &columns, source)?;
+        let (alias, first_reference) =
+            (target.alias.as_ref().unwrap_or(&target.name), self.references.len());
+        if let (Some(clause), Action::Insert { on_conflict, .. }) =
+            (&insert.on_conflict, &mut modify.action)
+        {
+            *on_conflict =
+                Some(self.on_conflict(clause, &table, alias, [modify.old, modify.new])?);
+            self.note_reads(&table, first_reference, modify.old..modify.old + table.width());
+        }
+        let (names, first_reference) =
+            (Names::of_table(&table, alias, modify.new), self.references.len());
+        let fields = self.returning(&insert.returning, names, &mut modify)?;
+        self.note_reads(&table, first_reference, modify.new..modify.new + table.width());
+        Ok((modify, fields))
+    }
+
+    fn insertion(
+        &mut self,
+        table: Arc<Table>,
+        columns: &[usize],
+        source: Source,
+    ) -> Result<Modify> {
+        let (source, given) = source;
+        let mut values = vec![None; table.columns.len()];
+        columns.iter().zip(given).for_each(|(&column, value)| values[column] = Some(value));
+        let complete =
+            |(value, column): (Option<_>, _)| value.map_or_else(|| self.default_of(column), Ok);
+        let values = values.into_iter().zip(&table.columns).map(complete).collect::<Result<_>>()?;
+        let (old, new) = (self.allocate(table.width()), self.allocate(table.width()));
+        self.uses.tables.push(table.clone());
+        let action = Action::Insert { values, on_conflict: None };
+        let (old, new, carried) = (old.start, new.start, new.collect());
+        Ok(Modify { table, source, action, old, new, carried, returning: Vec::new() })
+    }
+
+    fn insert_source(
+        &mut self,
+        insert: &ast::Insert,
+        query: &ast::Query,
+        table: &Table,
+        columns: &[usize],
+    ) -> Result<Source> {
+        let targets = || columns.iter().map(|&column| &table.columns[column]);
+        let check = |given: &[bool]| {
+            if given.len() > columns.len() {
+                fail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+            }
+            if given.len() < insert.columns.len() {
+                fail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+            }
+            let explicit = targets()
+                .zip(given)
+                .filter(|(_, given)| **given && !insert.overriding_system_value);
+            explicit.into_iter().try_for_each(|(column, _)| refuse_generated(column))
+        };
+        let is_bare = query.with.is_none() && query.order_by.is_empty();
+        let rows = match &query.body {
+            QueryBody::Values(rows)
+                if is_bare && query.limit.is_none() && query.offset.is_none() =>
+            {
+                rows
+            }
+            _ => {
+                let (query, _) = self.query(query)?;
+                check(&vec![true; query.outputs.len()])?;
+                let values =
+                    query.outputs.into_iter().zip(targets()).map(|(v, c)| self.assigned(v, c));
+                return Ok((query.node, values.collect::<Result<_>>()?));
+            }
+        };
+        let bind_row = |binder: &mut Self, row: &[ast::Expr]| -> Result<Vec<_>> {
+            check(&row.iter().map(|expr| expr.kind != ExprKind::Default).collect::<Vec<_>>())?;
+            row.iter().zip(targets()).map(|(expr, column)| binder.value_for(expr, column)).collect()
+        };
+        let bind = |binder: &mut Self| rows.iter().map(|row| bind_row(binder, row)).collect();
+        let mut rows: Vec<Vec<Expression>> = self.within(Scope::default(), "VALUES", bind)?;
+        if rows.len() == 1 {
+            return Ok((Node::Once, rows.remove(0)));
+        }
+        let slots = self.allocate(rows[0].len());
+        let values = slots
+            .clone()
+            .zip(targets())
+            .map(|(slot, c)| Expression::slot(slot, c.declared))
+            .collect();
+        Ok((Node::Values { rows, slots }, values))
+    }
+
+    pub(super) fn copy_in(
+        &mut self,
+        name: &str,
+        names: &[String],
+        options: &CopyOptions,
+    ) -> Result<Modify> {
+        let table = self.target(name, Privilege::Insert)?;
+        let positions = listed_columns(&table, names)?;
+        let column = |&at: &usize| (table.columns[at].name.clone(), table.columns[at].declared);
+        let columns: Vec<_> = positions.iter().map(column).collect();
+        let slots = self.allocate(columns.len());
+        let value = |(slot, (_, declared)): (_, &(_, conclave_value::DeclaredType))| {
+            Expression::slot(slot, *declared)
+        };
+        let values = slots.clone().zip(&columns).map(value).collect();
+        let copy = CopyIn { options: options.clone(), table: name.to_owned(), columns, slots };
+        self.insertion(table, &positions, (Node::CopyIn(Box::new(copy)), values))
+    }
+
+    fn on_conflict(
+        &mut self,
+        clause: &ast::OnConflict,
+        table: &Arc<Table>,
+        alias: &str,
+        [old, new]: [Slot; 2],
+    ) -> Result<OnConflict> {
+        let arbiters = arbiters(table, &clause.target)?;
+        let ConflictAction::Update { assignments, filter } = &clause.action else {
+            return Ok(OnConflict { arbiters, assignments: None, filter: None });
+        };
+        self.need(Object::Table(table.clone()), Privilege::Update);
+        let mut names = Names::of_table(table, alias, old);
+        names.add(Names::of_table(table, "excluded", new))?;
+        self.within(Scope::new(names), "ON CONFLICT", |binder| {
+            let assignments = Some(binder.assignments(assignments, table)?);
+            let filter =
+                filter.as_ref().map(|filter| binder.condition(filter, "WHERE")).transpose()?;
+            Ok(OnConflict { arbiters, assignments, filter })
+        })
+    }
+
+    fn assignments(
+        &mut self,
+        list: &[ast::Assignment],
+        table: &Table,
+    ) -> Result<Vec<(usize, Expression)>> {
+        let mut bound: Vec<(usize, Expression)> = Vec::new();
+        for ast::Assignment { column: name, value } in list {
+            let position = table.column(name)?;
+            if bound.iter().any(|(other, _)| *other == position) {
+                fail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
+            }
+            if value.kind != ExprKind::Default {
+                refuse_generated(&table.columns[position])?;
+            }
+            bound.push((position, self.value_for(value, &table.columns[position])?));
+        }
+        Ok(bound)
+    }
+
+    fn returning(
+        &mut self,
+        items: &[ast::SelectItem],
+        names: Names,
+        modify: &mut Modify,
+    ) -> Result<Vec<Field>> {
+        let first_table = self.uses.tables.len();
+        let (outputs, names) =
+            self.within(Scope::new(names), "RETURNING", |b| b.select_list(items))?;
+        // It would see the rows that were changed so far, where PostgreSQL's sees none.
+        if self.uses.tables[first_table..].iter().any(|table| table.tree == modify.table.tree) {
+            unsupported!("a subquery in RETURNING that reads the table being changed");
+        }
+        modify.returning = self.settle_all(outputs)?;
+        Ok(fields_of(names, &modify.returning))
+    }
+
+    fn update(&mut self, update: &ast::Update) -> Result<(Modify, Vec<Field>)> {
+        let change = Change {
+            target: &update.table,
+            assignments: Some(&update.assignments),
+            from: &update.from,
+            filter: update.filter.as_ref(),
+            returning: &update.returning,
+        };
+        self.change(&change, Privilege::Update)
+    }
+
+    fn delete(&mut self, delete: &ast::Delete) -> Result<(Modify, Vec<Field>)> {
+        let change = Change {
+            target: &delete.table,
+            assignments: None,
+            from: &delete.using,
+            filter: delete.filter.as_ref(),
+            returning: &delete.returning,
+        };
+        self.change(&change, Privilege::Delete)
+    }
+
+    fn change(&mut self, change: &Change, privilege: Privilege) -> Result<(Modify, Vec<Field>)> {
+        let target = change.target;
+        let table =
+            self.target(&target.name, privilege).map_err(|error| error.at(target.position))?;
+        let (alias, first_reference) =
+            (target.alias.as_ref().unwrap_or(&target.name), self.references.len());
+        let (mut scan, mut names) = self.scan(&table, alias);
+        (scan.intent, scan.queues) = (Intent::Write, !change.returning.is_empty());
+        let old = scan.row();
+        let new =
+            if change.assignments.is_some() { self.allocate(table.width()) } else { old.clone() };
+
+        let (others, other_names) = self.from_list(change.from, None)?;
+        let mut names_after = Names::of_table(&table, alias, new.start);
+        names_after.add(other_names.clone())?;
+        names.add(other_names)?;
+        let (mut source, is_joined) = (Node::Scan(Box::new(scan)), !change.from.is_empty());
+        if is_joined {
+            source = source.joined(others, Vec::new(), JoinShape::default());
+        }
+        let (conditions, action) = self.within(Scope::new(names), "UPDATE", |binder| {
+            let action = match change.assignments {
+                Some(list) => {
+                    Action::Update { assignments: binder.assignments(list, &table)?, is_joined }
+                }
+                None => Action::Delete { is_joined },
+            };
+            Ok((binder.filter(change.filter)?, action))
+        })?;
+        let mut modify = Modify {
+            table: table.clone(),
+            source: source.filtered(conditions),
+            action,
+            old: old.start,
+            new: new.start,
+            carried: if new == old { Vec::new() } else { new.clone().collect() },
+            returning: Vec::new(),
+        };
+        let fields = self.returning(change.returning, names_after, &mut modify)?;
+        self.note_reads(&table, first_reference, old.start..new.end);
+        self.references.extend(old);
+        Ok((modify, fields))
+    }
+}
+
+/// What updates and deletes have in common.
+struct Change<'s> {
+    target: &'s ast::Target,
+    assignments: Option<&'s [ast::Assignment]>,
+    from: &'s [ast::FromItem],
+    filter: Option<&'s ast::Expr>,
+    returning: &'s [ast::SelectItem],
+}
+
+fn listed_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+    match names {
+        [] => Ok(table.live_columns().map(|(position, _)| position).collect()),
+        _ => table.distinct_columns(names),
+    }
+}
+
+fn refuse_generated(column: &Column) -> Result<()> {
+    if let Some(ColumnDefault::Identity { always: true, .. }) = column.default {
+        fail!(
+            GENERATED_ALWAYS,
+            "column \"{}\" is an identity column defined as GENERATED ALWAYS",
+            column.name
+        );
+    }
+    Ok(())
+}
+
+fn arbiters(table: &Table, target: &ConflictTarget) -> Result<Vec<Path>> {
+    let mut paths: Vec<_> = table.unique_paths().collect();
+    match target {
+        ConflictTarget::Any => {}
+        ConflictTarget::Constraint(name) => {
+            paths.retain(|&path| table.name_of(path) == name);
+            if paths.is_empty() {
+                fail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                );
+            }
+        }
+        ConflictTarget::Columns(names) => {
+            let columns: Vec<_> =
+                names.iter().map(|name| table.column(name)).collect::<Result<_>>()?;
+            paths.retain(|&path| {
+                let own = table.columns_of(path);
+                own.iter().all(|c| columns.contains(c)) && columns.iter().all(|c| own.contains(c))
+            });
+            if paths.is_empty() {
+                fail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+                );
+            }
+        }
+    }
+    Ok(paths)
+}

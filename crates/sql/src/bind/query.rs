@@ -1,0 +1,373 @@
+//! Binds queries.
+
+use std::mem::take;
+use std::ops::Range;
+
+use conclave_syntax::ast::{self, Distinct, ExprKind, QueryBody, SelectItem, SetOperator};
+use conclave_value::{Result, Type, Value};
+
+use super::Binder;
+use super::scope::{Name, Names, Scope};
+use crate::plan::*;
+use crate::stop::{fail, unsupported};
+
+/// A query in the making: its rows, and what is computed from each.
+struct Selection {
+    node: Node,
+    /// The result's columns, and after them the values that only the order needs.
+    outputs: Vec<Expression>,
+    /// Of the result's columns only.
+    names: Vec<String>,
+    order: Vec<Ordering>,
+    /// The outputs whose values each row must be the first to have.
+    distinct: Option<Vec<usize>>,
+}
+
+#[derive(Clone, Copy)]
+struct Ordering {
+    output: usize,
+    descending: bool,
+    nulls_first: bool,
+}
+
+impl Binder<'_> {
+    /// Returns also the names of the outputs. An output's type may still be unknown.
+    pub(super) fn query(&mut self, query: &ast::Query) -> Result<(Query, Vec<String>)> {
+        self.count_relation()?;
+        self.with(query.with.as_ref(), |binder| {
+            let selection = match &query.body {
+                QueryBody::Select(select) => binder.select(select, query)?,
+                _ if query.locking.is_some() => unsupported!("FOR UPDATE on this kind of query"),
+                QueryBody::Values(rows) => {
+                    let (node, columns) = binder.values(rows)?;
+                    binder.over_columns(node, columns, query)?
+                }
+                QueryBody::SetOperation { operator, all, left, right } => {
+                    let (node, columns) = binder.set_operation(*operator, *all, left, right)?;
+                    binder.over_columns(node, columns, query)?
+                }
+            };
+            binder.arrange(selection, query)
+        })
+    }
+
+    fn select(&mut self, select: &ast::Select, query: &ast::Query) -> Result<Selection> {
+        let (node, names) = self.from_list(&select.from, query.locking.as_ref())?;
+        self.scopes.push(Scope { named_windows: select.windows.clone(), ..Scope::new(names) });
+        let node = node.filtered(self.filter(select.filter.as_ref())?);
+        let (outputs, names) = self.select_list(&select.items)?;
+        let mut selection = Selection { node, outputs, names, order: Vec::new(), distinct: None };
+        let keys = self.group_keys(&select.group_by, &mut selection)?;
+        let bind_having =
+            |having| self.without_windows("HAVING", |b| b.condition(having, "HAVING"));
+        let mut having = select.having.as_ref().map(bind_having).transpose()?;
+        self.order_by(&query.order_by, &mut selection)?;
+        self.distinct(&select.distinct, &mut selection)?;
+
+        let mut scope = self.scopes.pop().expect("it was pushed above");
+        let is_grouped = !keys.is_empty() || !scope.aggregates.is_empty() || having.is_some();
+        let is_merged = is_grouped || !scope.windows.is_empty() || selection.distinct.is_some();
+        if is_merged && query.locking.is_some() {
+            unsupported!("FOR UPDATE with DISTINCT, GROUP BY, aggregates or window functions");
+        }
+        let mut node = take(&mut selection.node);
+        if is_grouped {
+            let in_windows = scope.windows.iter_mut().flat_map(|window| window.expressions());
+            let after = selection.outputs.iter_mut().chain(&mut having).chain(in_windows);
+            node = self.group(node, keys, scope.aggregates, &scope.names, after)?;
+            node = node.filtered(having.map_or(Vec::new(), Expression::into_conjuncts));
+        }
+        if let Some(rows) = scope.set_function {
+            if is_grouped || !scope.windows.is_empty() {
+                unsupported!("a set-returning function beside aggregates or window functions");
+            }
+            node = node.joined(rows, Vec::new(), JoinShape { is_lateral: true, is_outer: false });
+        }
+        selection.node = scope.windows.into_iter().fold(node, |input, window| window.over(input));
+        Ok(selection)
+    }
+
+    pub(super) fn filter(&mut self, filter: Option<&ast::Expr>) -> Result<Vec<Expression>> {
+        let Some(filter) = filter else { return Ok(Vec::new()) };
+        Ok(self.row_by_row("WHERE", |binder| binder.condition(filter, "WHERE"))?.into_conjuncts())
+    }
+
+    pub(super) fn select_list(
+        &mut self,
+        items: &[SelectItem],
+    ) -> Result<(Vec<Expression>, Vec<String>)> {
+        const COLUMNS_MAX: usize = 1664;
+        let mut columns = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::Expr { expr, alias } => {
+                    let name = alias.as_deref().unwrap_or_else(|| expr.column_name());
+                    columns.push((self.expression(expr)?, name.to_owned()));
+                }
+                SelectItem::Wildcard { table } => columns.extend(self.wildcard(table.as_deref())?),
+            }
+            if columns.len() > COLUMNS_MAX {
+                fail!(TOO_MANY_COLUMNS, "target lists can have at most {COLUMNS_MAX} entries");
+            }
+        }
+        Ok(columns.into_iter().unzip())
+    }
+
+    fn wildcard(&mut self, table: Option<&str>) -> Result<Vec<(Expression, String)>> {
+        let columns = match table {
+            None if self.scope().names.relations.is_empty() => {
+                fail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+            }
+            None => self.scope().names.columns.clone(),
+            Some(alias) => match (self.find_relation(alias), self.variables) {
+                (Some(relation), _) => relation.columns.clone(),
+                (None, Some(variables)) if let Some(fields) = variables.fields(alias) => {
+                    return Ok(fields);
+                }
+                _ => fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{alias}\""),
+            },
+        };
+        Ok(columns.into_iter().map(|column| (self.read(&column), column.name)).collect())
+    }
+
+    /// The column of the result that `expr` names or numbers, if it does.
+    fn named_output(
+        expr: &ast::Expr,
+        selection: &Selection,
+        clause: &str,
+    ) -> Result<Option<usize>> {
+        match &expr.kind {
+            ExprKind::Literal(Value::Int(number), Type::Int4) => match usize::try_from(*number) {
+                Ok(number) if (1..=selection.names.len()).contains(&number) => Ok(Some(number - 1)),
+                _ => fail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "{clause} position {number} is not in select list"
+                ),
+            },
+            ExprKind::Literal(_, base) if *base != Type::Bool => {
+                fail!(SYNTAX_ERROR, "non-integer constant in {clause}")
+            }
+            ExprKind::Column { table: None, name } => {
+                let mut found =
+                    (0..selection.names.len()).filter(|&at| selection.names[at] == *name);
+                let Some(first) = found.next() else { return Ok(None) };
+                if found.any(|other| selection.outputs[other] != selection.outputs[first]) {
+                    fail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
+                }
+                Ok(Some(first))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The output that `expr` means, which is added if there is none.
+    fn output_for(
+        &mut self,
+        expr: &ast::Expr,
+        selection: &mut Selection,
+        clause: &str,
+    ) -> Result<usize> {
+        if let Some(output) = Self::named_output(expr, selection, clause)? {
+            return Ok(output);
+        }
+        let value = self.expression(expr)?;
+        Ok(selection.outputs.iter().position(|output| *output == value).unwrap_or_else(|| {
+            selection.outputs.push(value);
+            selection.outputs.len() - 1
+        }))
+    }
+
+    fn group_keys(
+        &mut self,
+        exprs: &[ast::Expr],
+        selection: &mut Selection,
+    ) -> Result<Vec<Expression>> {
+        let mut keys = Vec::new();
+        for expr in exprs {
+            // Here, unlike in ORDER BY, a column of the input hides one of the result.
+            let is_input = matches!(&expr.kind, ExprKind::Column { name, .. }
+                if self.scope().names.columns.iter().any(|column| column.name == *name));
+            let output =
+                if is_input { None } else { Self::named_output(expr, selection, "GROUP BY")? };
+            let key = match output {
+                Some(output) => {
+                    selection.outputs[output] =
+                        self.settle(take(&mut selection.outputs[output]))?;
+                    selection.outputs[output].clone()
+                }
+                None => self.row_by_row("GROUP BY", |binder| binder.expression(expr))?,
+            };
+            let scope = self.scope();
+            if key.reads(|slot| scope.aggregates.iter().any(|call| call.slot == slot)) {
+                fail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+            }
+            if key.reads(|slot| scope.windows.iter().any(|window| window.call.slot == slot)) {
+                fail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+            }
+            keys.push(self.settle(key)?);
+        }
+        Ok(keys)
+    }
+
+    fn order_by(&mut self, items: &[ast::OrderItem], selection: &mut Selection) -> Result<()> {
+        for &ast::OrderItem { ref expr, descending, nulls_first } in items {
+            let output = self.output_for(expr, selection, "ORDER BY")?;
+            selection.order.push(Ordering { output, descending, nulls_first });
+        }
+        Ok(())
+    }
+
+    fn distinct(&mut self, distinct: &Distinct, selection: &mut Selection) -> Result<()> {
+        selection.distinct = match distinct {
+            Distinct::No => None,
+            Distinct::Rows if selection.outputs.len() > selection.names.len() => fail!(
+                INVALID_COLUMN_REFERENCE,
+                "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+            ),
+            Distinct::Rows => Some((0..selection.outputs.len()).collect()),
+            Distinct::On(exprs) => {
+                let outputs =
+                    exprs.iter().map(|expr| self.output_for(expr, selection, "DISTINCT ON"));
+                let outputs: Vec<_> = outputs.collect::<Result<_>>()?;
+                let order = || selection.order.iter().map(|ordering| ordering.output);
+                let leading: Vec<_> =
+                    order().take_while(|output| outputs.contains(output)).collect();
+                if leading.len() < selection.order.len()
+                    && !outputs.iter().all(|o| leading.contains(o))
+                {
+                    fail!(
+                        INVALID_COLUMN_REFERENCE,
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+                    );
+                }
+                Some(outputs)
+            }
+        };
+        Ok(())
+    }
+
+    /// Selects all the columns of a `VALUES` list or a set operation.
+    fn over_columns(
+        &mut self,
+        node: Node,
+        columns: Vec<Name>,
+        query: &ast::Query,
+    ) -> Result<Selection> {
+        let (outputs, names) = columns.iter().map(|c| (c.expression(), c.name.clone())).unzip();
+        let mut selection = Selection { node, outputs, names, order: Vec::new(), distinct: None };
+        let scope = Scope::new(Names { relations: Vec::new(), columns });
+        self.within(scope, "ORDER BY", |binder| binder.order_by(&query.order_by, &mut selection))?;
+        Ok(selection)
+    }
+
+    /// Applies the order, `DISTINCT` and the limit.
+    fn arrange(
+        &mut self,
+        selection: Selection,
+        query: &ast::Query,
+    ) -> Result<(Query, Vec<String>)> {
+        let Selection { node, mut outputs, names, order, distinct } = selection;
+        // What decides the order is computed before it, and only once.
+        let mut assignments = Vec::new();
+        for output in order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied()) {
+            let value = self.settle(take(&mut outputs[output]))?;
+            let slot = value.as_slot().unwrap_or_else(|| self.allocate(1).start);
+            outputs[output] = Expression::slot(slot, value.declared);
+            assignments.extend(value.as_slot().is_none().then_some((slot, value)));
+        }
+        let key = |&Ordering { output, descending, nulls_first }| SortKey {
+            expression: outputs[output].clone(),
+            descending,
+            nulls_first,
+        };
+        let mut node = node.projected(assignments, false);
+        let keys = order.iter().map(key).collect();
+        let unique = |input, outputs_at: Vec<usize>| Node::Distinct {
+            input: Box::new(input),
+            keys: outputs_at.into_iter().map(|output| outputs[output].clone()).collect(),
+        };
+        node = match distinct {
+            None => node.sorted(keys),
+            Some(on) if order.iter().all(|key| on.contains(&key.output)) => {
+                unique(node, on).sorted(keys)
+            }
+            Some(on) => unique(node.sorted(keys), on),
+        };
+        if query.limit.is_some() || query.offset.is_some() {
+            let mut bind = |expr: &Option<_>, clause| match expr {
+                Some(expr) => self.row_count(expr, clause),
+                None => Ok(Expression::null(Type::Int8)),
+            };
+            let (count, offset) = (bind(&query.limit, "LIMIT")?, bind(&query.offset, "OFFSET")?);
+            node = node.limited(Limit { count, offset });
+        }
+        outputs.truncate(names.len());
+        Ok((Query { node, outputs }, names))
+    }
+
+    pub(super) fn row_count(
+        &mut self,
+        expr: &ast::Expr,
+        clause: &'static str,
+    ) -> Result<Expression> {
+        let count = self.within(Scope::default(), clause, |binder| binder.expression(expr))?;
+        self.argument_of(clause, count, Type::Int8)
+    }
+
+    fn values(&mut self, rows: &[Vec<ast::Expr>]) -> Result<(Node, Vec<Name>)> {
+        let bind = |binder: &mut Self| rows.iter().map(|row| binder.expressions(row)).collect();
+        let mut rows: Vec<Vec<Expression>> = self.within(Scope::default(), "VALUES", bind)?;
+        let slots = self.allocate(rows[0].len());
+        let names = (1..=slots.len()).map(|number| format!("column{number}")).collect();
+        let columns = self.unify_columns(&mut rows, names, slots.clone(), "VALUES")?;
+        Ok((Node::Values { rows, slots }, columns))
+    }
+
+    fn unify_columns(
+        &mut self,
+        rows: &mut [Vec<Expression>],
+        names: Vec<String>,
+        slots: Range<Slot>,
+        construct: &str,
+    ) -> Result<Vec<Name>> {
+        let mut columns = Vec::new();
+        for (position, (name, slot)) in names.into_iter().zip(slots).enumerate() {
+            let values = rows.iter_mut().map(|row| take(&mut row[position])).collect();
+            let (values, declared) = self.unify(values, construct)?;
+            rows.iter_mut().zip(values).for_each(|(row, value)| row[position] = value);
+            columns.push(Name { name, slot, declared });
+        }
+        Ok(columns)
+    }
+
+    fn set_operation(
+        &mut self,
+        operator: SetOperator,
+        all: bool,
+        left: &ast::Query,
+        right: &ast::Query,
+    ) -> Result<(Node, Vec<Name>)> {
+        let construct = format!("{operator:?}").to_uppercase();
+        let ((left, names), (right, _)) = (self.query(left)?, self.query(right)?);
+        if left.outputs.len() != right.outputs.len() {
+            fail!(SYNTAX_ERROR, "each {construct} query must have the same number of columns");
+        }
+        let slots = self.allocate(names.len());
+        let mut rows = [left.outputs, right.outputs];
+        let columns = self.unify_columns(&mut rows, names, slots.clone(), &construct)?;
+        let [left_row, right_row] = rows.map(|row| slots.clone().zip(row).collect());
+        let sides = [left.node.projected(left_row, true), right.node.projected(right_row, true)];
+        let node = match operator {
+            SetOperator::Union if all => Node::Append(sides.into()),
+            SetOperator::Union => Node::Distinct {
+                input: Box::new(Node::Append(sides.into())),
+                keys: columns.iter().map(Name::expression).collect(),
+            },
+            SetOperator::Intersect | SetOperator::Except => {
+                let keeps_matches = operator == SetOperator::Intersect;
+                Node::Match { sides: Box::new(sides), slots, keeps_matches, all }
+            }
+        };
+        Ok((node, columns))
+    }
+}

@@ -1,0 +1,404 @@
+//! Binds expressions, but for calls of functions.
+
+use conclave_syntax::ast::{self, Expr, ExprKind};
+use conclave_value::{
+    Cast, Coercion, Comparison, Context, DeclaredType, Function, Resolved, Result, Type, Value,
+    common_type, resolve_operator,
+};
+
+use super::Binder;
+use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task};
+use crate::stop::{error, fail, unsupported};
+
+impl Binder<'_> {
+    pub(super) fn expression(&mut self, expr: &Expr) -> Result<Expression> {
+        let bound = self.descend(1, |binder| binder.expression_kind(&expr.kind));
+        bound.map_err(|error| error.at(expr.position))
+    }
+
+    pub(super) fn expressions(&mut self, exprs: &[Expr]) -> Result<Vec<Expression>> {
+        exprs.iter().map(|expr| self.expression(expr)).collect()
+    }
+
+    fn expression_kind(&mut self, kind: &ExprKind) -> Result<Expression> {
+        let test = |operation, operand| Expression::condition(operation, vec![operand]);
+        match kind {
+            ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
+            ExprKind::Parameter(position) => self.parameter(*position),
+            ExprKind::Column { table, name } => self.column(table.as_deref(), name),
+            ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
+            ExprKind::Operator { symbol, left, right } => {
+                let left = left.as_ref().map(|left| self.expression(left)).transpose()?;
+                let right = self.expression(right)?;
+                self.operator(symbol, left, right)
+            }
+            ExprKind::And(operands) => self.connective(Operation::And, operands, "AND"),
+            ExprKind::Or(operands) => self.connective(Operation::Or, operands, "OR"),
+            ExprKind::Not(operand) => Ok(self.condition(operand, "NOT")?.negated()),
+            ExprKind::IsNull(operand) => Ok(test(Operation::IsNull, self.expression(operand)?)),
+            ExprKind::IsTruth(operand, truth) => {
+                Ok(test(Operation::IsTruth(*truth), self.condition(operand, "IS")?))
+            }
+            ExprKind::IsDistinctFrom(left, right) => self.is_distinct(left, right),
+            ExprKind::InList(sought, list) => self.in_list(sought, list),
+            ExprKind::Quantified { left, symbol, all, query } => {
+                self.quantified(left, symbol, *all, query)
+            }
+            ExprKind::Exists(query) => self.exists(query),
+            ExprKind::Subquery(query) => self.scalar_subquery(query),
+            ExprKind::Row(_) => unsupported!("a row as a value"),
+            ExprKind::Case { operand, branches, otherwise } => {
+                self.case(operand.as_deref(), branches, otherwise.as_deref())
+            }
+            ExprKind::Cast(operand, target) => {
+                let operand = self.expression(operand)?;
+                self.convert(operand, *target, Coercion::Explicit)
+            }
+            ExprKind::Coalesce(operands) => {
+                self.of_one_type(Operation::Coalesce, operands, "COALESCE")
+            }
+            ExprKind::Greatest(operands) => {
+                self.of_one_type(Operation::Greatest, operands, "GREATEST")
+            }
+            ExprKind::Least(operands) => self.of_one_type(Operation::Least, operands, "LEAST"),
+            ExprKind::NullIf(left, right) => self.null_if(left, right),
+            ExprKind::Function(call) => self.function(call),
+        }
+    }
+
+    fn parameter(&self, position: usize) -> Result<Expression> {
+        let count = self.variables.map_or(self.parameters.len(), |v| v.parameter_count);
+        if position >= count || self.is_in_view {
+            fail!(UNDEFINED_PARAMETER, "there is no parameter ${}", position + 1);
+        }
+        Ok(Expression::slot(position, self.parameters[position]))
+    }
+
+    pub(super) fn condition(&mut self, expr: &Expr, construct: &str) -> Result<Expression> {
+        let bound = self.expression(expr)?;
+        self.argument_of(construct, bound, Type::Bool).map_err(|error| error.at(expr.position))
+    }
+
+    pub(super) fn argument_of(
+        &mut self,
+        construct: &str,
+        value: Expression,
+        target: Type,
+    ) -> Result<Expression> {
+        let found = value.base();
+        self.try_convert(value, target.into(), Coercion::Assignment)?.ok_or_else(|| {
+            error!(
+                DATATYPE_MISMATCH,
+                "argument of {construct} must be type {target}, not type {found}"
+            )
+        })
+    }
+
+    fn connective(
+        &mut self,
+        operation: Operation,
+        exprs: &[Expr],
+        name: &str,
+    ) -> Result<Expression> {
+        let operands = exprs.iter().map(|expr| self.condition(expr, name));
+        Ok(Expression::condition(operation, operands.collect::<Result<_>>()?))
+    }
+
+    /// Converts a value, and gives a parameter whose type is unknown that of its first use.
+    pub(super) fn try_convert(
+        &mut self,
+        mut value: Expression,
+        target: DeclaredType,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        if value.base() == Type::Unknown
+            && let Some(parameter) = value.as_slot().and_then(|slot| self.parameters.get_mut(slot))
+        {
+            if *parameter == Type::Unknown {
+                *parameter = target.base;
+            }
+            value.declared = (*parameter).into();
+        }
+        if value.declared == target {
+            return Ok(Some(value));
+        }
+        let Some(cast) = Cast::find(value.base(), target, coercion) else { return Ok(None) };
+        if cast.is_noop() {
+            return Ok(Some(Expression { declared: target, ..value }));
+        }
+        let is_literal = value.base() == Type::Unknown;
+        let converted = Expression::new(Operation::Cast(cast), vec![value], target);
+        Ok(Some(match (cast.is_immutable().then(|| fold(&converted)).flatten(), is_literal) {
+            (Some(Ok(folded)), _) => folded,
+            (Some(Err(error)), true) => return Err(error),
+            _ => converted,
+        }))
+    }
+
+    pub fn convert(
+        &mut self,
+        value: Expression,
+        target: impl Into<DeclaredType>,
+        coercion: Coercion,
+    ) -> Result<Expression> {
+        let (found, target) = (value.base(), target.into());
+        self.try_convert(value, target, coercion)?
+            .ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type {found} to {target}"))
+    }
+
+    pub(super) fn convert_all(
+        &mut self,
+        values: Vec<Expression>,
+        targets: &[Type],
+    ) -> Result<Vec<Expression>> {
+        let pairs = values.into_iter().zip(targets);
+        pairs.map(|(value, &target)| self.widen(value, target)).collect()
+    }
+
+    /// Converts to a type that a resolution has chosen. A modifier is kept if the type is.
+    pub(super) fn widen(&mut self, value: Expression, target: Type) -> Result<Expression> {
+        if value.base() == target {
+            Ok(value)
+        } else {
+            self.convert(value, target, Coercion::Explicit)
+        }
+    }
+
+    /// What is still of unknown type is text.
+    pub(super) fn settle(&mut self, mut value: Expression) -> Result<Expression> {
+        if value.base() == Type::Unknown {
+            let inferred = value.as_slot().and_then(|slot| self.parameters.get(slot).copied());
+            let target = inferred.filter(|&base| base != Type::Unknown).unwrap_or(Type::Text);
+            value = self.widen(value, target)?;
+        }
+        Ok(value)
+    }
+
+    pub(super) fn settle_all(&mut self, values: Vec<Expression>) -> Result<Vec<Expression>> {
+        values.into_iter().map(|value| self.settle(value)).collect()
+    }
+
+    /// Converts the values to their common type.
+    pub(super) fn unify(
+        &mut self,
+        values: Vec<Expression>,
+        construct: &str,
+    ) -> Result<(Vec<Expression>, DeclaredType)> {
+        let base = common_type(&types_of(&values), construct)?;
+        let values: Vec<_> =
+            values.into_iter().map(|v| self.widen(v, base)).collect::<Result<_>>()?;
+        let agree = values.iter().all(|value| value.declared == values[0].declared);
+        let declared = values.first().filter(|_| agree).map_or(base.into(), |first| first.declared);
+        Ok((values, declared))
+    }
+
+    pub fn operator(
+        &mut self,
+        symbol: &str,
+        left: Option<Expression>,
+        right: Expression,
+    ) -> Result<Expression> {
+        let resolved = resolve_operator(symbol, left.as_ref().map(Expression::base), right.base())?;
+        self.apply(resolved, left.into_iter().chain([right]).collect())
+    }
+
+    pub(super) fn apply(
+        &mut self,
+        resolved: Resolved<&'static Function>,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        let arguments = self.convert_all(arguments, &resolved.arguments)?;
+        let call =
+            Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
+        let folded = resolved.function.is_immutable().then(|| fold(&call)).flatten();
+        Ok(folded.and_then(Result::ok).unwrap_or(call))
+    }
+
+    /// Binds `left = right` without folding it, so that its two converted sides can be taken out.
+    fn equality(&mut self, left: Expression, right: Expression) -> Result<Expression> {
+        let resolved = resolve_operator("=", Some(left.base()), right.base())?;
+        let sides = self.convert_all(vec![left, right], &resolved.arguments)?;
+        Ok(Expression::condition(Operation::Function(resolved.function), sides))
+    }
+
+    fn is_distinct(&mut self, left: &Expr, right: &Expr) -> Result<Expression> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        let equality = self.equality(left, right)?;
+        if equality.as_comparison().is_none() {
+            unsupported!("IS DISTINCT FROM between values of different types");
+        }
+        Ok(Expression::condition(Operation::IsDistinct, equality.operands))
+    }
+
+    fn null_if(&mut self, left: &Expr, right: &Expr) -> Result<Expression> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        let keeps_type = left.base().is_integer() && right.base().is_integer();
+        let declared = left.declared;
+        let equality = self.equality(left, right)?;
+        let value = equality.operands[0].clone();
+        let declared = if keeps_type { declared } else { value.declared };
+        if size_of(&value) > COPIED_SIZE_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");
+        }
+        Ok(Expression::new(
+            Operation::Case,
+            vec![equality, Expression::null(declared), value],
+            declared,
+        ))
+    }
+
+    /// An operand that is compared with `count` values, and so is copied that often.
+    fn compared_operand(&mut self, expr: &Expr, count: usize) -> Result<Expression> {
+        let operand = self.expression(expr)?;
+        if count > 1 && size_of(&operand) > COPIED_SIZE_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the expression that is compared is too large");
+        }
+        Ok(operand)
+    }
+
+    fn in_list(&mut self, sought: &Expr, list: &[Expr]) -> Result<Expression> {
+        let mut values = vec![self.compared_operand(sought, list.len())?];
+        values.extend(self.expressions(list)?);
+        if common_type(&types_of(&values), "IN").is_ok() {
+            return Ok(Expression::condition(Operation::In, self.unify(values, "IN")?.0));
+        }
+        let sought = values.remove(0);
+        let tests = values.into_iter().map(|value| self.equality(sought.clone(), value));
+        Ok(Expression::condition(Operation::Or, tests.collect::<Result<_>>()?))
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&Expr>,
+        branches: &[(Expr, Expr)],
+        otherwise: Option<&Expr>,
+    ) -> Result<Expression> {
+        let operand =
+            operand.map(|expr| self.compared_operand(expr, branches.len())).transpose()?;
+        let operand = operand.map(|operand| self.settle(operand)).transpose()?;
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for (condition, result) in branches {
+            conditions.push(match &operand {
+                Some(operand) => {
+                    let value = self.expression(condition)?;
+                    self.equality(operand.clone(), value)?
+                }
+                None => self.condition(condition, "CASE/WHEN")?,
+            });
+            results.push(self.expression(result)?);
+        }
+        // As in PostgreSQL, the last result has the first say in their common type.
+        results
+            .insert(0, otherwise.map_or(Ok(Expression::default()), |expr| self.expression(expr))?);
+        let (mut results, declared) = self.unify(results, "CASE")?;
+        let otherwise = results.remove(0);
+        let pairs = conditions.into_iter().zip(results).flat_map(|(when, then)| [when, then]);
+        Ok(Expression::new(Operation::Case, pairs.chain([otherwise]).collect(), declared))
+    }
+
+    fn of_one_type(
+        &mut self,
+        operation: Operation,
+        exprs: &[Expr],
+        name: &str,
+    ) -> Result<Expression> {
+        let operands = self.expressions(exprs)?;
+        let (operands, declared) = self.unify(operands, name)?;
+        Ok(Expression::new(operation, operands, declared))
+    }
+
+    /// Binds and optimizes a subquery. Returns also the slots that it reads from outside.
+    fn subquery(&mut self, query: &ast::Query) -> Result<(Query, Vec<Expression>)> {
+        let (first_slot, first_reference) = (self.slot_count, self.references.len());
+        let (query, _) = self.result(query)?;
+        self.uses.has_subqueries = true;
+        let mut outside: Vec<Slot> = self.references[first_reference..].to_vec();
+        outside.retain(|&slot| slot < first_slot);
+        outside.sort_unstable();
+        outside.dedup();
+        Ok((query, outside.into_iter().map(|slot| Expression::slot(slot, Type::Void)).collect()))
+    }
+
+    fn exists(&mut self, query: &ast::Query) -> Result<Expression> {
+        let (query, outside) = self.subquery(query)?;
+        Ok(subquery_task(SubqueryKind::Exists, query, Vec::new(), outside, Type::Bool.into()))
+    }
+
+    fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Expression> {
+        let (query, outside) = self.subquery(query)?;
+        let [output] = &query.outputs[..] else {
+            fail!(SYNTAX_ERROR, "subquery must return only one column");
+        };
+        let declared = output.declared;
+        Ok(subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared))
+    }
+
+    fn quantified(
+        &mut self,
+        left: &Expr,
+        symbol: &str,
+        all: bool,
+        query: &ast::Query,
+    ) -> Result<Expression> {
+        let left = match &left.kind {
+            ExprKind::Row(_) if all || symbol != "=" => unsupported!("this comparison of rows"),
+            ExprKind::Row(items) => self.expressions(items)?,
+            _ => vec![self.expression(left)?],
+        };
+        let (mut query, outside) = self.subquery(query)?;
+        if left.len() != query.outputs.len() {
+            let amount = if left.len() < query.outputs.len() { "many" } else { "few" };
+            fail!(SYNTAX_ERROR, "subquery has too {amount} columns");
+        }
+        let (mut tests, mut operands) = (Vec::new(), Vec::new());
+        for (operand, output) in left.into_iter().zip(&mut query.outputs) {
+            let resolved = resolve_operator(symbol, Some(operand.base()), output.base())?;
+            if resolved.result != Type::Bool {
+                fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
+            }
+            operands.push(self.widen(operand, resolved.arguments[0])?);
+            *output = self.widen(std::mem::take(output), resolved.arguments[1])?;
+            tests.push(resolved.function);
+        }
+        // "Unequal to all" is "not equal to any", which a hash table answers.
+        if all && tests[0].comparison() == Some(Comparison::NotEqual) {
+            let base = query.outputs[0].base();
+            let tests = vec![resolve_operator("=", Some(base), base)?.function];
+            let kind = SubqueryKind::Quantified { tests, all: false };
+            return Ok(subquery_task(kind, query, operands, outside, Type::Bool.into()).negated());
+        }
+        let kind = SubqueryKind::Quantified { tests, all };
+        Ok(subquery_task(kind, query, operands, outside, Type::Bool.into()))
+    }
+}
+
+/// In parts. Without a limit, copies within copies would grow exponentially.
+const COPIED_SIZE_MAX: usize = 256;
+
+fn size_of(expression: &Expression) -> usize {
+    1 + expression.operands.iter().map(size_of).sum::<usize>()
+}
+
+fn subquery_task(
+    kind: SubqueryKind,
+    query: Query,
+    mut operands: Vec<Expression>,
+    outside: Vec<Expression>,
+    declared: DeclaredType,
+) -> Expression {
+    let subquery = Subquery { kind, query, is_correlated: !outside.is_empty() };
+    operands.extend(outside);
+    Expression::task(Task::Subquery(subquery), operands, declared)
+}
+
+/// Computes an immutable operation now, if all its operands are constants.
+fn fold(expression: &Expression) -> Option<Result<Expression>> {
+    let is_constant = expression.operands.iter().all(|operand| operand.as_constant().is_some());
+    let value: Result<Value> =
+        is_constant.then(|| expression.evaluate(&[], &Context::default()))?;
+    Some(value.map(|value| Expression::constant(value, expression.declared)))
+}
+
+pub(super) fn types_of(values: &[Expression]) -> Vec<Type> {
+    values.iter().map(Expression::base).collect()
+}

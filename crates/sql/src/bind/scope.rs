@@ -1,0 +1,236 @@
+//! What names mean at each level of a statement.
+
+use std::rc::Rc;
+
+use conclave_syntax::ast;
+use conclave_value::{DeclaredType, Result};
+
+use super::Binder;
+use crate::Field;
+use crate::catalog::Table;
+use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, WindowCall};
+use crate::stop::{error, fail, unsupported};
+
+#[derive(Clone)]
+pub(super) struct Name {
+    pub name: String,
+    pub slot: Slot,
+    pub declared: DeclaredType,
+}
+
+#[derive(Clone)]
+pub(super) struct Relation {
+    pub alias: String,
+    pub columns: Vec<Name>,
+    /// The slots of its primary key, which determine all its other columns.
+    pub key: Vec<Slot>,
+}
+
+/// The names that a `FROM` clause, or a part of one, provides.
+#[derive(Clone, Default)]
+pub(super) struct Names {
+    pub relations: Vec<Relation>,
+    /// What a name without a qualifier can mean, in the order of `*`.
+    pub columns: Vec<Name>,
+}
+
+/// One level of query.
+#[derive(Default)]
+pub(super) struct Scope {
+    pub names: Names,
+    /// The clause being bound, if it does not allow these.
+    pub forbids_aggregates: Option<&'static str>,
+    pub forbids_windows: Option<&'static str>,
+    pub aggregates: Vec<AggregateCall>,
+    pub named_windows: Vec<(String, ast::Window)>,
+    pub windows: Vec<BoundWindow>,
+    /// A function in the select list that returns a set.
+    pub set_function: Option<Node>,
+}
+
+pub(super) struct BoundWindow {
+    pub partition: Vec<Expression>,
+    pub order: Vec<SortKey>,
+    pub call: WindowCall,
+}
+
+/// An entry of a `WITH` clause.
+#[derive(Clone)]
+pub(super) struct CommonTable {
+    pub name: String,
+    pub columns: Vec<String>,
+    pub source: CommonSource,
+}
+
+#[derive(Clone)]
+pub(super) enum CommonSource {
+    /// Bound afresh at each use, seeing only the scopes that it saw where it was written.
+    Query {
+        query: Rc<ast::Query>,
+        scope_count: usize,
+        is_used: bool,
+        is_recursive: bool,
+    },
+    Prelude {
+        position: usize,
+        fields: Vec<Field>,
+    },
+}
+
+impl Name {
+    pub fn expression(&self) -> Expression {
+        Expression::slot(self.slot, self.declared)
+    }
+}
+
+impl Names {
+    pub fn of(relation: Relation) -> Self {
+        Self { columns: relation.columns.clone(), relations: vec![relation] }
+    }
+
+    pub fn of_table(table: &Table, alias: &str, base: Slot) -> Self {
+        let columns = table.live_columns().map(|(position, column)| Name {
+            name: column.name.clone(),
+            slot: base + position,
+            declared: column.declared,
+        });
+        let key = table.key.iter().map(|column| base + column).collect();
+        Self::of(Relation { alias: alias.to_owned(), columns: columns.collect(), key })
+    }
+
+    pub fn of_check(table: &Table, columns: &[(String, usize)]) -> Self {
+        let name = |(name, slot): &(String, usize)| Name {
+            name: name.clone(),
+            slot: *slot,
+            declared: table.columns[*slot].declared,
+        };
+        Self { relations: Vec::new(), columns: columns.iter().map(name).collect() }
+    }
+
+    pub fn add(&mut self, other: Self) -> Result<()> {
+        for relation in &other.relations {
+            if self.relation(&relation.alias).is_some() {
+                fail!(
+                    DUPLICATE_ALIAS,
+                    "table name \"{}\" specified more than once",
+                    relation.alias
+                );
+            }
+        }
+        self.relations.extend(other.relations);
+        self.columns.extend(other.columns);
+        Ok(())
+    }
+
+    pub fn relation(&self, alias: &str) -> Option<&Relation> {
+        self.relations.iter().find(|relation| relation.alias == alias)
+    }
+
+    /// The relation and the name of the column in `slot`.
+    pub fn owner_of(&self, slot: Slot) -> Option<(&Relation, &str)> {
+        self.relations.iter().find_map(|relation| {
+            Some((relation, &*relation.columns.iter().find(|column| column.slot == slot)?.name))
+        })
+    }
+}
+
+pub(super) fn find_name<'n>(columns: &'n [Name], name: &str) -> Result<Option<&'n Name>> {
+    let mut found = columns.iter().filter(|column| column.name == name);
+    match (found.next(), found.next()) {
+        (_, Some(_)) => fail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous"),
+        (first, None) => Ok(first),
+    }
+}
+
+impl Scope {
+    pub fn new(names: Names) -> Self {
+        Self { names, ..Self::default() }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("expressions are bound within a scope")
+    }
+
+    /// Runs `bind` in a scope of its own, for a `clause` that is evaluated row by row.
+    pub(super) fn within<T>(
+        &mut self,
+        scope: Scope,
+        clause: &'static str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.scopes.push(scope);
+        let bound = self.row_by_row(clause, bind)?;
+        self.scopes.pop();
+        Ok(bound)
+    }
+
+    /// Runs `bind` for a `clause` that allows neither aggregates nor window functions.
+    pub(super) fn row_by_row<T>(
+        &mut self,
+        clause: &'static str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let before = self.scope().forbids_aggregates.replace(clause);
+        let bound = self.without_windows(clause, bind)?;
+        self.scope().forbids_aggregates = before;
+        Ok(bound)
+    }
+
+    pub(super) fn without_windows<T>(
+        &mut self,
+        clause: &'static str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let before = self.scope().forbids_windows.replace(clause);
+        let bound = bind(self)?;
+        self.scope().forbids_windows = before;
+        Ok(bound)
+    }
+
+    pub(super) fn read(&mut self, name: &Name) -> Expression {
+        self.references.push(name.slot);
+        name.expression()
+    }
+
+    /// A column of the innermost query that has it, or a variable of the routine.
+    pub(super) fn column(&mut self, qualifier: Option<&str>, name: &str) -> Result<Expression> {
+        let variable = self.variables.and_then(|variables| variables.read(qualifier, name));
+        let columns_win = self.variables.is_none_or(|variables| variables.yield_to_columns);
+        match (self.find_column(qualifier, name)?.cloned(), variable) {
+            (Some(_), Some(_)) if !columns_win => {
+                Err(error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (Some(column), _) => Ok(self.read(&column)),
+            (None, Some(variable)) => variable,
+            (None, None) => match qualifier {
+                None if self.find_relation(name).is_some() => {
+                    unsupported!("a whole row as a value")
+                }
+                None => fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+                Some(table) if self.find_relation(table).is_some() => {
+                    fail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+                }
+                Some(table) => {
+                    fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"")
+                }
+            },
+        }
+    }
+
+    pub(super) fn find_relation(&self, alias: &str) -> Option<&Relation> {
+        self.scopes.iter().rev().find_map(|scope| scope.names.relation(alias))
+    }
+
+    fn find_column(&self, qualifier: Option<&str>, name: &str) -> Result<Option<&Name>> {
+        if let Some(alias) = qualifier {
+            return self
+                .find_relation(alias)
+                .map_or(Ok(None), |found| find_name(&found.columns, name));
+        }
+        let mut scopes = self.scopes.iter().rev();
+        scopes.find_map(|scope| find_name(&scope.names.columns, name).transpose()).transpose()
+    }
+}

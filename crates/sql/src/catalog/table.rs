@@ -1,0 +1,336 @@
+//! A table's definition, and how its rows and index entries are laid out.
+//!
+//! A row is kept under its primary key, whose columns are not repeated in the value unless the key
+//! cannot give them back exactly. A table without a primary key gets an opaque unique key for each
+//! row, which in memory follows the last column.
+//!
+//! An index entry leads to the row's key. In a unique index, and if none of the indexed values is
+//! null, the entry's key is those values and its value is the row's key, so that one `get` checks
+//! uniqueness. Otherwise the row's key follows the values in the entry's key.
+
+use conclave_syntax::ast::ReferentialAction;
+use conclave_transaction::TreeId;
+use conclave_types::codec;
+use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
+use serde::{Deserialize, Serialize};
+
+use super::Grants;
+use crate::bind::bind_check;
+use crate::plan::Expression;
+use crate::stop::{error, fail};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Table {
+    pub name: String,
+    pub tree: TreeId,
+    /// A column keeps its position for ever, even once dropped.
+    pub columns: Vec<Column>,
+    /// The primary key's columns, and its name. Both are empty if there is none.
+    pub key: Vec<usize>,
+    pub key_name: String,
+    /// The columns in a row's value. A row written before a column was added ends early.
+    pub stored: Vec<usize>,
+    pub indexes: Vec<Index>,
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+    pub grants: Grants,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Column {
+    pub name: String,
+    pub declared: DeclaredType,
+    pub not_null: bool,
+    pub default: Option<ColumnDefault>,
+    /// Its value in the rows that are older than it.
+    pub missing: Value,
+    pub is_dropped: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ColumnDefault {
+    Text(String),
+    Serial { sequence: String },
+    Identity { sequence: String, always: bool },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Index {
+    pub name: String,
+    pub tree: TreeId,
+    pub columns: Vec<usize>,
+    pub is_unique: bool,
+    /// Made by a `UNIQUE` constraint, and dropped as one.
+    pub is_constraint: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Check {
+    pub name: String,
+    pub text: String,
+    /// The columns that the text names, by the names they had then.
+    pub columns: Vec<(String, usize)>,
+    /// Over a frame that is just the row.
+    #[serde(skip)]
+    pub condition: Expression,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ForeignKey {
+    pub name: String,
+    /// Both lists are in the order of the parent's key.
+    pub columns: Vec<usize>,
+    pub parent: String,
+    pub parent_columns: Vec<usize>,
+    #[serde(with = "StoredAction")]
+    pub on_delete: ReferentialAction,
+    #[serde(with = "StoredAction")]
+    pub on_update: ReferentialAction,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ReferentialAction")]
+enum StoredAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+/// The primary key, or one of the indexes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Path {
+    Primary,
+    Index(usize),
+}
+
+pub(crate) fn encode_columns(columns: &[usize], row: &[Value], output: &mut Vec<u8>) {
+    output.clear();
+    for &column in columns {
+        key::encode(&row[column], output);
+    }
+}
+
+impl Table {
+    /// Stands for a tree that is yet to be built.
+    pub const NO_TREE: TreeId = TreeId::ROOT;
+
+    /// How many values a row has in memory.
+    pub fn width(&self) -> usize {
+        self.columns.len() + usize::from(self.key.is_empty())
+    }
+
+    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped)
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<usize> {
+        self.live_columns().find(|(_, column)| column.name == name).map(|(position, _)| position)
+    }
+
+    pub fn column(&self, name: &str) -> Result<usize> {
+        let table = &self.name;
+        self.find_column(name).ok_or_else(|| {
+            error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist")
+        })
+    }
+
+    /// The positions of the columns named, each of which may be named once.
+    pub fn distinct_columns(&self, names: &[String]) -> Result<Vec<usize>> {
+        let mut positions = Vec::new();
+        for name in names {
+            let position = self.column(name)?;
+            if positions.contains(&position) {
+                fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
+            positions.push(position);
+        }
+        Ok(positions)
+    }
+
+    pub fn has_index(&self, name: &str) -> bool {
+        self.paths().any(|path| self.name_of(path) == name)
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.key_name == name
+            || self.indexes.iter().any(|index| index.is_constraint && index.name == name)
+            || self.checks.iter().any(|check| check.name == name)
+            || self.foreign_keys.iter().any(|key| key.name == name)
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = Path> + use<> {
+        [Path::Primary].into_iter().chain((0..self.indexes.len()).map(Path::Index))
+    }
+
+    pub fn unique_paths(&self) -> impl Iterator<Item = Path> {
+        self.paths().filter(|&path| self.is_unique(path))
+    }
+
+    /// The unique path whose columns are exactly these, in this order.
+    pub fn unique_path_on(&self, columns: &[usize]) -> Option<Path> {
+        self.unique_paths().find(|&path| self.columns_of(path) == columns)
+    }
+
+    pub fn is_unique(&self, path: Path) -> bool {
+        match path {
+            Path::Primary => !self.key.is_empty(),
+            Path::Index(index) => self.indexes[index].is_unique,
+        }
+    }
+
+    pub fn tree_of(&self, path: Path) -> TreeId {
+        match path {
+            Path::Primary => self.tree,
+            Path::Index(index) => self.indexes[index].tree,
+        }
+    }
+
+    pub fn columns_of(&self, path: Path) -> &[usize] {
+        match path {
+            Path::Primary => &self.key,
+            Path::Index(index) => &self.indexes[index].columns,
+        }
+    }
+
+    pub fn name_of(&self, path: Path) -> &str {
+        match path {
+            Path::Primary => &self.key_name,
+            Path::Index(index) => &self.indexes[index].name,
+        }
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+        self.paths().map(|path| self.tree_of(path))
+    }
+
+    pub fn set_tree(&mut self, path: Path, tree: TreeId) {
+        match path {
+            Path::Primary => self.tree = tree,
+            Path::Index(index) => self.indexes[index].tree = tree,
+        }
+    }
+
+    pub fn is_identical(&self, other: &Self) -> bool {
+        codec::encode(self) == codec::encode(other)
+    }
+
+    /// Chooses the columns of a row's value afresh, for a table that is about to be written anew.
+    pub fn lay_out(&mut self) {
+        let is_stored = |(position, column): &(usize, &Column)| {
+            !self.key.contains(position) || !column.declared.base.key_is_lossless()
+        };
+        self.stored = self.live_columns().filter(is_stored).map(|(position, _)| position).collect();
+    }
+
+    pub(super) fn bind_checks(&mut self) -> Result<()> {
+        for position in 0..self.checks.len() {
+            let check = &self.checks[position];
+            self.checks[position].condition = bind_check(self, &check.text, &check.columns)?.0;
+        }
+        Ok(())
+    }
+
+    pub fn encode_key(&self, row: &[Value], output: &mut Vec<u8>) {
+        encode_columns(&self.key, row, output);
+        if self.key.is_empty() {
+            let Value::Bytes(opaque) = &row[self.columns.len()] else {
+                panic!("a row of {} has no key", self.name);
+            };
+            output.extend_from_slice(opaque);
+        }
+    }
+
+    pub fn encode_value(&self, values: &[Value], output: &mut Vec<u8>) {
+        output.clear();
+        for &column in &self.stored {
+            row::encode(&values[column], output);
+        }
+    }
+
+    /// Fills in at least those values of the row that are `wanted`.
+    pub fn decode(
+        &self,
+        mut key: &[u8],
+        mut value: &[u8],
+        wanted: impl Fn(usize) -> bool,
+        values: &mut [Value],
+    ) -> Result<()> {
+        if self.key.is_empty() && wanted(self.columns.len()) {
+            values[self.columns.len()] = Value::Bytes(key.into());
+        }
+        if self.key.iter().any(|&column| wanted(column)) {
+            for &column in &self.key {
+                values[column] = key::decode(self.columns[column].declared.base, &mut key)?;
+            }
+        }
+        for &column in &self.stored {
+            match (wanted(column), value.is_empty()) {
+                (true, false) => values[column] = row::decode(&mut value)?,
+                (true, true) => values[column] = self.columns[column].missing.clone(),
+                (false, false) => row::skip(&mut value)?,
+                (false, true) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The key of the row that an entry of `index` leads to.
+    pub fn row_key_in<'a>(
+        &self,
+        index: &Index,
+        mut key: &'a [u8],
+        value: &'a [u8],
+    ) -> Result<&'a [u8]> {
+        if !value.is_empty() {
+            return Ok(value);
+        }
+        for &column in &index.columns {
+            key::decode(self.columns[column].declared.base, &mut key)?;
+        }
+        Ok(key)
+    }
+
+    /// `(a, b)=(1, 2)`, for the detail of an error.
+    pub fn describe_key<'a>(
+        &self,
+        columns: &[usize],
+        values: impl IntoIterator<Item = &'a Value>,
+        context: &Context,
+    ) -> String {
+        let names: Vec<_> = columns.iter().map(|&column| &*self.columns[column].name).collect();
+        let values: Vec<_> = values.into_iter().map(|value| value.to_text(context)).collect();
+        format!("({})=({})", names.join(", "), values.join(", "))
+    }
+
+    /// Names this table and one of its constraints in the fields of an error.
+    pub fn blame(&self, constraint: &str, mut error: SqlError) -> SqlError {
+        error.table = Some(self.name.clone());
+        error.constraint = Some(constraint.to_owned());
+        error
+    }
+
+    pub fn duplicate_key(&self, path: Path, mut key: &[u8], context: &Context) -> SqlError {
+        let (name, columns) = (self.name_of(path), self.columns_of(path));
+        let decode = |&column: &usize| key::decode(self.columns[column].declared.base, &mut key);
+        let values: Vec<_> = columns.iter().map(decode).map_while(Result::ok).collect();
+        let detail =
+            format!("Key {} already exists.", self.describe_key(columns, &values, context));
+        let error =
+            error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
+        self.blame(name, error.with_detail(detail))
+    }
+}
+
+impl Index {
+    /// Writes the key of a row's entry, and returns its value: not empty if the key must be unique.
+    pub fn encode<'a>(&self, row: &[Value], row_key: &'a [u8], key: &mut Vec<u8>) -> &'a [u8] {
+        encode_columns(&self.columns, row, key);
+        if self.is_unique && self.columns.iter().all(|&column| !row[column].is_null()) {
+            return row_key;
+        }
+        key.extend_from_slice(row_key);
+        &[]
+    }
+}

@@ -1,0 +1,290 @@
+//! A session's run-time parameters: what `SET` and `SHOW` speak of.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_value::{Context, Result, TimeZone, Type, Value};
+
+use crate::stop::{error, fail, unsupported};
+use crate::{Severity, User};
+
+/// Of parameters with a dot in their names, which are the application's own.
+const CUSTOM_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    /// It cannot be set.
+    Fixed,
+    /// Only its default, in one of these spellings, is supported.
+    Only(&'static [&'static str]),
+    /// Any of these is accepted, and the default holds all the same, being at least as strong.
+    Overruled(&'static [&'static str]),
+    /// It only tunes PostgreSQL's own machinery or labels the session, so any value will do.
+    Free,
+    Flag,
+    Span,
+    Special,
+}
+
+const LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
+
+/// The name, the default, what may be set, and whether clients are told of changes.
+const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
+    ("application_name", "", Kind::Free, true),
+    ("bytea_output", "hex", Kind::Only(&["hex"]), false),
+    ("check_function_bodies", "on", Kind::Flag, false),
+    ("client_encoding", "UTF8", Kind::Special, true),
+    ("client_min_messages", "notice", Kind::Special, false),
+    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "iso,us", "mdy"]), true),
+    ("deadlock_timeout", "1s", Kind::Free, false),
+    ("default_statistics_target", "100", Kind::Free, false),
+    ("default_table_access_method", "heap", Kind::Only(&["heap"]), false),
+    ("default_tablespace", "", Kind::Only(&[""]), false),
+    ("default_transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
+    ("default_transaction_read_only", "off", Kind::Flag, true),
+    ("effective_cache_size", "4GB", Kind::Free, false),
+    ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"]), false),
+    ("idle_in_transaction_session_timeout", "0", Kind::Span, false),
+    ("in_hot_standby", "off", Kind::Fixed, true),
+    ("integer_datetimes", "on", Kind::Fixed, true),
+    ("IntervalStyle", "postgres", Kind::Only(&["postgres"]), true),
+    ("is_superuser", "on", Kind::Fixed, true),
+    ("jit", "off", Kind::Flag, false),
+    ("lc_collate", "C", Kind::Fixed, false),
+    ("lc_ctype", "C", Kind::Fixed, false),
+    ("lock_timeout", "0", Kind::Span, false),
+    ("maintenance_work_mem", "64MB", Kind::Free, false),
+    ("max_identifier_length", "63", Kind::Fixed, false),
+    ("max_parallel_workers_per_gather", "0", Kind::Free, false),
+    ("plan_cache_mode", "auto", Kind::Free, false),
+    ("random_page_cost", "4", Kind::Free, false),
+    ("role", "none", Kind::Special, false),
+    ("row_security", "on", Kind::Flag, false),
+    ("search_path", "\"$user\", public", Kind::Special, false),
+    ("server_encoding", "UTF8", Kind::Fixed, true),
+    ("server_version", "15.0 (Conclave)", Kind::Fixed, true),
+    ("server_version_num", "150000", Kind::Fixed, false),
+    ("session_authorization", "", Kind::Fixed, true),
+    ("standard_conforming_strings", "on", Kind::Only(&["on", "true"]), true),
+    ("statement_timeout", "0", Kind::Span, false),
+    (
+        "synchronous_commit",
+        "on",
+        Kind::Overruled(&["on", "off", "true", "false", "local", "remote_write", "remote_apply"]),
+        false,
+    ),
+    ("TimeZone", "UTC", Kind::Special, true),
+    ("transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
+    ("transaction_read_only", "off", Kind::Flag, false),
+    ("work_mem", "4MB", Kind::Free, false),
+    ("xmloption", "content", Kind::Free, false),
+];
+
+#[derive(Clone, Default)]
+pub(crate) struct Configuration {
+    /// As `SHOW` gives them, for those that are not at their default.
+    shown: BTreeMap<String, String>,
+    pub zone: TimeZone,
+    /// Whose grants apply. Absent for the administrator.
+    pub role: Option<Arc<str>>,
+    pub is_read_only: bool,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+}
+
+/// A parameter's name as `SHOW` spells it, its default and its kind.
+fn look_up(name: &str) -> Option<(&str, &'static str, Kind)> {
+    match PARAMETERS.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name)) {
+        Some(&(own, default, kind, _)) => Some((own, default, kind)),
+        None if name.starts_with("enable_") => Some((name, "on", Kind::Flag)),
+        None if name.contains('.') => Some((name, "", Kind::Free)),
+        None => None,
+    }
+}
+
+fn unrecognized(name: &str) -> conclave_value::SqlError {
+    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+impl Configuration {
+    /// `options` are the client's startup parameters. The one called `options` holds more, in the
+    /// form of a command line.
+    pub fn at_startup(user: &User, options: &[(String, String)]) -> Result<Self> {
+        let mut configuration = Self::of(user);
+        for (name, value) in options {
+            if name != "options" {
+                configuration.set(&name.to_lowercase(), value, user)?;
+                continue;
+            }
+            let line = value.replace("\\ ", "\0");
+            for word in line.split_whitespace().filter(|word| *word != "-c") {
+                let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
+                let Some((name, value)) = setting.split_once('=') else {
+                    fail!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}");
+                };
+                configuration.set(
+                    &name.replace('-', "_").to_lowercase(),
+                    &value.replace('\0', " "),
+                    user,
+                )?;
+            }
+        }
+        Ok(configuration)
+    }
+
+    pub fn spelling(name: &str) -> &str {
+        look_up(name).map_or(name, |(name, ..)| name)
+    }
+
+    fn of(user: &User) -> Self {
+        let mut configuration = Self::default();
+        configuration.shown.insert("session_authorization".to_owned(), user.name.to_string());
+        if !user.is_administrator {
+            configuration.shown.insert("is_superuser".to_owned(), "off".to_owned());
+            configuration.role = Some(user.name.clone());
+        }
+        configuration
+    }
+
+    /// For forwarded work, which looks at nothing else.
+    pub fn borrowed(zone: TimeZone, role: Option<Arc<str>>, is_read_only: bool) -> Self {
+        Self { zone, role, is_read_only, ..Self::default() }
+    }
+
+    /// The parameter's name as it is spelt, and its value.
+    pub fn show<'a>(&'a self, name: &'a str) -> Result<(&'a str, &'a str)> {
+        let (name, default, _) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        match self.shown.get(name) {
+            _ if name == "transaction_read_only" => {
+                Ok((name, if self.is_read_only { "on" } else { "off" }))
+            }
+            Some(value) => Ok((name, value)),
+            None if name.contains('.') => Err(unrecognized(name)),
+            None => Ok((name, default)),
+        }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
+        PARAMETERS.iter().filter_map(|(name, ..)| self.show(name).ok())
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&str, &str)> {
+        PARAMETERS
+            .iter()
+            .filter(|(.., is_reported)| *is_reported)
+            .filter_map(|(name, ..)| self.show(name).ok())
+    }
+
+    pub fn wants(&self, severity: Severity) -> bool {
+        match (self.shown.get("client_min_messages").map(String::as_str), severity) {
+            (_, Severity::Info) => true,
+            (level, Severity::Notice) => !matches!(level, Some("warning" | "error")),
+            (level, Severity::Warning) => level != Some("error"),
+        }
+    }
+
+    /// Gives a parameter the value that it has in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Self, user: &User) -> Result<()> {
+        let (name, default, _) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        self.set(name, initial.shown.get(name).map_or(default, String::as_str), user)
+    }
+
+    pub fn set(&mut self, name: &str, value: &str, user: &User) -> Result<()> {
+        let (name, default, kind) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        let invalid = || {
+            error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
+        };
+        let lower = value.to_lowercase();
+        let shown = match kind {
+            Kind::Fixed => {
+                fail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed")
+            }
+            Kind::Only(spellings) if spellings.contains(&&*lower.replace(' ', "")) => {
+                default.to_owned()
+            }
+            Kind::Only(_) => unsupported!("setting {name} to \"{value}\""),
+            Kind::Overruled(values) if values.contains(&&*lower) => default.to_owned(),
+            Kind::Overruled(_) => return Err(invalid()),
+            Kind::Free => value.to_owned(),
+            Kind::Flag => {
+                let flag = Value::from_text(Type::Bool, value, &Context::default());
+                let is_on = flag.map_err(|_| invalid())?.is_true();
+                if name.ends_with("transaction_read_only") {
+                    self.is_read_only = is_on;
+                }
+                if is_on { "on" } else { "off" }.to_owned()
+            }
+            Kind::Span => self.set_timeout(name, parse_milliseconds(&lower).ok_or_else(invalid)?),
+            Kind::Special => self.set_special(name, value, user)?.ok_or_else(invalid)?,
+        };
+        let bytes: usize = self.shown.iter().map(|(name, value)| name.len() + value.len()).sum();
+        if bytes + name.len() + shown.len() > CUSTOM_BYTES_MAX {
+            fail!(CONFIGURATION_LIMIT_EXCEEDED, "the session's parameters take too much room");
+        }
+        self.shown.insert(name.to_owned(), shown);
+        Ok(())
+    }
+
+    fn set_timeout(&mut self, name: &str, milliseconds: u64) -> String {
+        *match name {
+            "statement_timeout" => &mut self.statement_timeout,
+            "lock_timeout" => &mut self.lock_timeout,
+            _ => &mut self.idle_timeout,
+        } = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+        match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size))
+        {
+            Some((unit, size)) => format!("{}{unit}", milliseconds / size),
+            None => "0".to_owned(),
+        }
+    }
+
+    /// Returns what to show, or nothing if the value is invalid.
+    fn set_special(&mut self, name: &str, value: &str, user: &User) -> Result<Option<String>> {
+        let lower = value.to_lowercase();
+        Ok(match name {
+            "TimeZone" => {
+                self.zone = TimeZone::parse(value)?;
+                Some(self.zone.name().to_owned())
+            }
+            "client_encoding" => match &*lower.replace(['-', '_', '\''], "") {
+                "utf8" | "unicode" => Some("UTF8".to_owned()),
+                "sqlascii" => Some("SQL_ASCII".to_owned()),
+                _ => unsupported!("the client encoding {value}"),
+            },
+            "client_min_messages" => {
+                let is_level = matches!(&*lower, "log" | "info" | "notice" | "warning" | "error");
+                (is_level || lower.starts_with("debug")).then_some(lower)
+            }
+            "search_path"
+                if lower.split(',').any(|schema| schema.trim_matches([' ', '"']) == "public") =>
+            {
+                Some(value.to_owned())
+            }
+            "search_path" => unsupported!("a search path without the schema public"),
+            _ if value == "none" || value == &*user.name => {
+                self.role = (!user.is_administrator).then(|| user.name.clone());
+                Some(value.to_owned())
+            }
+            _ if user.is_administrator => {
+                self.role = Some(value.into());
+                Some(value.to_owned())
+            }
+            _ => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{value}\""),
+        })
+    }
+}
+
+const UNITS: &[(&str, u64)] =
+    &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+fn parse_milliseconds(text: &str) -> Option<u64> {
+    let number = text.trim().trim_end_matches(char::is_alphabetic);
+    let size = match &text.trim()[number.len()..] {
+        "" => 1,
+        unit => UNITS.iter().find(|(own, _)| *own == unit)?.1,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * size as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}

@@ -1,0 +1,276 @@
+//! `ALTER TABLE`.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, AlterAction, ConstraintKind};
+use conclave_value::Value;
+
+use super::drop::depended_on;
+use super::table::{append_constraint, validate_default};
+use crate::bind::Binder;
+use crate::catalog::*;
+use crate::execute::{Executor, Frame, TableReader, check_row};
+use crate::stop::{Flow, error, fail};
+
+impl Executor<'_> {
+    pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Flow<()> {
+        if let (Err(error), false) =
+            (self.catalog().table(&alter.name), self.catalog().is_name_taken(&alter.name))
+        {
+            return self.excuse(error, alter.if_exists);
+        }
+        for action in &alter.actions {
+            let old = self.catalog().table(&alter.name)?.clone();
+            self.await_access(&old).await?;
+            Box::pin(self.alter(&old, action)).await?;
+            match action {
+                AlterAction::DropColumn { cascade, .. }
+                | AlterAction::DropConstraint { cascade, .. } => {
+                    self.drop_broken_views(&format!("a part of table {}", old.name), *cascade)
+                        .await?;
+                }
+                _ => self.require_sound_views()?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn alter(&mut self, old: &Arc<Table>, action: &AlterAction) -> Flow<()> {
+        let mut new = Table::clone(old);
+        match action {
+            AlterAction::AddColumn { column, if_not_exists: true, .. }
+                if old.find_column(&column.name).is_some() =>
+            {
+                let error = error!(
+                    DUPLICATE_COLUMN,
+                    "column \"{}\" of relation \"{}\" already exists", column.name, old.name
+                );
+                self.excuse(error, true)
+            }
+            AlterAction::AddColumn { column, constraints, .. } => {
+                self.add_column(old, column).await?;
+                for constraint in constraints {
+                    self.add_constraint(&self.catalog().table(&old.name)?.clone(), constraint)
+                        .await?;
+                }
+                Ok(())
+            }
+            AlterAction::DropColumn { name, if_exists, cascade } => match old.column(name) {
+                Ok(position) => self.drop_column(old, position, *cascade).await,
+                Err(error) => self.excuse(error, *if_exists),
+            },
+            AlterAction::AddConstraint(constraint) => self.add_constraint(old, constraint).await,
+            AlterAction::DropConstraint { name, if_exists, .. } if !old.has_constraint(name) => {
+                let error = error!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" of relation \"{}\" does not exist", old.name
+                );
+                self.excuse(error, *if_exists)
+            }
+            AlterAction::DropConstraint { name, cascade, .. } => {
+                self.drop_part(&old.name, name, *cascade).await
+            }
+            AlterAction::SetDefault { column, default } => {
+                let column = &mut new.columns[old.column(column)?];
+                if let Some(ColumnDefault::Identity { .. }) = column.default {
+                    fail!(SYNTAX_ERROR, "column \"{}\" is an identity column", column.name);
+                }
+                column.default =
+                    default.as_ref().map(|value| ColumnDefault::Text(value.text.clone()));
+                validate_default(self.catalog(), column)?;
+                self.put_table(new).await
+            }
+            AlterAction::SetNotNull { column: name, not_null } => {
+                let position = old.column(name)?;
+                if !not_null && old.key.contains(&position) {
+                    fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
+                }
+                new.columns[position].not_null = *not_null;
+                if *not_null {
+                    self.put_verified(old, new).await
+                } else {
+                    self.put_table(new).await
+                }
+            }
+            AlterAction::RenameColumn { from, to } => {
+                if old.find_column(to).is_some() {
+                    fail!(
+                        DUPLICATE_COLUMN,
+                        "column \"{to}\" of relation \"{}\" already exists",
+                        old.name
+                    );
+                }
+                new.columns[old.column(from)?].name.clone_from(to);
+                self.put_table(new).await
+            }
+            AlterAction::Rename(name) => self.rename_table(old, name).await,
+        }
+    }
+
+    pub(super) async fn put_table(&mut self, table: Table) -> Flow<()> {
+        self.work.put_object(Object::Table(Arc::new(table))).await
+    }
+
+    /// Puts a stricter definition in the catalog, if every row meets it.
+    async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
+        self.steady(std::slice::from_ref(old)).await?;
+        let new = Arc::new(new);
+        let mut reader = TableReader::whole(&new);
+        while let Some(row) = reader.next(self).await? {
+            check_row(&new, row, &self.work.context)?;
+        }
+        self.work.put_object(Object::Table(new)).await
+    }
+
+    async fn add_column(
+        &mut self,
+        old: &Arc<Table>,
+        definition: &ast::ColumnDefinition,
+    ) -> Flow<()> {
+        let mut new = Table::clone(old);
+        self.append_column(&mut new, definition).await?;
+        let column = new.columns.last_mut().expect("it was just added");
+        let (default, slot_count) = {
+            let mut binder = Binder::new(self.catalog(), Vec::new());
+            (binder.default_of(column)?, binder.finish().0)
+        };
+        let mut frame = Frame::new(&[], slot_count);
+        if default.is_volatile() {
+            return self.rebuild(old, new, &[Path::Primary], Some((&default, &mut frame))).await;
+        }
+        column.missing = self.value(&default, &mut frame).await?;
+        if column.not_null && column.missing.is_null() {
+            self.put_verified(old, new).await
+        } else {
+            self.put_table(new).await
+        }
+    }
+
+    async fn add_constraint(&mut self, old: &Arc<Table>, constraint: &ast::Constraint) -> Flow<()> {
+        let mut new = Table::clone(old);
+        append_constraint(self.catalog(), &mut new, constraint)?;
+        match &constraint.kind {
+            ConstraintKind::PrimaryKey(_) => self.rekey(old, new).await,
+            ConstraintKind::Unique(_) => {
+                self.rebuild(old, new, &[Path::Index(old.indexes.len())], None).await
+            }
+            ConstraintKind::Check(_) => self.put_verified(old, new).await,
+            ConstraintKind::ForeignKey(_) => {
+                let key = new.foreign_keys.last().expect("it was just added");
+                self.steady(&[old.clone(), self.catalog().table(&key.parent)?.clone()]).await?;
+                self.verify_references(old, key).await?;
+                self.put_table(new).await
+            }
+        }
+    }
+
+    /// Writes the table anew, under another primary key or none.
+    async fn rekey(&mut self, old: &Arc<Table>, mut new: Table) -> Flow<()> {
+        new.lay_out();
+        self.rebuild(old, new, &old.paths().collect::<Vec<_>>(), None).await
+    }
+
+    /// Drops the table's constraint or index of this name.
+    pub(super) async fn drop_part(&mut self, table: &str, name: &str, cascade: bool) -> Flow<()> {
+        let mut old = self.catalog().table(table)?.clone();
+        self.await_access(&old).await?;
+        if let Some(path) = old.paths().find(|&path| old.name_of(path) == name) {
+            let columns = old.columns_of(path);
+            let is_last =
+                !old.unique_paths().any(|other| other != path && old.columns_of(other) == columns);
+            let referrers = self.catalog().referrers(&old).to_vec();
+            for referrer in referrers
+                .iter()
+                .filter(|referrer| is_last && referrer.key().parent_columns == columns)
+            {
+                self.drop_referrer(referrer, name, cascade).await?;
+            }
+            old = self.catalog().table(table)?.clone();
+        }
+        let mut new = Table::clone(&old);
+        if old.key_name == name {
+            (new.key, new.key_name) = Default::default();
+            return self.rekey(&old, new).await;
+        }
+        for index in new.indexes.extract_if(.., |index| index.name == name) {
+            self.work.transaction.drop_tree(index.tree)?;
+        }
+        new.checks.retain(|check| check.name != name);
+        new.foreign_keys.retain(|key| key.name != name);
+        self.put_table(new).await
+    }
+
+    /// Drops a foreign key that depends on `what`.
+    pub(super) async fn drop_referrer(
+        &mut self,
+        referrer: &Referrer,
+        what: &str,
+        cascade: bool,
+    ) -> Flow<()> {
+        let name = &referrer.key().name;
+        if !cascade {
+            return Err(depended_on(
+                what,
+                &format!("constraint {name} on table {}", referrer.child.name),
+            )
+            .into());
+        }
+        let mut child = Table::clone(self.catalog().table(&referrer.child.name)?);
+        self.await_access(&child).await?;
+        child.foreign_keys.retain(|key| key.name != *name);
+        self.put_table(child).await
+    }
+
+    async fn drop_column(&mut self, old: &Arc<Table>, position: usize, cascade: bool) -> Flow<()> {
+        let keys = old
+            .foreign_keys
+            .iter()
+            .filter(|key| key.columns.contains(&position))
+            .map(|key| &*key.name);
+        let checks =
+            old.checks.iter().filter(|check| check.columns.iter().any(|(_, at)| *at == position));
+        let paths = old.paths().filter(|&path| old.columns_of(path).contains(&position));
+        let parts: Vec<_> = keys
+            .chain(checks.map(|check| &*check.name))
+            .chain(paths.map(|path| old.name_of(path)))
+            .collect();
+        for name in parts {
+            self.drop_part(&old.name, name, cascade).await?;
+        }
+        for sequence in self.sequences_of(&old.name, |column| column == position) {
+            self.remove(&Object::Sequence(sequence)).await?;
+        }
+        let mut new = Table::clone(self.catalog().table(&old.name)?);
+        let column = &mut new.columns[position];
+        (column.is_dropped, column.not_null, column.default, column.missing) =
+            (true, false, None, Value::Null);
+        self.put_table(new).await
+    }
+
+    async fn rename_table(&mut self, old: &Arc<Table>, name: &str) -> Flow<()> {
+        self.claim_name(name, false)?;
+        let referrers = self.catalog().referrers(old).iter().map(|referrer| referrer.child.clone());
+        let tables: Vec<_> = referrers.chain([old.clone()]).collect();
+        self.work.change_catalog(ObjectKey::Relation(old.name.clone()), None).await?;
+        for table in tables {
+            self.await_access(&table).await?;
+            let mut table = Table::clone(&table);
+            let parents = table.foreign_keys.iter_mut().map(|key| &mut key.parent);
+            parents
+                .chain([&mut table.name])
+                .filter(|own| **own == old.name)
+                .for_each(|own| name.clone_into(own));
+            self.put_table(table).await?;
+        }
+        for sequence in self.sequences_of(&old.name, |_| true) {
+            let owner = sequence.owner.as_ref().map(|(_, column)| (name.to_owned(), *column));
+            self.work
+                .put_object(Object::Sequence(Arc::new(Sequence {
+                    owner,
+                    ..Sequence::clone(&sequence)
+                })))
+                .await?;
+        }
+        Ok(())
+    }
+}

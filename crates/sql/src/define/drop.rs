@@ -1,0 +1,194 @@
+//! `DROP`, and what depends on what.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, ObjectKind, ObjectName};
+use conclave_value::{Result, SqlError};
+
+use crate::bind::bind_stored_view;
+use crate::catalog::{Catalog, ColumnDefault, Object, Path, Table, View};
+use crate::execute::Executor;
+use crate::stop::{Flow, error, fail, unsupported};
+
+pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
+    error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {what} because other objects depend on it")
+        .with_detail(format!("{dependent} depends on {what}"))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}
+
+/// Finds an object of this kind. An index is given as its table.
+pub(super) fn find_object(
+    catalog: &Catalog,
+    kind: ObjectKind,
+    wanted: &ObjectName,
+) -> Result<Object> {
+    let (name, noun) = (&wanted.name, format!("{kind:?}").to_lowercase());
+    let object = match kind {
+        ObjectKind::Role => catalog.role(name).cloned().map(Object::Role),
+        ObjectKind::Index if catalog.relation(name).is_err() => {
+            catalog.index(name).cloned().map(Object::Table)
+        }
+        ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine => {
+            let mut found = catalog.routines().filter(|routine| {
+                routine.name == *name
+                    && wanted.arguments.as_ref().is_none_or(|types| *types == routine.input_types())
+            });
+            match (found.next(), found.next()) {
+                (None, _) => fail!(UNDEFINED_FUNCTION, "{noun} {name} does not exist"),
+                (Some(_), Some(_)) => {
+                    fail!(AMBIGUOUS_FUNCTION, "{noun} name \"{name}\" is not unique")
+                }
+                (Some(routine), None) if kind == ObjectKind::Routine || routine.kind() == noun => {
+                    Some(Object::Routine(routine.clone()))
+                }
+                (Some(_), None) => fail!(WRONG_OBJECT_TYPE, "{name} is not a {noun}"),
+            }
+        }
+        _ if !catalog.is_name_taken(name) => {
+            fail!(UNDEFINED_TABLE, "{noun} \"{name}\" does not exist")
+        }
+        _ => match (kind, catalog.relation(name)?) {
+            (ObjectKind::Table, object @ Object::Table(_))
+            | (ObjectKind::View, object @ Object::View(_))
+            | (ObjectKind::Sequence, object @ Object::Sequence(_)) => Some(object.clone()),
+            _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a {noun}"),
+        },
+    };
+    object.ok_or_else(|| error!(UNDEFINED_OBJECT, "{noun} \"{name}\" does not exist"))
+}
+
+impl Executor<'_> {
+    pub(super) async fn drop_objects(
+        &mut self,
+        statement: &ast::DropStatement,
+    ) -> Flow<&'static str> {
+        let ast::DropStatement { kind, if_exists, cascade, .. } = *statement;
+        let mut dropped = Vec::new();
+        for wanted in &statement.objects {
+            match find_object(self.catalog(), kind, wanted) {
+                Ok(Object::Table(table)) if kind == ObjectKind::Index => {
+                    Box::pin(self.drop_index(&table, &wanted.name, cascade)).await?;
+                }
+                Ok(object) => {
+                    self.remove(&object).await?;
+                    dropped.push(object);
+                }
+                Err(mut error) if if_exists && error.message.ends_with("does not exist") => {
+                    error.state = conclave_value::SqlState::SUCCESSFUL_COMPLETION;
+                    self.excuse(error, true)?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        // Only now, so that objects which depend on each other can go together.
+        for object in &dropped {
+            self.drop_dependents(object, cascade).await?;
+        }
+        Ok(match kind {
+            ObjectKind::Table => "DROP TABLE",
+            ObjectKind::Index => "DROP INDEX",
+            ObjectKind::Sequence => "DROP SEQUENCE",
+            ObjectKind::View => "DROP VIEW",
+            ObjectKind::Function => "DROP FUNCTION",
+            ObjectKind::Procedure => "DROP PROCEDURE",
+            ObjectKind::Routine => "DROP ROUTINE",
+            ObjectKind::Role => "DROP ROLE",
+        })
+    }
+
+    async fn drop_index(&mut self, table: &Table, name: &str, cascade: bool) -> Flow<()> {
+        let path = table.paths().find(|&path| table.name_of(path) == name);
+        if !matches!(path, Some(Path::Index(index)) if !table.indexes[index].is_constraint) {
+            fail!(
+                DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop index {name} because constraint {name} on table {} requires it",
+                table.name
+            );
+        }
+        self.drop_part(&table.name, name, cascade).await
+    }
+
+    /// Takes an object out of the catalog with its trees, whatever depends on it.
+    pub(super) async fn remove(&mut self, object: &Object) -> Flow<()> {
+        match object {
+            Object::Table(table) => {
+                self.await_access(table).await?;
+                table.trees().try_for_each(|tree| self.work.transaction.drop_tree(tree))?;
+                for sequence in self.sequences_of(&table.name, |_| true) {
+                    Box::pin(self.remove(&Object::Sequence(sequence))).await?;
+                }
+            }
+            Object::Sequence(sequence) => self.work.transaction.drop_tree(sequence.tree)?,
+            _ => {}
+        }
+        self.work.change_catalog(object.key(), None).await
+    }
+
+    async fn drop_dependents(&mut self, object: &Object, cascade: bool) -> Flow<()> {
+        let what = object.title();
+        match object {
+            Object::Table(table) => {
+                for referrer in self.catalog().referrers(table).to_vec() {
+                    self.drop_referrer(&referrer, &what, cascade).await?;
+                }
+            }
+            Object::Sequence(sequence) => {
+                let Some((table, position)) = &sequence.owner else { return Ok(()) };
+                let mut table = Table::clone(self.catalog().table(table)?);
+                let column = &mut table.columns[*position];
+                match column.default {
+                    Some(ColumnDefault::Serial { .. }) if cascade => column.default = None,
+                    None | Some(ColumnDefault::Text(_)) => return Ok(()),
+                    _ => {
+                        return Err(depended_on(
+                            &what,
+                            &format!("column {} of table {}", column.name, table.name),
+                        )
+                        .into());
+                    }
+                }
+                self.await_access(&table).await?;
+                self.put_table(table).await?;
+            }
+            Object::Role(role) => {
+                let mut objects = self.catalog().objects();
+                if let Some(granted) = objects
+                    .find(|object| object.grants().is_some_and(|grants| grants.mention(&role.name)))
+                {
+                    return Err(
+                        depended_on(&what, &format!("a privilege on {}", granted.title())).into()
+                    );
+                }
+            }
+            Object::View(_) | Object::Routine(_) | Object::Hold(_) => {}
+        }
+        self.drop_broken_views(&what, cascade).await
+    }
+
+    /// A view is kept as text, so it depends on whatever that text can no longer do without.
+    fn broken_view(&self) -> Option<Arc<View>> {
+        let is_sound = |view: &View| {
+            let types = view.columns.iter().map(|column| column.declared);
+            bind_stored_view(self.catalog(), view).is_ok_and(|found| types.eq(found))
+        };
+        self.catalog().views().find(|view| !is_sound(view)).cloned()
+    }
+
+    pub(super) async fn drop_broken_views(&mut self, what: &str, cascade: bool) -> Flow<()> {
+        while let Some(view) = self.broken_view() {
+            let view = Object::View(view);
+            if !cascade {
+                return Err(depended_on(what, &view.title()).into());
+            }
+            self.remove(&view).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_sound_views(&self) -> Flow<()> {
+        match self.broken_view() {
+            Some(view) => unsupported!("a change that view \"{}\" would not survive", view.name),
+            None => Ok(()),
+        }
+    }
+}

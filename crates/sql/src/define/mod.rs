@@ -1,0 +1,130 @@
+//! Statements that change the catalog. Each is part of its transaction like any other write.
+
+mod alter;
+mod drop;
+mod objects;
+mod roles;
+mod table;
+
+use conclave_syntax::ast::Statement;
+use conclave_value::SqlError;
+
+use crate::Severity;
+use crate::execute::{Executor, Outcome};
+use crate::stop::{Flow, error, fail, unsupported};
+
+impl Executor<'_> {
+    pub async fn define(&mut self, statement: &Statement) -> Flow<Outcome> {
+        match statement {
+            Statement::Vacuum(tables) | Statement::Analyze(tables) => {
+                tables
+                    .iter()
+                    .try_for_each(|name| self.catalog().relation(name).map(std::mem::drop))?;
+                return Ok(Outcome::of(if matches!(statement, Statement::Vacuum(_)) {
+                    "VACUUM"
+                } else {
+                    "ANALYZE"
+                }));
+            }
+            Statement::Set { name, value, local } => {
+                return self
+                    .set_parameter(name, value.as_deref(), *local)
+                    .map(|()| Outcome::of("SET"));
+            }
+            Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
+            _ => self.require_administrator()?,
+        }
+        self.identity()?;
+        self.refuse_if_read_only("a change of schema")?;
+        if self.open_statements > 0 {
+            unsupported!("changing the schema while a statement is reading tables");
+        }
+        self.work.expect_writes();
+        let verb = match statement {
+            Statement::CreateTable(create) => {
+                self.create_table(create).await.map(|()| "CREATE TABLE")
+            }
+            Statement::CreateTableAs { name, if_not_exists, columns, query } => {
+                return Box::pin(self.create_table_as(name, *if_not_exists, columns, query)).await;
+            }
+            Statement::AlterTable(alter) => {
+                Box::pin(self.alter_table(alter)).await.map(|()| "ALTER TABLE")
+            }
+            Statement::CreateIndex(create) => {
+                self.create_index(create).await.map(|()| "CREATE INDEX")
+            }
+            Statement::CreateSequence { name, if_not_exists, options } => {
+                if self.claim_name(name, *if_not_exists)? {
+                    self.create_sequence(name, options, None).await?;
+                }
+                Ok("CREATE SEQUENCE")
+            }
+            Statement::CreateView { name, or_replace, columns, query } => {
+                self.create_view(name, *or_replace, columns, query).await.map(|()| "CREATE VIEW")
+            }
+            Statement::CreateRoutine(create) => {
+                let verb = if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" };
+                self.create_routine(create).await.map(|()| verb)
+            }
+            Statement::Drop(drop) => self.drop_objects(drop).await,
+            Statement::Truncate { tables, restart_identity, cascade } => {
+                self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")
+            }
+            Statement::CreateRole { name, options } => {
+                self.create_role(name, options).await.map(|()| "CREATE ROLE")
+            }
+            Statement::AlterRole { name, options } => {
+                self.alter_role(name, options).await.map(|()| "ALTER ROLE")
+            }
+            Statement::Grant(grant) => self.grant(grant, true).await.map(|()| "GRANT"),
+            Statement::Revoke(grant) => self.grant(grant, false).await.map(|()| "REVOKE"),
+            _ => unsupported!("this statement here"),
+        };
+        verb.map(Outcome::of)
+    }
+
+    fn require_administrator(&self) -> Flow<()> {
+        if self.role.is_some() {
+            fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied: only an administrator may change the schema"
+            );
+        }
+        Ok(())
+    }
+
+    /// Turns the error into a notice if the statement said `IF EXISTS` or `IF NOT EXISTS`.
+    fn excuse(&mut self, mut error: SqlError, is_excused: bool) -> Flow<()> {
+        if !is_excused {
+            return Err(error.into());
+        }
+        error.message.push_str(", skipping");
+        self.notice(Severity::Notice, error)
+    }
+
+    /// Whether to go on and create a relation of this name.
+    fn claim_name(&mut self, name: &str, if_not_exists: bool) -> Flow<bool> {
+        let is_taken = self.catalog().is_name_taken(name);
+        if is_taken {
+            self.excuse(
+                error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"),
+                if_not_exists,
+            )?;
+        }
+        Ok(!is_taken)
+    }
+}
+
+/// Makes up a name as PostgreSQL does: the parts, a suffix, and a number if need be.
+fn invent_name(parts: &[&str], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    const NAME_LENGTH_MAX: usize = 63;
+    let stem = parts.join("_");
+    let mut names = (0..).map(|number| {
+        let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };
+        format!(
+            "{}_{suffix}",
+            &stem[..stem.floor_char_boundary(NAME_LENGTH_MAX - 1 - suffix.len())]
+        )
+    });
+    names.find(|name| !is_taken(name)).expect("numbers do not run out")
+}

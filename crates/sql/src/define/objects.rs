@@ -1,0 +1,160 @@
+//! Creates sequences, views and routines.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, Language, ParameterMode, Privilege};
+use conclave_value::Type;
+
+use crate::bind::bind_view;
+use crate::catalog::*;
+use crate::execute::Executor;
+use crate::routine::Source;
+use crate::stop::{Flow, fail};
+
+impl Executor<'_> {
+    pub(super) async fn create_sequence(
+        &mut self,
+        name: &str,
+        options: &ast::SequenceOptions,
+        owner: Option<(String, usize)>,
+    ) -> Flow<()> {
+        let greatest = match options.base.unwrap_or(Type::Int8) {
+            Type::Int2 => i16::MAX.into(),
+            Type::Int4 => i32::MAX.into(),
+            Type::Int8 => i64::MAX,
+            _ => {
+                fail!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint")
+            }
+        };
+        let (increment, cache) = (options.increment.unwrap_or(1), options.cache.unwrap_or(1));
+        let minimum = options.minimum.unwrap_or(if increment > 0 { 1 } else { -greatest - 1 });
+        let maximum = options.maximum.unwrap_or(if increment > 0 { greatest } else { -1 });
+        let start = options.start.unwrap_or(if increment > 0 { minimum } else { maximum });
+        if increment == 0 || cache < 1 {
+            fail!(
+                INVALID_PARAMETER_VALUE,
+                "INCREMENT must not be zero, and CACHE must be positive"
+            );
+        }
+        if minimum >= maximum || ![-greatest - 1, minimum, start, maximum, greatest].is_sorted() {
+            fail!(
+                INVALID_PARAMETER_VALUE,
+                "START ({start}) must lie between MINVALUE ({minimum}) and a greater MAXVALUE ({maximum}), within the type"
+            );
+        }
+        let sequence = Sequence {
+            name: name.to_owned(),
+            tree: Table::NO_TREE,
+            start,
+            first: start.into(),
+            increment,
+            minimum,
+            maximum,
+            cache,
+            cycle: options.cycle,
+            owner,
+            grants: Grants::default(),
+        };
+        self.put_sequence(sequence).await
+    }
+
+    pub(super) async fn create_view(
+        &mut self,
+        name: &str,
+        or_replace: bool,
+        names: &[String],
+        query: &ast::Sourced<ast::Query>,
+    ) -> Flow<()> {
+        let fields = bind_view(self.catalog(), &query.tree)?;
+        if names.len() > fields.len() {
+            fail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+        }
+        let mut columns: Vec<ViewColumn> = Vec::new();
+        for (position, field) in fields.into_iter().enumerate() {
+            let name = names.get(position).unwrap_or(&field.name).clone();
+            if columns.iter().any(|column| column.name == name) {
+                fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
+            columns.push(ViewColumn { name, source: field.name, declared: field.declared });
+        }
+        let mut grants = Grants::default();
+        match self.catalog().relation(name) {
+            Ok(Object::View(old)) if or_replace => {
+                let is_kept = |(old, new): (&ViewColumn, &ViewColumn)| {
+                    old.name == new.name && old.declared == new.declared
+                };
+                if columns.len() < old.columns.len()
+                    || !old.columns.iter().zip(&columns).all(is_kept)
+                {
+                    fail!(
+                        INVALID_TABLE_DEFINITION,
+                        "cannot drop, rename or retype the columns of a view"
+                    );
+                }
+                grants = old.grants.clone();
+            }
+            Ok(_) if or_replace => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
+            _ => drop(self.claim_name(name, false)?),
+        }
+        let view = View { name: name.to_owned(), text: query.text.clone(), columns, grants };
+        self.work.put_object(Object::View(Arc::new(view))).await?;
+        self.require_sound_views()
+    }
+
+    pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
+        let parameters = create.parameters.iter().map(|parameter| Parameter {
+            name: parameter.name.clone(),
+            base: parameter.base,
+            is_input: parameter.mode != ParameterMode::Out,
+            is_output: parameter.mode != ParameterMode::In,
+            default: parameter.default.as_ref().map(|default| default.text.clone()),
+        });
+        let mut routine = Routine {
+            id: RoutineId(self.catalog().version.next().0),
+            name: create.name.clone(),
+            is_procedure: create.is_procedure,
+            parameters: parameters.collect(),
+            returns: create.returns.map(|declared| declared.base),
+            returns_set: create.returns_set,
+            is_sql: create.language == Language::Sql,
+            body: create.body.clone(),
+            strict: create.strict,
+            volatile: create.volatile,
+            security_definer: create.security_definer,
+            grants: Grants::default(),
+        };
+        routine.grants.set(Grants::EVERYONE, Privilege::Execute, true);
+        let (name, kind) = (&create.name, routine.kind());
+        if !routine.is_procedure && routine.results().is_empty() {
+            fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified");
+        }
+        let is_same = |other: &&Arc<Routine>| {
+            other.name == *name && other.input_types() == routine.input_types()
+        };
+        if let Some(old) = self.catalog().routines().find(is_same) {
+            if !create.or_replace {
+                fail!(
+                    DUPLICATE_FUNCTION,
+                    "{} \"{name}\" already exists with same argument types",
+                    old.kind()
+                );
+            }
+            if old.is_procedure != routine.is_procedure {
+                fail!(WRONG_OBJECT_TYPE, "cannot change routine kind: \"{name}\" is not a {kind}");
+            }
+            // A statement that is running may go on to call it with the arguments of the old one.
+            let shape = |routine: &Routine| {
+                let modes: Vec<_> =
+                    routine.parameters.iter().map(|p| (p.base, p.is_input, p.is_output)).collect();
+                (modes, routine.returns, routine.returns_set)
+            };
+            if shape(old) != shape(&routine) {
+                fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {kind}");
+            }
+            (routine.id, routine.grants) = (old.id, old.grants.clone());
+        }
+        let routine = Arc::new(routine);
+        Source::parse(routine.clone()).validate(self.catalog())?;
+        self.work.put_object(Object::Routine(routine)).await
+    }
+}

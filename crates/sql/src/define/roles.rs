@@ -1,0 +1,128 @@
+//! Roles, their passwords, and what they are granted.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use conclave_syntax::ast::{self, ObjectKind, Privilege};
+use conclave_value::Result;
+use ring::{digest, hmac, pbkdf2};
+
+use super::drop::find_object;
+use crate::catalog::{Grants, Object, Role};
+use crate::execute::Executor;
+use crate::stop::{Flow, fail};
+
+const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+
+impl Executor<'_> {
+    pub(super) async fn create_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
+        if matches!(name, Grants::EVERYONE | "none") || name.starts_with("pg_") {
+            fail!(RESERVED_NAME, "role name \"{name}\" is reserved");
+        }
+        if self.catalog().role(name).is_some() || *self.identity()?.user.name == *name {
+            fail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
+        }
+        self.put_role(
+            Role { name: name.to_owned(), can_log_in: false, is_superuser: false, verifier: None },
+            options,
+        )
+        .await
+    }
+
+    pub(super) async fn alter_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
+        // Anyone may change their own password.
+        if self.role.as_deref() != Some(name)
+            || options.login.is_some()
+            || options.superuser.is_some()
+        {
+            self.require_administrator()?;
+        }
+        let Some(role) = self.catalog().role(name) else {
+            fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
+        };
+        self.put_role(Role::clone(role), options).await
+    }
+
+    async fn put_role(&mut self, mut role: Role, options: &ast::RoleOptions) -> Flow<()> {
+        role.can_log_in = options.login.unwrap_or(role.can_log_in);
+        role.is_superuser = options.superuser.unwrap_or(role.is_superuser);
+        if let Some(password) = &options.password {
+            let salt = [(); 2].map(|()| self.engine.runtime().random().to_le_bytes());
+            let password = password.as_deref().filter(|password| !password.is_empty());
+            role.verifier = password.map(|password| scram_verifier(password, salt.as_flattened()));
+        }
+        self.work.put_object(Object::Role(Arc::new(role))).await
+    }
+
+    pub(super) async fn grant(&mut self, grant: &ast::Grant, is_granted: bool) -> Flow<()> {
+        use Privilege::*;
+        let catalog = self.work.catalog.clone();
+        if let Some(role) = grant
+            .roles
+            .iter()
+            .find(|role| *role != Grants::EVERYONE && catalog.role(role).is_none())
+        {
+            fail!(UNDEFINED_OBJECT, "role \"{role}\" does not exist");
+        }
+        let is_of_kind = |object: &&Object| match (grant.kind, object) {
+            (ObjectKind::Table, Object::Table(_) | Object::View(_)) => true,
+            (ObjectKind::Sequence, Object::Sequence(_))
+            | (ObjectKind::Routine, Object::Routine(_)) => true,
+            (ObjectKind::Function, Object::Routine(routine)) => !routine.is_procedure,
+            (ObjectKind::Procedure, Object::Routine(routine)) => routine.is_procedure,
+            _ => false,
+        };
+        let find = |wanted: &ast::ObjectName| match grant.kind {
+            ObjectKind::Table => catalog.relation(&wanted.name).cloned(),
+            kind => find_object(&catalog, kind, wanted),
+        };
+        let objects: Vec<_> = match &grant.objects {
+            Some(named) => named.iter().map(find).collect::<Result<_>>()?,
+            None => catalog.objects().filter(is_of_kind).cloned().collect(),
+        };
+        for mut object in objects {
+            let possible: &[_] = match &object {
+                Object::Routine(_) => &[Execute],
+                Object::Sequence(_) => &[Usage, Select, Update],
+                _ => &[Select, Insert, Update, Delete, Truncate, References],
+            };
+            for privilege in grant.privileges.as_deref().unwrap_or(possible) {
+                let (title, grants) =
+                    (object.title(), object.grants_mut().filter(|_| possible.contains(privilege)));
+                let Some(grants) = grants else {
+                    fail!(INVALID_GRANT_OPERATION, "invalid privilege type for {title}")
+                };
+                grant.roles.iter().for_each(|role| grants.set(role, *privilege, is_granted));
+            }
+            if let Object::Table(table) = &object {
+                self.await_access(table).await?;
+            }
+            self.work.put_object(object).await?;
+        }
+        Ok(())
+    }
+}
+
+/// What checks a password without holding it (RFC 5803), in PostgreSQL's notation. A client may
+/// send one in place of the password, as `psql`'s `\password` does.
+fn scram_verifier(password: &str, salt: &[u8]) -> String {
+    if password.starts_with("SCRAM-SHA-256$") {
+        return password.to_owned();
+    }
+    let prepared = stringprep::saslprep(password).unwrap_or(password.into());
+    let mut salted = [0; 32];
+    pbkdf2::derive(
+        pbkdf2::PBKDF2_HMAC_SHA256,
+        SCRAM_ITERATIONS,
+        salt,
+        prepared.as_bytes(),
+        &mut salted,
+    );
+    let key = |name: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &salted), name);
+    let (stored, server) =
+        (digest::digest(&digest::SHA256, key(b"Client Key").as_ref()), key(b"Server Key"));
+    let [salt, stored, server] =
+        [salt, stored.as_ref(), server.as_ref()].map(|bytes| BASE64_STANDARD.encode(bytes));
+    format!("SCRAM-SHA-256${SCRAM_ITERATIONS}:{salt}${stored}:{server}")
+}

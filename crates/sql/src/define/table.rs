@@ -1,0 +1,389 @@
+//! Creates and empties tables, and adds to their definitions.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction, Statement};
+use conclave_value::{Result, Type, Value};
+
+use super::invent_name;
+use crate::bind::{Binder, bind, bind_check, bind_view};
+use crate::catalog::*;
+use crate::execute::{Executor, Frame, Outcome, RowStore};
+use crate::stop::{Flow, error, fail, unsupported};
+
+const COLUMNS_MAX: usize = 1600;
+
+impl Executor<'_> {
+    pub(super) async fn create_table(&mut self, create: &ast::CreateTable) -> Flow<()> {
+        if !self.claim_name(&create.name, create.if_not_exists)? {
+            return Ok(());
+        }
+        let mut table = Table {
+            name: create.name.clone(),
+            tree: Table::NO_TREE,
+            columns: Vec::new(),
+            key: Vec::new(),
+            key_name: String::new(),
+            stored: Vec::new(),
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            grants: Grants::default(),
+        };
+        for column in &create.columns {
+            self.append_column(&mut table, column).await?;
+        }
+        // A foreign key may refer to a key of this very table.
+        let mut constraints: Vec<_> = create.constraints.iter().collect();
+        constraints
+            .sort_by_key(|constraint| matches!(constraint.kind, ConstraintKind::ForeignKey(_)));
+        for constraint in constraints {
+            append_constraint(self.catalog(), &mut table, constraint)?;
+        }
+        self.put_empty(table).await
+    }
+
+    /// Puts the table in the catalog, with new and empty trees.
+    async fn put_empty(&mut self, mut table: Table) -> Flow<()> {
+        table.lay_out();
+        for path in table.paths() {
+            table.set_tree(path, self.empty_tree("table").await?);
+        }
+        self.work.put_object(Object::Table(Arc::new(table))).await
+    }
+
+    pub(super) async fn create_table_as(
+        &mut self,
+        name: &str,
+        if_not_exists: bool,
+        names: &[String],
+        query: &ast::Query,
+    ) -> Flow<Outcome> {
+        let fields = bind_view(self.catalog(), query)?;
+        if names.len() > fields.len() {
+            fail!(SYNTAX_ERROR, "too many column names were specified");
+        }
+        if !self.claim_name(name, if_not_exists)? {
+            return Ok(Outcome::of("CREATE TABLE AS"));
+        }
+        let columns =
+            fields.into_iter().enumerate().map(|(position, field)| ast::ColumnDefinition {
+                name: names.get(position).cloned().unwrap_or(field.name),
+                declared: field.declared,
+                not_null: false,
+                default: None,
+            });
+        let (name, columns) = (name.to_owned(), columns.collect());
+        self.create_table(&ast::CreateTable {
+            name: name.clone(),
+            if_not_exists,
+            columns,
+            constraints: Vec::new(),
+        })
+        .await?;
+        let insert = ast::Insert {
+            with: None,
+            table: ast::Target { name, alias: None, position: 0 },
+            columns: Vec::new(),
+            overriding_system_value: false,
+            source: Some(query.clone()),
+            on_conflict: None,
+            returning: Vec::new(),
+        };
+        let plan = bind(self.catalog(), &Statement::Insert(Box::new(insert)), &[])?;
+        let outcome = self
+            .run(&plan, &mut Frame::new(&[], plan.slot_count), &mut RowStore::default(), 0)
+            .await?;
+        Ok(Outcome { verb: "SELECT", ..outcome })
+    }
+
+    /// Adds a column to the definition, and creates its sequence if it has one.
+    pub(super) async fn append_column(
+        &mut self,
+        table: &mut Table,
+        definition: &ast::ColumnDefinition,
+    ) -> Flow<()> {
+        let ast::ColumnDefinition { name, declared, not_null, default } = definition.clone();
+        if table.find_column(&name).is_some() {
+            fail!(
+                DUPLICATE_COLUMN,
+                "column \"{name}\" of relation \"{}\" already exists",
+                table.name
+            );
+        }
+        if table.columns.len() == COLUMNS_MAX {
+            fail!(TOO_MANY_COLUMNS, "tables can have at most {COLUMNS_MAX} columns");
+        }
+        if matches!(declared.base, Type::Void | Type::Unknown) {
+            fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {declared}");
+        }
+        let sequence =
+            invent_name(&[&table.name, &name], "seq", |name| self.catalog().is_name_taken(name));
+        let (default, options) = match default {
+            None => (None, None),
+            Some(ast::ColumnDefault::Expr(value)) => (Some(ColumnDefault::Text(value.text)), None),
+            Some(ast::ColumnDefault::Serial) => (
+                Some(ColumnDefault::Serial { sequence: sequence.clone() }),
+                Some(Default::default()),
+            ),
+            Some(ast::ColumnDefault::Identity { always, options }) => (
+                Some(ColumnDefault::Identity { sequence: sequence.clone(), always }),
+                Some(options),
+            ),
+        };
+        if let Some(options) = options {
+            let options = ast::SequenceOptions { base: Some(declared.base), ..options };
+            self.create_sequence(
+                &sequence,
+                &options,
+                Some((table.name.clone(), table.columns.len())),
+            )
+            .await?;
+        }
+        let column =
+            Column { name, declared, not_null, default, missing: Value::Null, is_dropped: false };
+        validate_default(self.catalog(), &column)?;
+        table.stored.push(table.columns.len());
+        table.columns.push(column);
+        Ok(())
+    }
+
+    pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Flow<()> {
+        let old = self.catalog().table(&create.table)?.clone();
+        if let Some(name) = &create.name
+            && !self.claim_name(name, create.if_not_exists)?
+        {
+            return Ok(());
+        }
+        // A tree can be read either way, so the directions change no answer and are not kept.
+        let columns = create
+            .columns
+            .iter()
+            .map(|column| old.column(&column.name))
+            .collect::<Result<Vec<_>>>()?;
+        let mut new = Table::clone(&old);
+        let name = index_name(self.catalog(), &new, create.name.as_deref(), &columns, "idx")?;
+        new.indexes.push(Index {
+            name,
+            tree: Table::NO_TREE,
+            columns,
+            is_unique: create.unique,
+            is_constraint: false,
+        });
+        self.rebuild(&old, new, &[Path::Index(old.indexes.len())], None).await
+    }
+
+    pub(super) async fn truncate(
+        &mut self,
+        names: &[String],
+        restart_identity: bool,
+        cascade: bool,
+    ) -> Flow<()> {
+        let (mut names, mut next) = (names.to_vec(), 0);
+        while let Some(name) = names.get(next).cloned() {
+            next += 1;
+            if names[..next - 1].contains(&name) {
+                continue;
+            }
+            let table = self.catalog().table(&name)?.clone();
+            self.authorize(&Object::Table(table.clone()), Privilege::Truncate)?;
+            for referrer in self.catalog().referrers(&table) {
+                if !cascade && !names.contains(&referrer.child.name) {
+                    let detail =
+                        format!("Table \"{}\" references \"{name}\".", referrer.child.name);
+                    let error = error!(
+                        FEATURE_NOT_SUPPORTED,
+                        "cannot truncate a table referenced in a foreign key constraint"
+                    );
+                    return Err(error.with_detail(detail).into());
+                }
+                names.push(referrer.child.name.clone());
+            }
+            self.await_access(&table).await?;
+            table.trees().try_for_each(|tree| self.work.transaction.drop_tree(tree))?;
+            self.put_empty(Table::clone(&table)).await?;
+            for sequence in self.sequences_of(&name, |_| restart_identity) {
+                self.restart_sequence(&sequence, sequence.start.into()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The sequences that were made for some of a table's columns.
+    pub(super) fn sequences_of(
+        &self,
+        table: &str,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Vec<Arc<Sequence>> {
+        let is_owned = |sequence: &&Arc<Sequence>| {
+            sequence
+                .owner
+                .as_ref()
+                .is_some_and(|(owner, column)| owner == table && is_wanted(*column))
+        };
+        self.catalog().sequences().filter(is_owned).cloned().collect()
+    }
+}
+
+pub(super) fn validate_default(catalog: &Catalog, column: &Column) -> Result<()> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    binder.default_of(column)?;
+    if binder.finish().1.has_subqueries {
+        unsupported!("a subquery in a DEFAULT expression");
+    }
+    Ok(())
+}
+
+/// Adds a constraint to the definition. An index that it needs has no tree yet.
+pub(super) fn append_constraint(
+    catalog: &Catalog,
+    table: &mut Table,
+    constraint: &ast::Constraint,
+) -> Result<()> {
+    let given = constraint.name.as_deref();
+    if let Some(name) = given.filter(|name| table.has_constraint(name)) {
+        fail!(
+            DUPLICATE_OBJECT,
+            "constraint \"{name}\" for relation \"{}\" already exists",
+            table.name
+        );
+    }
+    match &constraint.kind {
+        ConstraintKind::PrimaryKey(_) if !table.key.is_empty() => {
+            fail!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed",
+                table.name
+            )
+        }
+        ConstraintKind::PrimaryKey(names) => {
+            table.key = table.distinct_columns(names)?;
+            table.key_name = index_name(catalog, table, given, &[], "pkey")?;
+            table.key.iter().for_each(|&column| table.columns[column].not_null = true);
+        }
+        ConstraintKind::Unique(names) => {
+            let columns = table.distinct_columns(names)?;
+            let name = index_name(catalog, table, given, &columns, "key")?;
+            table.indexes.push(Index {
+                name,
+                tree: Table::NO_TREE,
+                columns,
+                is_unique: true,
+                is_constraint: true,
+            });
+        }
+        ConstraintKind::Check(source) => {
+            let mut columns: Vec<_> =
+                table.live_columns().map(|(at, column)| (column.name.clone(), at)).collect();
+            let (condition, read) = bind_check(table, &source.text, &columns)?;
+            columns.retain(|(_, position)| read.contains(position));
+            let only = if let [(_, only)] = columns[..] { vec![only] } else { Vec::new() };
+            let name = constraint_name(table, given, &only, "check");
+            table.checks.push(Check { name, text: source.text.clone(), columns, condition });
+            // The first by name is the one that is reported, as in PostgreSQL.
+            table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+        }
+        ConstraintKind::ForeignKey(key) => {
+            let key = foreign_key(catalog, table, given, key)?;
+            table.foreign_keys.push(key);
+        }
+    }
+    Ok(())
+}
+
+fn name_parts<'t>(table: &'t Table, columns: &[usize]) -> Vec<&'t str> {
+    [&*table.name]
+        .into_iter()
+        .chain(columns.iter().map(|&column| &*table.columns[column].name))
+        .collect()
+}
+
+fn constraint_name(table: &Table, given: Option<&str>, columns: &[usize], suffix: &str) -> String {
+    let invent =
+        || invent_name(&name_parts(table, columns), suffix, |name| table.has_constraint(name));
+    given.map_or_else(invent, str::to_owned)
+}
+
+fn index_name(
+    catalog: &Catalog,
+    table: &Table,
+    given: Option<&str>,
+    columns: &[usize],
+    suffix: &str,
+) -> Result<String> {
+    let is_taken =
+        |name: &str| catalog.is_name_taken(name) || table.name == name || table.has_index(name);
+    match given {
+        Some(name) if is_taken(name) => {
+            fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
+        }
+        Some(name) => Ok(name.to_owned()),
+        None => Ok(invent_name(&name_parts(table, columns), suffix, is_taken)),
+    }
+}
+
+fn foreign_key(
+    catalog: &Catalog,
+    table: &Table,
+    given: Option<&str>,
+    key: &ast::ForeignKey,
+) -> Result<ForeignKey> {
+    if [key.on_delete, key.on_update].contains(&ReferentialAction::SetDefault) {
+        unsupported!("SET DEFAULT as a referential action");
+    }
+    let parent = if key.parent == table.name { table } else { catalog.table(&key.parent)? };
+    let own = table.distinct_columns(&key.columns)?;
+    let referenced = match &key.parent_columns[..] {
+        [] if parent.key.is_empty() => fail!(
+            UNDEFINED_OBJECT,
+            "there is no primary key for referenced table \"{}\"",
+            parent.name
+        ),
+        [] => parent.key.clone(),
+        names => parent.distinct_columns(names)?,
+    };
+    if own.len() != referenced.len() {
+        fail!(
+            INVALID_FOREIGN_KEY,
+            "number of referencing and referenced columns for foreign key disagree"
+        );
+    }
+    let pair_up = |path| {
+        let columns = parent.columns_of(path);
+        let partner =
+            |column| referenced.iter().position(|other| other == column).map(|at| own[at]);
+        let partners: Vec<_> = columns.iter().map(partner).collect::<Option<_>>()?;
+        referenced
+            .iter()
+            .all(|column| columns.contains(column))
+            .then(|| (partners, columns.to_vec()))
+    };
+    let Some((columns, parent_columns)) = parent.unique_paths().find_map(pair_up) else {
+        fail!(
+            INVALID_FOREIGN_KEY,
+            "there is no unique constraint matching given keys for referenced table \"{}\"",
+            parent.name
+        );
+    };
+    for (&column, &parent_column) in columns.iter().zip(&parent_columns) {
+        let types =
+            [table.columns[column].declared.base, parent.columns[parent_column].declared.base];
+        let is_text = |base| matches!(base, Type::Text | Type::Varchar);
+        if types[0] != types[1]
+            && !types.into_iter().all(Type::is_integer)
+            && !types.into_iter().all(is_text)
+        {
+            conclave_value::common_type(&types, "foreign key")?;
+            unsupported!("a foreign key from {} to {}", types[0], types[1]);
+        }
+    }
+    let (name, parent) = (constraint_name(table, given, &own, "fkey"), key.parent.clone());
+    Ok(ForeignKey {
+        name,
+        columns,
+        parent,
+        parent_columns,
+        on_delete: key.on_delete,
+        on_update: key.on_update,
+    })
+}

@@ -1,0 +1,361 @@
+//! Work too large for a transaction's memory: big inserts, index builds and rewritten tables.
+//!
+//! Each keeps writers out, builds fresh trees from the rows there are and those that come, and
+//! commits by switching the catalog to them. Any other change of schema meanwhile makes the
+//! transaction run again, so the trees are kept, and a later run that finds the same tables takes
+//! them as they are.
+
+use std::sync::Arc;
+
+use conclave_transaction::{BulkLoad, Error, FreshTree, TreeId};
+use conclave_value::copy::{CopyDecoder, CopyFormat, CopyOptions};
+use conclave_value::{Context, Value};
+
+use super::modify::Staged;
+use super::rows::state;
+use super::tape::Load;
+use super::write::{check_key_length, check_row};
+use super::{Cursor, Executor, Frame, RowStore, TableReader, interruptible};
+use crate::catalog::{Object, Path, Table};
+use crate::plan::{Action, CopyIn, Expression, Modify, Node, Plan};
+use crate::stop::{Flow, Stop, not_serializable};
+use crate::{CopyInput, Format, Response};
+
+/// In a transaction that was too large, inserts beyond this many bytes are loaded in bulk.
+const SMALL_INSERT_BYTES: usize = 64 << 10;
+
+/// Builds some of a table's trees from its rows.
+struct Loader {
+    table: Arc<Table>,
+    loads: Vec<(Path, BulkLoad)>,
+    buffers: [Vec<u8>; 2],
+}
+
+impl Loader {
+    fn new(executor: &Executor, table: &Arc<Table>, paths: &[Path]) -> Self {
+        let loads =
+            paths.iter().map(|&path| (path, executor.engine.database().bulk_load())).collect();
+        Self { table: table.clone(), loads, buffers: Default::default() }
+    }
+
+    async fn push(&mut self, row: &[Value], context: &Context) -> Flow<()> {
+        let (table, [row_key, buffer]) = (&self.table, &mut self.buffers);
+        table.encode_key(row, row_key);
+        for (path, load) in &mut self.loads {
+            let (key, value): (&[u8], &[u8]) = match *path {
+                Path::Primary => {
+                    table.encode_value(row, buffer);
+                    (row_key, buffer)
+                }
+                Path::Index(index) => {
+                    let value = table.indexes[index].encode(row, row_key, buffer);
+                    (buffer, value)
+                }
+            };
+            check_key_length(table, *path, key)?;
+            load.push(key, value).await.map_err(|error| explain(table, *path, error, context))?;
+        }
+        Ok(())
+    }
+
+    async fn finish(self, context: &Context) -> Flow<Vec<FreshTree>> {
+        let mut trees = Vec::new();
+        for (path, load) in self.loads {
+            trees.push(
+                load.finish().await.map_err(|error| explain(&self.table, path, error, context))?,
+            );
+        }
+        Ok(trees)
+    }
+}
+
+fn explain(table: &Table, path: Path, error: Error, context: &Context) -> Stop {
+    match error {
+        Error::DuplicateKey(key) => table.duplicate_key(path, &key, context).into(),
+        other => other.into(),
+    }
+}
+
+pub(crate) struct CopyState {
+    decoder: CopyDecoder,
+    row: Vec<Value>,
+    /// How many of the kept chunks the decoder has had.
+    position: usize,
+    is_finished: bool,
+}
+
+pub(super) fn copy_format(options: &CopyOptions) -> Format {
+    if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
+}
+
+impl Executor<'_> {
+    pub(crate) async fn empty_tree(&mut self, purpose: &str) -> Flow<TreeId> {
+        self.identity()?;
+        let tree = match self.work.tape.take_tree(purpose) {
+            Some(tree) => tree,
+            None => {
+                let tree = self.engine.database().create_tree().await?;
+                self.work.tape.record_tree(purpose, tree.clone());
+                tree
+            }
+        };
+        self.work.attach(tree)
+    }
+
+    /// Stages a statement's changes, unless they are inserts and too many.
+    pub(super) async fn stage_or_load(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+    ) -> Flow<Staged> {
+        let is_plain = matches!(modify.action, Action::Insert { on_conflict: None, .. })
+            && modify.returning.is_empty();
+        let is_alone = plan.preludes.is_empty() && self.open_statements == 0 && !frame.is_disturbed;
+        if let Node::CopyIn(copy) = &modify.source {
+            self.announce_copy(copy, &modify.table).await?;
+        }
+        if !is_plain || !is_alone {
+            return Ok(Staged::Rows(self.stage_all(modify, frame).await?));
+        }
+        let (table, mut inputs) = (&modify.table, plan.uses.tables.clone());
+        for key in &table.foreign_keys {
+            inputs.push(self.catalog().table(&key.parent)?.clone());
+        }
+        let paths: Vec<_> = table.paths().collect();
+        if let Some(load) = self.earlier_load(&inputs) {
+            self.switch_trees(Table::clone(table), &paths, load.trees).await?;
+            return Ok(Staged::Loaded(load.count));
+        }
+        let (mut cursor, draws) = (Cursor::Fresh, self.work.tape.draws.positions());
+        let bytes_max = if self.work.prefers_loads {
+            SMALL_INSERT_BYTES
+        } else {
+            self.engine.settings().load_threshold_bytes
+        };
+        let staged = self.stage(modify, &mut cursor, frame, bytes_max).await?;
+        if staged.bytes() <= bytes_max {
+            return Ok(Staged::Rows(staged));
+        }
+        self.hold(&inputs).await?;
+        let is_repeatable = plan.uses.routines.is_empty() && self.may_keep_load(&inputs);
+        let (trees, count) = self.load(modify, staged, &mut cursor, frame).await?;
+        let loaded = self.switch_trees(Table::clone(table), &paths, trees.clone()).await?;
+        for key in &loaded.foreign_keys {
+            self.verify_references(&loaded, key).await?;
+        }
+        if is_repeatable {
+            self.work.tape.draws.forget_since(&draws);
+            self.work.tape.loads.push(Load {
+                statement: self.work.statement,
+                inputs,
+                trees,
+                count,
+            });
+        }
+        Ok(Staged::Loaded(count))
+    }
+
+    /// Builds all the table's trees from its rows, the staged ones, and the rest of the source.
+    async fn load(
+        &mut self,
+        modify: &Modify,
+        staged: RowStore,
+        cursor: &mut Cursor,
+        frame: &mut Frame,
+    ) -> Flow<(Vec<FreshTree>, u64)> {
+        self.engine.runtime().probe("an insert becomes a bulk load");
+        let table = &modify.table;
+        let mut loader = Loader::new(self, table, &table.paths().collect::<Vec<_>>());
+        let mut reader = TableReader::whole(table);
+        self.let_go().await?;
+        while let Some(row) = reader.next(self).await? {
+            loader.push(row, &self.work.context).await?;
+        }
+        self.let_go().await?;
+        let mut count = staged.len() as u64;
+        for position in 0..staged.len() {
+            let row = staged.get(position).expect("it is there");
+            check_row(table, row, &self.work.context)?;
+            loader.push(row, &self.work.context).await?;
+            self.tick().await?;
+        }
+        drop(staged);
+        self.is_loading = true;
+        while self.next(&modify.source, cursor, frame).await? {
+            self.work_out(modify, frame).await?;
+            check_row(table, modify.new_row(frame), &self.work.context)?;
+            loader.push(modify.new_row(frame), &self.work.context).await?;
+            count += 1;
+        }
+        self.is_loading = false;
+        Ok((loader.finish(&self.work.context).await?, count))
+    }
+
+    /// Lets go of the transaction's pages before something long.
+    async fn let_go(&mut self) -> Flow<()> {
+        Ok(self.work.transaction.confirm().await?)
+    }
+
+    /// Whether trees built from these tables by this statement would be the same in a later run.
+    fn may_keep_load(&self, inputs: &[Arc<Table>]) -> bool {
+        self.depth == 0 && inputs.iter().all(|table| self.is_still(table))
+    }
+
+    fn earlier_load(&self, inputs: &[Arc<Table>]) -> Option<Load> {
+        let is_same = |load: &&Load| {
+            load.statement == self.work.statement
+                && load.inputs.len() == inputs.len()
+                && load.inputs.iter().zip(inputs).all(|(then, now)| then.is_identical(now))
+        };
+        let load =
+            self.work.tape.loads.iter().find(is_same).filter(|_| self.may_keep_load(inputs))?;
+        self.engine.runtime().probe("a bulk load is taken over by a later run");
+        Some(load.clone())
+    }
+
+    /// Gives the table these trees in place of those it has, and puts it in the catalog.
+    async fn switch_trees(
+        &mut self,
+        mut table: Table,
+        paths: &[Path],
+        trees: Vec<FreshTree>,
+    ) -> Flow<Arc<Table>> {
+        for (&path, tree) in paths.iter().zip(trees) {
+            if table.tree_of(path) != Table::NO_TREE {
+                self.work.transaction.drop_tree(table.tree_of(path))?;
+            }
+            table.set_tree(path, self.work.attach(tree)?);
+        }
+        let name = table.name.clone();
+        self.work.put_object(Object::Table(Arc::new(table))).await?;
+        Ok(self.catalog().table(&name)?.clone())
+    }
+
+    /// Builds `paths` of the table as it is newly defined from the rows of `old`, and puts it in
+    /// the catalog. If there is a `filler`, it gives the values of a column that `old` lacks.
+    pub(crate) async fn rebuild(
+        &mut self,
+        old: &Arc<Table>,
+        new: Table,
+        paths: &[Path],
+        mut filler: Option<(&Expression, &mut Frame)>,
+    ) -> Flow<()> {
+        self.steady(std::slice::from_ref(old)).await?;
+        let inputs = vec![old.clone(), Arc::new(new.clone())];
+        if let Some(load) = self.earlier_load(&inputs) {
+            return self.switch_trees(new, paths, load.trees).await.map(drop);
+        }
+        let (mut loader, mut reader) =
+            (Loader::new(self, &inputs[1], paths), TableReader::whole(old));
+        if self.is_still(old) {
+            self.let_go().await?;
+        }
+        let mut row = Vec::new();
+        while let Some(before) = reader.next(self).await? {
+            row.clear();
+            row.extend_from_slice(&before[..old.columns.len()]);
+            let opaque_key = before.get(old.columns.len()).cloned();
+            if let Some((value, frame)) = &mut filler {
+                row.push(self.value(value, frame).await?);
+            }
+            if new.key.is_empty() {
+                row.push(opaque_key.unwrap_or_else(|| {
+                    Value::Bytes(self.engine.database().unique_key()[..].into())
+                }));
+            }
+            check_row(&new, &row, &self.work.context)?;
+            loader.push(&row, &self.work.context).await?;
+        }
+        let trees = loader.finish(&self.work.context).await?;
+        if filler.is_none() && self.may_keep_load(&inputs) {
+            self.work.tape.loads.push(Load {
+                statement: self.work.statement,
+                inputs,
+                trees: trees.clone(),
+                count: 0,
+            });
+        }
+        self.switch_trees(new, paths, trees).await.map(drop)
+    }
+
+    async fn announce_copy(&mut self, copy: &CopyIn, table: &Table) -> Flow<()> {
+        if self.depth > 0 {
+            crate::stop::unsupported!("COPY FROM in a routine");
+        }
+        self.refuse_if_read_only("COPY FROM")?;
+        self.await_access(table).await?;
+        let (format, columns) = (copy_format(&copy.options), copy.columns.len() as u16);
+        self.work.answers.put(&Response::CopyIn { format, columns })?;
+        // In a later run the client has had this already.
+        if !self.work.answers.held().is_empty() {
+            self.pass_on().await?;
+            self.work.has_copied = true;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn next_of_copy(
+        &mut self,
+        copy: &CopyIn,
+        cursor: &mut Cursor,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let state = state!(cursor, Copy, {
+            if self.work.tape.copy_data(self.work.statement).is_spent {
+                return Err(Stop::Lost(not_serializable(
+                    "A table changed while the data was being loaded.",
+                )));
+            }
+            let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
+            CopyState { decoder, row: Vec::new(), position: 0, is_finished: false }
+        });
+        while !state.decoder.next_row(&mut state.row, &self.work.context)? {
+            if state.is_finished {
+                return Ok(false);
+            }
+            Box::pin(self.feed(state)).await?;
+        }
+        copy.slots
+            .clone()
+            .zip(state.row.drain(..))
+            .for_each(|(slot, value)| frame.slots[slot] = value);
+        Ok(true)
+    }
+
+    /// Gives the decoder more: what an earlier run received, or else what the client sends next.
+    async fn feed(&mut self, state: &mut CopyState) -> Flow<()> {
+        let statement = self.work.statement;
+        let data = self.work.tape.copy_data(statement);
+        if let Some(chunk) = data.chunks.get(state.position) {
+            state.position += 1;
+            return Ok(state.decoder.push(chunk)?);
+        }
+        if data.is_complete {
+            state.decoder.finish();
+            state.is_finished = true;
+            return Ok(());
+        }
+        // In a replay the client has long finished: this copy must have failed the first time.
+        self.work.answers.require_caught_up()?;
+        let (engine, deadline) = (self.engine, self.deadline);
+        let origin = self.origin()?;
+        let Some(input) =
+            interruptible(engine, origin.identity, deadline, origin.client.copy_input()).await
+        else {
+            return self.check_interrupts();
+        };
+        let data = self.work.tape.copy_data(statement);
+        match input? {
+            CopyInput::Data(chunk) if self.is_loading => {
+                (data.chunks, data.is_spent) = (Vec::new(), true);
+                state.decoder.push(&chunk)?;
+            }
+            // A copy, so that a short message does not pin the whole buffer that it arrived in.
+            CopyInput::Data(chunk) => data.chunks.push(bytes::Bytes::copy_from_slice(&chunk)),
+            CopyInput::Done => data.is_complete = true,
+            CopyInput::Failed(error) => return Err(Stop::Lost(error)),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,404 @@
+//! Runs plans within a transaction.
+
+mod group;
+mod hold;
+mod join;
+mod load;
+mod memory;
+mod modify;
+mod output;
+mod reference;
+mod rows;
+mod scan;
+mod sequence;
+mod tape;
+mod task;
+mod window;
+mod work;
+mod write;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use conclave_syntax::ast::Privilege;
+use conclave_value::{SqlError, Value};
+use futures::future::BoxFuture;
+
+pub(crate) use self::memory::{MemoryPool, RowStore};
+pub(crate) use self::output::Portal;
+pub(crate) use self::rows::Cursor;
+pub(crate) use self::scan::TableReader;
+pub(crate) use self::sequence::Stocks;
+pub(crate) use self::tape::Draws;
+use self::task::Memo;
+pub(crate) use self::work::{Mark, Work};
+pub(crate) use self::write::check_row;
+use crate::catalog::{Catalog, Object};
+use crate::plan::{Body, Evaluator, Expression, Halt, Plan, Query, Slot, Task, Uses};
+use crate::session::Identity;
+use crate::stop::{Flow, Stop, error, fail, not_serving};
+use crate::{Client, Engine, Response, Severity};
+
+/// Rows or instructions between two pauses: some hundreds of microseconds.
+const TICKS_PER_PAUSE: u32 = 2048;
+/// A routine that runs on stale reads may never end, so they are checked this often.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The session's side of a transaction. Forwarded work has none.
+pub(crate) struct Origin<'a> {
+    pub client: &'a mut dyn Client,
+    pub identity: &'a Identity,
+}
+
+pub(crate) struct Executor<'a> {
+    pub engine: &'a Engine,
+    pub work: &'a mut Work,
+    pub origin: Option<Origin<'a>>,
+    /// Whose grants apply, if anyone's do.
+    pub role: Option<Arc<str>>,
+    /// How many routines are running.
+    pub depth: usize,
+    /// How many statements around the running routine are in the middle of reading tables.
+    pub open_statements: usize,
+    /// Whether the client will see what is read for update, and go on from there.
+    pub queues: bool,
+    /// Whether even single rows of tables that stand still are read outside the transaction.
+    is_loading: bool,
+    ticks: u32,
+    deadline: Option<Instant>,
+    checked_at: Option<Instant>,
+}
+
+/// The values of one running statement or routine.
+#[derive(Default)]
+pub(crate) struct Frame {
+    pub slots: Vec<Value>,
+    /// The results of uncorrelated subqueries, by the address of their task.
+    memos: Vec<(usize, Memo)>,
+    preludes: Vec<RowStore>,
+    reads_tables: bool,
+    /// Its functions may change the tables that it reads, and it must not see that.
+    is_disturbed: bool,
+}
+
+/// What a statement's command tag says.
+#[derive(Clone, Copy)]
+pub(crate) struct Outcome {
+    pub verb: &'static str,
+    pub count: Option<u64>,
+}
+
+impl Outcome {
+    pub fn of(verb: &'static str) -> Self {
+        Self { verb, count: None }
+    }
+
+    pub fn counted(verb: &'static str, count: u64) -> Self {
+        Self { verb, count: Some(count) }
+    }
+}
+
+impl Frame {
+    pub fn new(arguments: &[Value], slot_count: usize) -> Self {
+        let mut slots = Vec::with_capacity(slot_count);
+        slots.extend_from_slice(arguments);
+        slots.resize(slot_count, Value::Null);
+        Self { slots, ..Self::default() }
+    }
+
+    pub fn reads_tables(&self) -> bool {
+        self.reads_tables
+    }
+
+    fn save(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
+        slots.iter().map(|&slot| self.slots[slot].clone())
+    }
+
+    fn restore(&mut self, slots: impl IntoIterator<Item = Slot>, values: &[Value]) {
+        slots.into_iter().zip(values).for_each(|(slot, value)| self.slots[slot] = value.clone());
+    }
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(engine: &'a Engine, work: &'a mut Work, origin: Option<Origin<'a>>) -> Self {
+        Self {
+            engine,
+            work,
+            origin,
+            role: None,
+            depth: 0,
+            open_statements: 0,
+            queues: false,
+            is_loading: false,
+            ticks: 0,
+            deadline: None,
+            checked_at: None,
+        }
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.work.catalog
+    }
+
+    fn origin(&mut self) -> Flow<&mut Origin<'a>> {
+        self.origin.as_mut().ok_or(Stop::Declined)
+    }
+
+    pub fn identity(&self) -> Flow<&'a Identity> {
+        self.origin.as_ref().map(|origin| origin.identity).ok_or(Stop::Declined)
+    }
+
+    /// Prepares for one of the client's statements. The catalog must have been read.
+    pub fn begin_statement(&mut self) -> Flow<()> {
+        let configuration = &self.work.configuration;
+        self.deadline =
+            configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);
+        (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
+        self.role = match &configuration.role {
+            None => None,
+            Some(name) => match self.work.catalog.role(name) {
+                Some(role) => (!role.is_superuser).then(|| name.clone()),
+                None => fail!(INSUFFICIENT_PRIVILEGE, "role \"{name}\" does not exist"),
+            },
+        };
+        self.check_interrupts()
+    }
+
+    /// For a handler that has caught an error in the middle of a bulk load.
+    pub fn stop_loading(&mut self) {
+        self.is_loading = false;
+    }
+
+    pub fn authorize(&self, object: &Object, privilege: Privilege) -> Flow<()> {
+        match (&self.role, object.grants()) {
+            (Some(role), Some(grants)) if !grants.allow(role, privilege) => {
+                fail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", object.title())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Readies `frame` for a statement or an expression that `uses` these things.
+    pub fn enter(&self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
+        if self.role.is_some() {
+            uses.needs
+                .iter()
+                .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
+        }
+        frame.memos.clear();
+        frame.preludes.clear();
+        frame.reads_tables = !uses.tables.is_empty();
+        frame.is_disturbed = frame.reads_tables
+            && !uses.routines.is_empty()
+            && self.catalog().may_write(&uses.routines);
+        Ok(())
+    }
+
+    /// Runs a statement to its end, and adds its rows to `rows`. A query stops at `enough` rows.
+    pub async fn run(
+        &mut self,
+        plan: &Plan,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+        enough: usize,
+    ) -> Flow<Outcome> {
+        self.enter(&plan.uses, frame)?;
+        match &plan.body {
+            Body::Modify(modify) if plan.preludes.is_empty() && modify.source.is_single() => {
+                self.modify_one(modify, frame, rows).await
+            }
+            Body::Call(call) => {
+                self.call(call.routine, &call.arguments, frame, rows).await?;
+                Ok(Outcome::of("CALL"))
+            }
+            _ => self.run_other(plan, frame, rows, enough).await,
+        }
+    }
+
+    /// Boxed, so that the futures of the commonest statements stay small.
+    fn run_other<'s>(
+        &'s mut self,
+        plan: &'s Plan,
+        frame: &'s mut Frame,
+        rows: &'s mut RowStore,
+        enough: usize,
+    ) -> BoxFuture<'s, Flow<Outcome>> {
+        match &plan.body {
+            Body::Query(query) if plan.preludes.is_empty() => Box::pin(async move {
+                Ok(Outcome::counted("SELECT", self.collect(query, frame, rows, enough).await?))
+            }),
+            Body::Query(_) | Body::Modify(_) => Box::pin(self.modify_many(plan, frame, rows)),
+            Body::Block(source) => Box::pin(self.run_block(source)),
+            Body::Define(statement) => Box::pin(self.define(statement)),
+            Body::Explain(lines) => Box::pin(async move {
+                for line in lines {
+                    rows.push([Value::text(line.as_str())], self.engine)?;
+                }
+                Ok(Outcome::of("EXPLAIN"))
+            }),
+            Body::Call(_) | Body::CopyOut(..) => Box::pin(async {
+                Err(SqlError::unsupported("COPY TO in a routine, or with a data-modifying WITH,")
+                    .into())
+            }),
+        }
+    }
+
+    async fn collect(
+        &mut self,
+        query: &Query,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+        enough: usize,
+    ) -> Flow<u64> {
+        let mut cursor = Cursor::Fresh;
+        while rows.len() < enough && self.next(&query.node, &mut cursor, frame).await? {
+            self.add_row(&query.outputs, frame, rows).await?;
+        }
+        Ok(rows.len() as u64)
+    }
+
+    pub async fn add_row(
+        &mut self,
+        outputs: &[Expression],
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        for output in outputs {
+            let value = self.value(output, frame).await?;
+            rows.add_value(value);
+        }
+        Ok(rows.end_row(self.engine)?)
+    }
+
+    pub async fn value(&mut self, expression: &Expression, frame: &mut Frame) -> Flow<Value> {
+        let evaluator =
+            Evaluator { slots: &frame.slots, context: &self.work.context, performed: &[] };
+        match evaluator.evaluate(expression) {
+            Ok(value) => Ok(value),
+            Err(Halt::Error(error)) => Err(error.into()),
+            Err(Halt::Needs(..)) => self.value_with_tasks(expression, frame).await,
+        }
+    }
+
+    fn value_with_tasks<'s>(
+        &'s mut self,
+        expression: &'s Expression,
+        frame: &'s mut Frame,
+    ) -> BoxFuture<'s, Flow<Value>> {
+        Box::pin(async move {
+            let mut performed: Vec<(&Task, Value)> = Vec::new();
+            loop {
+                let context = &self.work.context;
+                match (Evaluator { slots: &frame.slots, context, performed: &performed })
+                    .evaluate(expression)
+                {
+                    Ok(value) => return Ok(value),
+                    Err(Halt::Error(error)) => return Err(error.into()),
+                    Err(Halt::Needs(task, operands)) => {
+                        performed.push((task, self.perform(task, operands, frame).await?));
+                    }
+                }
+            }
+        })
+    }
+
+    async fn values<'e>(
+        &mut self,
+        expressions: impl IntoIterator<Item = &'e Expression>,
+        frame: &mut Frame,
+    ) -> Flow<Vec<Value>> {
+        let mut values = Vec::new();
+        for expression in expressions {
+            values.push(self.value(expression, frame).await?);
+        }
+        Ok(values)
+    }
+
+    async fn all_hold(&mut self, conditions: &[Expression], frame: &mut Frame) -> Flow<bool> {
+        for condition in conditions {
+            if !self.value(condition, frame).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn notice(&mut self, severity: Severity, notice: SqlError) -> Flow<()> {
+        self.work.answers.put(&Response::Notice(severity, notice))
+    }
+
+    /// Every loop calls this for each turn, so that none keeps its thread or outlives its welcome.
+    #[inline]
+    pub async fn tick(&mut self) -> Flow<()> {
+        self.ticks = self.ticks.wrapping_add(1);
+        if self.ticks.is_multiple_of(TICKS_PER_PAUSE) {
+            Box::pin(self.pause()).await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn pause(&mut self) -> Flow<()> {
+        // Only the origin can notice a cancellation.
+        self.origin()?;
+        let (runtime, database) = (self.engine.runtime(), self.engine.database());
+        runtime.yield_now().await;
+        self.check_interrupts()?;
+        if !database.is_member(database.me()).await? {
+            return Err(Stop::Lost(not_serving()));
+        }
+        let now = runtime.now();
+        if self.depth > 0
+            && now.duration_since(*self.checked_at.get_or_insert(now)) > RECHECK_INTERVAL
+        {
+            self.checked_at = Some(now);
+            self.work.transaction.confirm().await?;
+        }
+        Ok(())
+    }
+
+    /// An interruption ends the whole transaction: a second run could not repeat it.
+    fn check_interrupts(&self) -> Flow<()> {
+        let cause = match &self.origin {
+            Some(origin) if origin.identity.canceller.is_cancelled() => "user request",
+            _ if self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) => {
+                "statement timeout"
+            }
+            _ => return Ok(()),
+        };
+        Err(Stop::Lost(error!(QUERY_CANCELED, "canceling statement due to {cause}")))
+    }
+
+    async fn sleep(&mut self, span: Duration) -> Flow<()> {
+        let runtime = self.engine.runtime();
+        let end = runtime.now() + span;
+        while runtime.now() < end {
+            let nap = runtime.sleep_until(end.min(runtime.now() + Duration::from_millis(200)));
+            interruptible(self.engine, self.identity()?, self.deadline, nap).await;
+            self.pause().await?;
+        }
+        Ok(())
+    }
+}
+
+/// Runs `future`, unless the client cancels or the deadline passes first.
+async fn interruptible<F: Future>(
+    engine: &Engine,
+    identity: &Identity,
+    deadline: Option<Instant>,
+    future: F,
+) -> Option<F::Output> {
+    let wait = pin!(async {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = identity.canceller.cancelled() => None,
+        }
+    });
+    match deadline {
+        Some(deadline) => engine.runtime().timeout_at(deadline, wait).await.ok().flatten(),
+        None => wait.await,
+    }
+}

@@ -1,0 +1,363 @@
+//! Inserts, updates and deletes.
+//!
+//! A statement must not see its own changes, so they are all worked out before any is made.
+
+use conclave_transaction::{Footprint, Intent};
+use conclave_types::HashSet;
+use conclave_value::Value;
+
+use super::reference::Pending;
+use super::write::check_row;
+use super::{Cursor, Executor, Frame, Outcome, RowStore};
+use crate::catalog::{Path, encode_columns};
+use crate::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan};
+use crate::stop::{Flow, fail, unsupported};
+
+/// How many rows' pages are fetched together.
+const WAVE: usize = 256;
+
+/// What the changes of one statement share.
+#[derive(Default)]
+struct Pass {
+    pending: Pending,
+    /// The keys of the rows that an upsert of several has written.
+    upserted: Option<HashSet<Vec<u8>>>,
+    /// A row may have changed since it was read: by a function, or by another part of a `WITH`.
+    verifies: bool,
+}
+
+impl Modify {
+    pub(super) fn outcome(&self, count: u64) -> Outcome {
+        let verb = match (&self.action, &self.source) {
+            (_, Node::CopyIn(_)) => "COPY",
+            (Action::Insert { .. }, _) => "INSERT 0",
+            (Action::Update { .. }, _) => "UPDATE",
+            (Action::Delete { .. }, _) => "DELETE",
+        };
+        Outcome::counted(verb, count)
+    }
+
+    fn name(&self) -> &'static str {
+        self.outcome(0).verb.trim_end_matches(" 0")
+    }
+
+    fn is_upsert(&self) -> bool {
+        matches!(self.action, Action::Insert { on_conflict: Some(_), .. })
+    }
+
+    fn old_row<'f>(&self, frame: &'f Frame) -> &'f [Value] {
+        &frame.slots[self.old..][..self.table.width()]
+    }
+
+    pub(super) fn new_row<'f>(&self, frame: &'f Frame) -> &'f [Value] {
+        &frame.slots[self.new..][..self.table.width()]
+    }
+}
+
+impl Executor<'_> {
+    /// For a source of one row at most, there is nothing to keep apart.
+    pub(super) async fn modify_one(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<Outcome> {
+        self.refuse_if_read_only(modify.name())?;
+        self.begin_writing(&modify.table).await?;
+        if !self.next(&modify.source, &mut Cursor::Fresh, frame).await? {
+            return Ok(modify.outcome(0));
+        }
+        self.work_out(modify, frame).await?;
+        let mut pass = Pass { verifies: frame.is_disturbed, ..Pass::default() };
+        let is_changed = self.apply(modify, frame, &mut pass).await?;
+        if is_changed && !modify.returning.is_empty() {
+            self.add_row(&modify.returning, frame, rows).await?;
+        }
+        if !pass.pending.is_empty() {
+            Box::pin(self.settle_references(pass.pending)).await?;
+        }
+        Ok(modify.outcome(is_changed.into()))
+    }
+
+    /// Runs a change of many rows, or any statement that has changes in its `WITH` clause.
+    pub(super) async fn modify_many(
+        &mut self,
+        plan: &Plan,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<Outcome> {
+        let mut pass =
+            Pass { verifies: frame.is_disturbed || !plan.preludes.is_empty(), ..Pass::default() };
+        let mut deferred = Vec::new();
+        for prelude in &plan.preludes {
+            let (staged, mut returned) =
+                (self.stage_all(prelude, frame).await?, RowStore::default());
+            if prelude.is_upsert() {
+                // What it returns is known only once it is made, and nothing else may see that.
+                if plan.uses.tables.iter().filter(|table| table.tree == prelude.table.tree).count()
+                    > 1
+                {
+                    unsupported!(
+                        "ON CONFLICT in WITH, on a table that the statement also uses elsewhere,"
+                    );
+                }
+                self.apply_all(prelude, &staged, frame, &mut pass, Some(&mut returned)).await?;
+            } else {
+                for row in staged.iter() {
+                    frame.restore(prelude.carried.iter().copied(), row);
+                    self.add_row(&prelude.returning, frame, &mut returned).await?;
+                }
+                deferred.push((prelude, staged));
+            }
+            frame.preludes.push(returned);
+        }
+        let (mut outcome, mut main) = (Outcome::of("SELECT"), None);
+        match &plan.body {
+            Body::Query(query) => {
+                outcome.count = Some(self.collect(query, frame, rows, usize::MAX).await?)
+            }
+            Body::Modify(modify) => {
+                match Box::pin(self.stage_or_load(plan, modify, frame)).await? {
+                    Staged::Rows(staged) => main = Some((modify, staged)),
+                    Staged::Loaded(count) => return Ok(modify.outcome(count)),
+                }
+            }
+            _ => unreachable!("nothing else changes rows"),
+        }
+        for (prelude, staged) in &deferred {
+            self.apply_all(prelude, staged, frame, &mut pass, None).await?;
+        }
+        if let Some((modify, staged)) = main {
+            let returned = Some(rows).filter(|_| !modify.returning.is_empty());
+            outcome =
+                modify.outcome(self.apply_all(modify, &staged, frame, &mut pass, returned).await?);
+        }
+        self.settle_references(pass.pending).await?;
+        Ok(outcome)
+    }
+
+    pub(super) async fn stage_all(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<RowStore> {
+        self.stage(modify, &mut Cursor::Fresh, frame, usize::MAX).await
+    }
+
+    /// Works out changes until the source ends, or until they take more than `bytes_max`.
+    pub(super) async fn stage(
+        &mut self,
+        modify: &Modify,
+        cursor: &mut Cursor,
+        frame: &mut Frame,
+        bytes_max: usize,
+    ) -> Flow<RowStore> {
+        self.refuse_if_read_only(modify.name())?;
+        self.await_access(&modify.table).await?;
+        let is_joined = matches!(
+            modify.action,
+            Action::Update { is_joined: true, .. } | Action::Delete { is_joined: true }
+        );
+        let (mut staged, mut found) = (RowStore::default(), HashSet::default());
+        while staged.bytes() <= bytes_max && self.next(&modify.source, cursor, frame).await? {
+            if is_joined {
+                let mut key = Vec::new();
+                modify.table.encode_key(modify.old_row(frame), &mut key);
+                if !found.insert(key) {
+                    continue;
+                }
+            }
+            self.work_out(modify, frame).await?;
+            staged.push(frame.save(&modify.carried), self.engine)?;
+        }
+        Ok(staged)
+    }
+
+    /// Puts the row as it will be into its slots.
+    pub(super) async fn work_out(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
+        match &modify.action {
+            Action::Insert { values, .. } => {
+                for (slot, value) in (modify.new..).zip(values) {
+                    frame.slots[slot] = self.value(value, frame).await?;
+                }
+                if modify.table.key.is_empty() {
+                    let key = self.engine.database().unique_key();
+                    frame.slots[modify.new + values.len()] = Value::Bytes(key[..].into());
+                }
+            }
+            Action::Update { assignments, .. } => {
+                for column in 0..modify.table.width() {
+                    frame.slots[modify.new + column] = frame.slots[modify.old + column].clone();
+                }
+                for (column, value) in assignments {
+                    frame.slots[modify.new + column] = self.value(value, frame).await?;
+                }
+            }
+            Action::Delete { .. } => {}
+        }
+        Ok(())
+    }
+
+    async fn apply_all(
+        &mut self,
+        modify: &Modify,
+        staged: &RowStore,
+        frame: &mut Frame,
+        pass: &mut Pass,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        self.begin_writing(&modify.table).await?;
+        let updates = matches!(
+            &modify.action,
+            Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
+        );
+        pass.upserted = updates.then(HashSet::default);
+        let mut count = 0;
+        for position in 0..staged.len() {
+            self.tick().await?;
+            if position % WAVE == 0 && matches!(modify.action, Action::Insert { .. }) {
+                self.prefetch_inserts(modify, staged, position).await?;
+            }
+            frame.restore(
+                modify.carried.iter().copied(),
+                staged.get(position).expect("it is there"),
+            );
+            if self.apply(modify, frame, pass).await? {
+                count += 1;
+                if let Some(rows) = &mut returned {
+                    self.add_row(&modify.returning, frame, rows).await?;
+                }
+            }
+        }
+        Ok(count)
+    }
+
+    async fn prefetch_inserts(
+        &mut self,
+        modify: &Modify,
+        staged: &RowStore,
+        first: usize,
+    ) -> Flow<()> {
+        let (table, mut footprint) = (&modify.table, Footprint::default());
+        for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
+            for path in table.unique_paths() {
+                encode_columns(table.columns_of(path), row, &mut self.work.key);
+                footprint.add_key(table.tree_of(path), &self.work.key, Intent::Write);
+            }
+        }
+        Ok(self.work.transaction.prefetch(&footprint).await?)
+    }
+
+    /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
+    async fn apply(&mut self, modify: &Modify, frame: &mut Frame, pass: &mut Pass) -> Flow<bool> {
+        let (has_old, has_new) = match &modify.action {
+            Action::Insert { on_conflict: None, .. } => (false, true),
+            Action::Insert { on_conflict: Some(clause), .. } => {
+                match Box::pin(self.resolve_conflict(modify, clause, frame, pass)).await? {
+                    Some(is_update) => (is_update, true),
+                    None => return Ok(false),
+                }
+            }
+            Action::Update { .. } => (true, true),
+            Action::Delete { .. } => (true, false),
+        };
+        let (old, new) =
+            (has_old.then(|| modify.old_row(frame)), has_new.then(|| modify.new_row(frame)));
+        if let (Some(old), true) = (old, pass.verifies) {
+            Box::pin(self.verify_unchanged(modify, old)).await?;
+        }
+        self.write_row(&modify.table, old, new, &mut pass.pending).await?;
+        if let (Some(upserted), Some(new)) = (&mut pass.upserted, new) {
+            modify.table.encode_key(new, &mut self.work.key);
+            upserted.insert(self.work.key.clone());
+        }
+        Ok(true)
+    }
+
+    async fn verify_unchanged(&mut self, modify: &Modify, old: &[Value]) -> Flow<()> {
+        let (table, mut key, mut current) = (&modify.table, Vec::new(), old.to_vec());
+        table.encode_key(old, &mut key);
+        let value = self.work.transaction.get(table.tree, &key, Intent::Write).await?;
+        let is_there = value
+            .map(|value| table.decode(&key, value, |_| true, &mut current))
+            .transpose()?
+            .is_some();
+        if !is_there || !old.iter().zip(&current).all(|(old, current)| old.is_identical(current)) {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// Returns whether the insert has become an update, or nothing if it is to be skipped.
+    async fn resolve_conflict(
+        &mut self,
+        modify: &Modify,
+        clause: &OnConflict,
+        frame: &mut Frame,
+        pass: &Pass,
+    ) -> Flow<Option<bool>> {
+        check_row(&modify.table, modify.new_row(frame), &self.work.context)?;
+        let Some(key) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
+            return Ok(Some(false));
+        };
+        let Some(assignments) = &clause.assignments else { return Ok(None) };
+        if pass.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key)) {
+            fail!(
+                CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time"
+            );
+        }
+        if !self.all_hold(clause.filter.as_slice(), frame).await? {
+            return Ok(None);
+        }
+        let row = self.assigned_row(modify.old_row(frame).to_vec(), assignments, frame).await?;
+        frame.restore(modify.new.., &row);
+        Ok(Some(true))
+    }
+
+    async fn assigned_row(
+        &mut self,
+        mut row: Vec<Value>,
+        assignments: &[(usize, Expression)],
+        frame: &mut Frame,
+    ) -> Flow<Vec<Value>> {
+        for (column, value) in assignments {
+            row[*column] = self.value(value, frame).await?;
+        }
+        Ok(row)
+    }
+
+    /// Reads the row that is in the new one's way into the old one's slots, and returns its key.
+    async fn read_obstacle(
+        &mut self,
+        modify: &Modify,
+        arbiters: &[Path],
+        frame: &mut Frame,
+    ) -> Flow<Option<Vec<u8>>> {
+        let (table, mut key) = (&modify.table, Vec::new());
+        for &path in arbiters {
+            // A key with a null in it is never found: its entries go on with the row's key.
+            encode_columns(table.columns_of(path), modify.new_row(frame), &mut key);
+            if path != Path::Primary {
+                let Some(row_key) =
+                    self.get(table, table.tree_of(path), &key, Intent::Write).await?
+                else {
+                    continue;
+                };
+                key = row_key.to_vec();
+            }
+            if let Some(value) = self.get(table, table.tree, &key, Intent::Write).await? {
+                table.decode(
+                    &key,
+                    value,
+                    |_| true,
+                    &mut frame.slots[modify.old..][..table.width()],
+                )?;
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub(super) enum Staged {
+    Rows(RowStore),
+    /// There were too many to stage, and this many have been loaded in bulk.
+    Loaded(u64),
+}

@@ -1,0 +1,231 @@
+//! Foreign keys. They are checked, and their actions taken, at the end of each statement.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use conclave_syntax::ast::ReferentialAction;
+use conclave_transaction::Intent;
+use conclave_value::{Value, key};
+
+use super::write::differ;
+use super::{Executor, TableReader};
+use crate::catalog::{Catalog, ForeignKey, Referrer, Table};
+use crate::plan::{Access, Choices, Expression, Scan};
+use crate::stop::{Flow, error};
+
+#[derive(Default)]
+pub(super) struct Pending(VecDeque<(Referrer, Event)>);
+
+enum Event {
+    /// A child row now refers to these values.
+    Refers(Vec<Value>),
+    /// A parent row no longer has the first values. It has the second, unless it was deleted.
+    Leaves(Vec<Value>, Option<Vec<Value>>),
+}
+
+fn pick(columns: &[usize], row: &[Value]) -> Vec<Value> {
+    columns.iter().map(|&column| row[column].clone()).collect()
+}
+
+/// A key with a null in it refers to nothing, and nothing refers to it.
+fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
+    Some(pick(columns, row)).filter(|values| !values.iter().any(Value::is_null))
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn note(
+        &mut self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) {
+        let changes = |columns| old.zip(new).is_none_or(|(old, new)| differ(columns, old, new));
+        if let Some(old) = old {
+            for referrer in catalog.referrers(table) {
+                let columns = &referrer.key().parent_columns;
+                if let Some(values) = pick_whole(columns, old).filter(|_| changes(columns)) {
+                    self.0.push_back((
+                        referrer.clone(),
+                        Event::Leaves(values, new.map(|new| pick(columns, new))),
+                    ));
+                }
+            }
+        }
+        for (position, key) in table.foreign_keys.iter().enumerate() {
+            if let Some(values) =
+                new.filter(|_| changes(&key.columns)).and_then(|new| pick_whole(&key.columns, new))
+            {
+                self.0.push_back((
+                    Referrer { child: table.clone(), position },
+                    Event::Refers(values),
+                ));
+            }
+        }
+    }
+}
+
+impl Executor<'_> {
+    pub(super) async fn settle_references(&mut self, mut pending: Pending) -> Flow<()> {
+        while let Some((referrer, event)) = pending.0.pop_front() {
+            self.tick().await?;
+            match event {
+                Event::Refers(values) => {
+                    self.require_parent(&referrer.child, referrer.key(), &values).await?
+                }
+                Event::Leaves(old, new) => {
+                    self.follow_parent(&referrer, &old, new, &mut pending).await?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn has_parent(&mut self, foreign_key: &ForeignKey, values: &[Value]) -> Flow<bool> {
+        let parent = self.catalog().table(&foreign_key.parent)?.clone();
+        let path = parent
+            .unique_path_on(&foreign_key.parent_columns)
+            .expect("a referenced key cannot be dropped");
+        let mut sought = Vec::new();
+        values.iter().for_each(|value| key::encode(value, &mut sought));
+        Ok(self.get(&parent, parent.tree_of(path), &sought, Intent::Read).await?.is_some())
+    }
+
+    async fn require_parent(
+        &mut self,
+        child: &Table,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> Flow<()> {
+        if self.has_parent(key, values).await? {
+            return Ok(());
+        }
+        let (table, name) = (&child.name, &key.name);
+        let described = child.describe_key(&key.columns, values, &self.work.context);
+        let error = error!(
+            FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
+        );
+        let detail = format!("Key {described} is not present in table \"{}\".", key.parent);
+        Err(child.blame(name, error.with_detail(detail)).into())
+    }
+
+    /// Checks every row of a table against one of its foreign keys. Both tables must be steady.
+    pub(crate) async fn verify_references(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+    ) -> Flow<()> {
+        const REMEMBERED_MAX: usize = 100_000;
+        let (mut reader, mut verified) =
+            (TableReader::whole(child), conclave_types::HashSet::default());
+        let was_loading = std::mem::replace(&mut self.is_loading, true);
+        while let Some(row) = reader.next(self).await? {
+            if let Some(values) =
+                pick_whole(&key.columns, row).filter(|values| !verified.contains(values))
+            {
+                self.require_parent(child, key, &values).await?;
+                if verified.len() == REMEMBERED_MAX {
+                    verified.clear();
+                }
+                verified.insert(values);
+            }
+        }
+        self.is_loading = was_loading;
+        Ok(())
+    }
+
+    async fn follow_parent(
+        &mut self,
+        referrer: &Referrer,
+        old: &[Value],
+        new: Option<Vec<Value>>,
+        pending: &mut Pending,
+    ) -> Flow<()> {
+        let (child, key) = (&referrer.child, referrer.key());
+        let action = if new.is_some() { key.on_update } else { key.on_delete };
+        if action == ReferentialAction::NoAction && self.has_parent(key, old).await? {
+            return Ok(());
+        }
+        let (mut reader, mut children) = (children_of(child, key, old), super::RowStore::default());
+        while let Some(row) = reader.next(self).await? {
+            if pick(&key.columns, row) != old {
+                continue;
+            }
+            if matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict) {
+                return Err(self.still_referenced(referrer, old)?.into());
+            }
+            children.push(row.iter().cloned(), self.engine)?;
+        }
+        let replacement = if action == ReferentialAction::Cascade {
+            new
+        } else {
+            Some(vec![Value::Null; old.len()])
+        };
+        for position in 0..children.len() {
+            let row = children.get(position).expect("it is there");
+            let changed = replacement
+                .as_ref()
+                .map(|values| self.with_values(child, row, &key.columns, values));
+            self.begin_writing(child).await?;
+            self.write_row(child, Some(row), changed.transpose()?.as_deref(), pending).await?;
+        }
+        Ok(())
+    }
+
+    /// The row with a parent's values in `columns`, which may be narrower than the parent's.
+    fn with_values(
+        &self,
+        table: &Table,
+        row: &[Value],
+        columns: &[usize],
+        values: &[Value],
+    ) -> Flow<Vec<Value>> {
+        use conclave_value::{Cast, Coercion, Type};
+        let mut row = row.to_vec();
+        for (&column, value) in columns.iter().zip(values) {
+            let declared = table.columns[column].declared;
+            let widest = if declared.base.is_integer() { Type::Int8 } else { declared.base };
+            let cast =
+                Cast::find(widest, declared, Coercion::Assignment).expect("the types are akin");
+            row[column] = cast.apply(value.clone(), &self.work.context)?;
+        }
+        Ok(row)
+    }
+
+    fn still_referenced(
+        &self,
+        referrer: &Referrer,
+        values: &[Value],
+    ) -> Flow<conclave_value::SqlError> {
+        let ForeignKey { name, parent, parent_columns, .. } = referrer.key();
+        let child = &referrer.child.name;
+        let described =
+            self.catalog().table(parent)?.describe_key(parent_columns, values, &self.work.context);
+        let error = error!(
+            FOREIGN_KEY_VIOLATION,
+            "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on table \"{child}\""
+        );
+        let detail = format!("Key {described} is still referenced from table \"{child}\".");
+        Ok(referrer.child.blame(name, error.with_detail(detail)))
+    }
+}
+
+/// Reads at least the rows that refer to `values`, by the key that narrows them down most.
+fn children_of(child: &Arc<Table>, key: &ForeignKey, values: &[Value]) -> TableReader {
+    let access_by = |path| {
+        let known = child.columns_of(path).iter().map_while(|column| {
+            let value = &values[key.columns.iter().position(|own| own == column)?];
+            Some(Choices::One(Expression::constant(value.clone(), child.columns[*column].declared)))
+        });
+        Access { equal: known.collect(), ..Access::whole(path) }
+    };
+    let accesses = child.paths().map(access_by);
+    let access =
+        accesses.min_by_key(|access| std::cmp::Reverse(access.equal.len())).expect("it has a path");
+    TableReader::new(Scan { access, ..Scan::new(child.clone(), 0) })
+}

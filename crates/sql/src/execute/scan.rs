@@ -1,0 +1,362 @@
+//! Reads a table's rows, by its own tree or through an index.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use conclave_transaction::{
+    self as transaction, Direction, Footprint, Intent, MAX_KEY_LENGTH, Rows, TreeId, prefix_end,
+};
+use conclave_value::{Value, key};
+
+use super::rows::state;
+use super::{Cursor, Executor, Frame, RowStore, interruptible};
+use crate::catalog::{Path, Table};
+use crate::plan::{Choices, Scan};
+use crate::stop::{Flow, Stop, error, fail};
+
+/// All that a batch holds counts as read, so they start small and grow.
+const FIRST_BATCH: usize = 32;
+const LAST_BATCH: usize = 2048;
+/// Queues only make for fairness, and each place costs a message.
+const PLACES_MAX: usize = 256;
+
+enum Stretch {
+    Key(Vec<u8>),
+    Range(transaction::Cursor),
+}
+
+#[derive(Default)]
+pub(crate) struct ScanState {
+    /// What is left to read, the next last.
+    stretches: Vec<Stretch>,
+    batch: Rows,
+    position: usize,
+    batch_size: usize,
+    /// All its rows, if they had to be read at once.
+    stored: Option<RowStore>,
+}
+
+/// Reads a table outside any plan. The frame is just the row.
+pub(crate) struct TableReader {
+    scan: Scan,
+    cursor: Cursor,
+    pub frame: Frame,
+}
+
+impl TableReader {
+    pub fn new(scan: Scan) -> Self {
+        Self { frame: Frame::new(&[], scan.table.width()), scan, cursor: Cursor::Fresh }
+    }
+
+    pub fn whole(table: &Arc<Table>) -> Self {
+        Self::new(Scan::new(table.clone(), 0))
+    }
+
+    pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<&[Value]>> {
+        let has_row = !matches!(self.cursor, Cursor::Done)
+            && executor.next_of_scan(&self.scan, &mut self.cursor, &mut self.frame).await?;
+        Ok(has_row.then_some(&self.frame.slots))
+    }
+}
+
+impl Executor<'_> {
+    pub(super) async fn next_of_scan(
+        &mut self,
+        scan: &Scan,
+        cursor: &mut Cursor,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        if matches!(cursor, Cursor::Fresh) && scan.is_point() {
+            *cursor = Cursor::Done;
+            return Ok(
+                self.read_point(scan, frame).await? && self.all_hold(&scan.filter, frame).await?
+            );
+        }
+        let state = state!(cursor, Scan, Box::pin(self.open(scan, frame)).await?);
+        loop {
+            self.tick().await?;
+            let is_ready = scan.access.path == Path::Primary && state.stored.is_none();
+            if is_ready && let Some((key, value)) = state.batch.get(state.position) {
+                state.position += 1;
+                scan.table.decode(
+                    key,
+                    value,
+                    |at| scan.wanted[at],
+                    &mut frame.slots[scan.row()],
+                )?;
+            } else if !Box::pin(self.advance(scan, state, frame)).await? {
+                return Ok(false);
+            }
+            if self.all_hold(&scan.filter, frame).await? {
+                if scan.queues && self.queues {
+                    Box::pin(self.queue_for_row(scan, frame)).await?;
+                }
+                return Ok(true);
+            }
+        }
+    }
+
+    async fn read_point(&mut self, scan: &Scan, frame: &mut Frame) -> Flow<bool> {
+        let mut key = take(&mut self.work.key);
+        key.clear();
+        for choices in &scan.access.equal {
+            let Choices::One(value) = choices else { unreachable!("a point has one key") };
+            key::encode(&self.value(value, frame).await?, &mut key);
+        }
+        if scan.queues && self.queues {
+            Box::pin(self.queue(scan.table.tree, &key)).await?;
+        }
+        // No primary key holds a null, so looking one up finds nothing, as it should.
+        let is_found = self.read_row(scan, &key, frame).await?;
+        self.work.key = key;
+        Ok(is_found)
+    }
+
+    async fn read_row(&mut self, scan: &Scan, key: &[u8], frame: &mut Frame) -> Flow<bool> {
+        let Some(value) = self.get(&scan.table, scan.table.tree, key, scan.intent).await? else {
+            return Ok(false);
+        };
+        scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+        Ok(true)
+    }
+
+    /// Looks a key up in one of the table's trees.
+    pub(super) async fn get(
+        &mut self,
+        table: &Table,
+        tree: TreeId,
+        key: &[u8],
+        intent: Intent,
+    ) -> Flow<Option<&[u8]>> {
+        if key.len() > MAX_KEY_LENGTH {
+            return Ok(None);
+        }
+        if self.is_loading && self.is_still(table) {
+            return Box::pin(self.get_still(tree, key)).await;
+        }
+        Ok(self.work.transaction.get(tree, key, intent).await?)
+    }
+
+    async fn get_still(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {
+        let next = [key, &[0]].concat();
+        let mut cursor =
+            transaction::Cursor::new(tree, key, Some(&next), Direction::Forward, Intent::Read);
+        let rows = self.engine.database().scan_still(&mut cursor).await?;
+        let Some((_, value)) = rows.get(0) else { return Ok(None) };
+        value.clone_into(&mut self.work.value);
+        Ok(Some(&self.work.value))
+    }
+
+    async fn queue_for_row(&mut self, scan: &Scan, frame: &Frame) -> Flow<()> {
+        let mut key = Vec::new();
+        scan.table.encode_key(&frame.slots[scan.row()], &mut key);
+        self.queue(scan.table.tree, &key).await
+    }
+
+    async fn queue(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
+        self.work.places += 1;
+        if self.work.places > PLACES_MAX || key.len() > MAX_KEY_LENGTH {
+            return Ok(());
+        }
+        let (identity, deadline) = (self.identity()?, self.lock_deadline());
+        let wait = self.work.transaction.queue_for(tree, key);
+        match interruptible(self.engine, identity, deadline, wait).await {
+            Some(queued) => Ok(queued?),
+            None => Err(self.lock_timeout()),
+        }
+    }
+
+    /// When a wait for another transaction that begins now must end.
+    pub(super) fn lock_deadline(&self) -> Option<conclave_runtime::Instant> {
+        let own =
+            self.work.configuration.lock_timeout.map(|span| self.engine.runtime().now() + span);
+        own.into_iter().chain(self.deadline).min()
+    }
+
+    pub(super) fn lock_timeout(&self) -> Stop {
+        let timeout =
+            || Stop::Lost(error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+        self.check_interrupts().err().unwrap_or_else(timeout)
+    }
+
+    async fn open(&mut self, scan: &Scan, frame: &mut Frame) -> Flow<ScanState> {
+        let needed = self.rows_needed(scan.enough.as_ref(), frame).await?;
+        let mut state = ScanState {
+            stretches: self.stretches(scan, frame).await?,
+            batch_size: needed.unwrap_or(FIRST_BATCH).clamp(1, LAST_BATCH),
+            ..ScanState::default()
+        };
+        if frame.is_disturbed {
+            let mut rows = RowStore::default();
+            while self.advance(scan, &mut state, frame).await? {
+                rows.push(frame.slots[scan.row()].iter().cloned(), self.engine)?;
+                self.tick().await?;
+            }
+            state = ScanState { stored: Some(rows), ..ScanState::default() };
+        }
+        Ok(state)
+    }
+
+    async fn stretches(&mut self, scan: &Scan, frame: &mut Frame) -> Flow<Vec<Stretch>> {
+        let access = &scan.access;
+        let mut prefixes = vec![Vec::new()];
+        for choices in &access.equal {
+            let values = match choices {
+                Choices::One(value) => vec![self.value(value, frame).await?],
+                Choices::List(values) => self.values(values, frame).await?,
+                Choices::Subquery(task) => self.members(task, frame).await?,
+            };
+            let present = || values.iter().filter(|value| !value.is_null());
+            prefixes = prefixes
+                .iter()
+                .flat_map(|prefix| present().map(|value| extended(prefix, value)))
+                .collect();
+        }
+        prefixes.sort_unstable();
+        prefixes.dedup();
+        if access.direction == Direction::Forward {
+            prefixes.reverse();
+        }
+        if scan.has_whole_keys() {
+            return Ok(prefixes.into_iter().map(Stretch::Key).collect());
+        }
+        let mut bounds = [None, None];
+        for (bound, given) in bounds.iter_mut().zip([&access.lower, &access.upper]) {
+            if let Some((value, inclusive)) = given {
+                *bound = Some((self.value(value, frame).await?, *inclusive));
+            }
+        }
+        if bounds.iter().flatten().any(|(value, _)| value.is_null()) {
+            return Ok(Vec::new());
+        }
+        Ok(prefixes
+            .iter()
+            .filter_map(|prefix| range(scan, prefix, &bounds))
+            .map(Stretch::Range)
+            .collect())
+    }
+
+    /// Reads the next row, whatever the filter will say of it.
+    async fn advance(
+        &mut self,
+        scan: &Scan,
+        state: &mut ScanState,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        if let Some(rows) = &state.stored {
+            state.position += 1;
+            return Ok(rows
+                .get(state.position - 1)
+                .map(|row| frame.restore(scan.row(), row))
+                .is_some());
+        }
+        let tree = scan.table.tree_of(scan.access.path);
+        loop {
+            if let Some((key, value)) = state.batch.get(state.position) {
+                state.position += 1;
+                return self.follow(scan, key, value, frame).await;
+            }
+            match state.stretches.pop() {
+                None => return Ok(false),
+                Some(Stretch::Key(key)) => {
+                    self.tick().await?;
+                    if let Some(value) = self.get(&scan.table, tree, &key, scan.intent).await? {
+                        let value = value.to_vec();
+                        return self.follow(scan, &key, &value, frame).await;
+                    }
+                }
+                Some(Stretch::Range(mut cursor)) => {
+                    state.batch = self.read_batch(scan, &mut cursor, state.batch_size).await?;
+                    (state.position, state.batch_size) = (0, LAST_BATCH.min(state.batch_size * 4));
+                    state
+                        .stretches
+                        .extend((!state.batch.is_empty()).then_some(Stretch::Range(cursor)));
+                }
+            }
+        }
+    }
+
+    async fn read_batch(
+        &mut self,
+        scan: &Scan,
+        cursor: &mut transaction::Cursor,
+        size: usize,
+    ) -> Flow<Rows> {
+        if self.is_still(&scan.table) {
+            return Ok(self.engine.database().scan_still(cursor).await?);
+        }
+        let rows = self.work.transaction.scan(cursor, size).await?;
+        // The rows behind an index's entries lie anywhere, so fetch their pages together.
+        if let Path::Index(index) = scan.access.path
+            && rows.len() > 1
+            && !self.work.transaction.is_on_snapshot()
+        {
+            let mut footprint = Footprint::default();
+            for (key, value) in rows.iter() {
+                let row_key = scan.table.row_key_in(&scan.table.indexes[index], key, value)?;
+                footprint.add_key(scan.table.tree, row_key, scan.intent);
+            }
+            self.work.transaction.prefetch(&footprint).await?;
+        }
+        Ok(rows)
+    }
+
+    /// Reads the row that an entry of the scanned tree is, or leads to.
+    async fn follow(
+        &mut self,
+        scan: &Scan,
+        key: &[u8],
+        value: &[u8],
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let table = &scan.table;
+        let Path::Index(index) = scan.access.path else {
+            table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+            return Ok(true);
+        };
+        let index = &table.indexes[index];
+        // Most likely the entry was read just before a change; then this error is never confirmed.
+        if !self.read_row(scan, table.row_key_in(index, key, value)?, frame).await? {
+            fail!(INDEX_CORRUPTED, "index \"{}\" has an entry without a row", index.name);
+        }
+        Ok(true)
+    }
+}
+
+fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {
+    let mut key = prefix.to_vec();
+    key::encode(value, &mut key);
+    key
+}
+
+/// The keys that begin with `prefix` and go on within the bounds, if there can be any.
+fn range(
+    scan: &Scan,
+    prefix: &[u8],
+    [lower, upper]: &[Option<(Value, bool)>; 2],
+) -> Option<transaction::Cursor> {
+    // A bound too long to be a key is widened, which is safe because the filter applies it too.
+    let cut = |mut key: Vec<u8>| {
+        key.truncate(MAX_KEY_LENGTH);
+        key
+    };
+    let low = match lower {
+        _ if prefix.len() > MAX_KEY_LENGTH => return None,
+        None => prefix.to_vec(),
+        Some((value, inclusive)) => match extended(prefix, value) {
+            key if *inclusive || key.len() > MAX_KEY_LENGTH => cut(key),
+            key => prefix_end(&key)?,
+        },
+    };
+    let high = match upper {
+        None => prefix_end(prefix),
+        Some((value, inclusive)) => match extended(prefix, value) {
+            key if *inclusive || key.len() > MAX_KEY_LENGTH => prefix_end(&cut(key)),
+            key => Some(key),
+        },
+    };
+    let tree = scan.table.tree_of(scan.access.path);
+    (high.as_ref().is_none_or(|high| low < *high)).then(|| {
+        transaction::Cursor::new(tree, &low, high.as_deref(), scan.access.direction, scan.intent)
+    })
+}

@@ -1,0 +1,236 @@
+//! Sequences.
+//!
+//! An instance takes a run of values in a transaction of its own, and hands them out from memory.
+//! Runs are one value long while a sequence is quiet, so that its values are dense and in order
+//! across the cluster, and they grow while it is busy.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use conclave_syntax::ast::Privilege;
+use conclave_transaction::{Intent, Transaction, TreeId};
+use conclave_types::HashMap;
+use conclave_value::Value;
+use parking_lot::Mutex;
+
+use super::Executor;
+use super::tape::Source;
+use crate::Engine;
+use crate::catalog::{Catalog, ColumnDefault, Object, Sequence};
+use crate::stop::{Flow, Stop, error, fail};
+
+const ROW_KEY: &[u8] = &[0];
+const RUN_MAX: i64 = 1 << 14;
+/// A run that is used up sooner is followed by one twice as long.
+const BUSY_RUN_TIME: Duration = Duration::from_millis(50);
+
+/// The values that this instance has taken and not yet handed out, by the sequences' trees.
+#[derive(Default)]
+pub(crate) struct Stocks(Mutex<HashMap<TreeId, Arc<tokio::sync::Mutex<Stock>>>>);
+
+#[derive(Default)]
+struct Stock {
+    next: i128,
+    left: i64,
+    run_length: i64,
+    taken_at: Option<Instant>,
+}
+
+impl Stocks {
+    pub fn forget_dropped(&self, catalog: &Catalog) {
+        let mut stocks = self.0.lock();
+        if stocks.len() > 64 + catalog.sequences().count() {
+            stocks.retain(|tree, _| catalog.sequences().any(|sequence| sequence.tree == *tree));
+        }
+    }
+}
+
+/// The relation that a text such as `public."Orders"` names.
+fn relation_name(text: &str) -> Cow<'_, str> {
+    let name = text.strip_prefix("public.").unwrap_or(text);
+    match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
+        Some(quoted) => quoted.replace("\"\"", "\"").into(),
+        None if name.bytes().any(|byte| byte.is_ascii_uppercase()) => {
+            name.to_ascii_lowercase().into()
+        }
+        None => name.into(),
+    }
+}
+
+impl Executor<'_> {
+    fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
+        let sequence = self.catalog().sequence(&relation_name(text))?.clone();
+        let allows = |&privilege| self.authorize(&Object::Sequence(sequence.clone()), privilege);
+        privileges.iter().map(allows).reduce(Result::or).transpose()?;
+        Ok(sequence)
+    }
+
+    pub(super) async fn next_value(&mut self, name: &str, needs_grant: bool) -> Flow<i64> {
+        let sequence = self.sequence(
+            name,
+            if needs_grant { &[Privilege::Usage, Privilege::Update] } else { &[] },
+        )?;
+        self.refuse_if_read_only("nextval()")?;
+        let source = Source::Sequence(sequence.tree);
+        let value = match self.work.tape.draws.repeat(source) {
+            Some(value) => value,
+            None => {
+                let is_fresh = self.work.is_fresh(sequence.tree);
+                let value = Box::pin(draw(self.engine, &sequence, is_fresh)).await?;
+                self.work.tape.draws.record(source, value)
+            }
+        };
+        self.note_drawn(&sequence.name, value);
+        Ok(value)
+    }
+
+    fn note_drawn(&mut self, name: &str, value: i64) {
+        let drawn = &mut self.work.drawn;
+        let earlier = drawn.iter().position(|(own, _)| own == name).map(|at| drawn.remove(at).0);
+        drawn.push((earlier.unwrap_or_else(|| name.to_owned()), value));
+    }
+
+    /// The value that this session last drew from a sequence, or from any.
+    pub(super) fn current_value(&self, name: Option<&str>) -> Flow<i64> {
+        let sequence = name
+            .map(|name| self.sequence(name, &[Privilege::Usage, Privilege::Select]))
+            .transpose()?;
+        let find = |drawn: &[(String, i64)]| {
+            let mut drawn = drawn.iter().rev();
+            drawn
+                .find(|(own, _)| sequence.as_ref().is_none_or(|s| s.name == *own))
+                .map(|(_, value)| *value)
+        };
+        if let Some(value) = find(&self.work.drawn) {
+            return Ok(value);
+        }
+        find(&self.identity()?.drawn).ok_or_else(|| {
+            error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the sequence's value is not yet defined in this session"
+            )
+            .into()
+        })
+    }
+
+    /// A change of schema, so that every instance drops the values it has in stock.
+    pub(super) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<()> {
+        let sequence = self.sequence(name, &[Privilege::Update])?;
+        self.refuse_if_read_only("setval()")?;
+        let Sequence { name, minimum, maximum, .. } = &*sequence;
+        if !(minimum..=maximum).contains(&&value) {
+            fail!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
+            );
+        }
+        let step = if is_called { sequence.increment } else { 0 };
+        self.restart_sequence(&sequence, i128::from(value) + i128::from(step)).await?;
+        if is_called {
+            self.note_drawn(name, value);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn restart_sequence(&mut self, sequence: &Sequence, first: i128) -> Flow<()> {
+        self.work.expect_writes();
+        self.work.transaction.drop_tree(sequence.tree)?;
+        self.put_sequence(Sequence { first, ..sequence.clone() }).await
+    }
+
+    /// Gives the sequence a new tree, and puts it in the catalog.
+    pub(crate) async fn put_sequence(&mut self, mut sequence: Sequence) -> Flow<()> {
+        // Its tree is written outside this transaction, so a later run may use it only for the same.
+        let purpose =
+            format!("sequence {} from {} by {}", sequence.name, sequence.first, sequence.increment);
+        sequence.tree = self.empty_tree(&purpose).await?;
+        self.work.put_object(Object::Sequence(Arc::new(sequence))).await
+    }
+
+    pub(super) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
+        let table = self.catalog().table(&relation_name(table))?;
+        Ok(match &table.columns[table.column(column)?].default {
+            Some(ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. }) => {
+                Value::text(format!("public.{}", conclave_syntax::quote_identifier(sequence)))
+            }
+            _ => Value::Null,
+        })
+    }
+}
+
+async fn draw(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<i64> {
+    let stock = engine.stocks().0.lock().entry(sequence.tree).or_default().clone();
+    let mut stock = stock.lock().await;
+    if stock.left == 0 {
+        let now = engine.runtime().now();
+        let is_busy = stock.taken_at.is_some_and(|at| now.duration_since(at) < BUSY_RUN_TIME);
+        let wanted = if is_busy {
+            stock.run_length.saturating_mul(2).min(RUN_MAX)
+        } else {
+            stock.run_length / 4
+        };
+        let wanted = wanted.max(sequence.cache);
+        let mut transaction = engine.database().begin();
+        let (next, left) = loop {
+            match take_run(engine, &mut transaction, sequence, wanted, is_fresh).await {
+                Err(Stop::Conflict) => transaction.restart().await?,
+                // It was dropped, so the transaction that still sees it is out of date.
+                taken => break taken?.ok_or(Stop::Conflict)?,
+            }
+        };
+        *stock = Stock { next, left, run_length: wanted, taken_at: Some(engine.runtime().now()) };
+    }
+    let value = i64::try_from(stock.next).expect("a run lies within the sequence's limits");
+    stock.next += i128::from(sequence.increment);
+    stock.left -= 1;
+    Ok(value)
+}
+
+/// Returns the run's first value and its length, or nothing if the sequence no longer exists.
+async fn take_run(
+    engine: &Engine,
+    transaction: &mut Transaction,
+    sequence: &Sequence,
+    wanted: i64,
+    is_fresh: bool,
+) -> Flow<Option<(i128, i64)>> {
+    let catalog = engine.read_catalog(transaction).await?;
+    if !is_fresh && !catalog.sequences().any(|current| current.tree == sequence.tree) {
+        return Ok(None);
+    }
+    let [increment, minimum, maximum] =
+        [sequence.increment, sequence.minimum, sequence.maximum].map(i128::from);
+    let (start, end) = if increment > 0 { (minimum, maximum) } else { (maximum, minimum) };
+    let mut first = match transaction
+        .get(sequence.tree, ROW_KEY, Intent::Write)
+        .await?
+        .map(<[u8; 8]>::try_from)
+    {
+        None => sequence.first,
+        Some(Ok(last)) => i128::from(i64::from_le_bytes(last)) + increment,
+        Some(Err(_)) => fail!(DATA_CORRUPTED, "sequence \"{}\" is damaged", sequence.name),
+    };
+    if !(minimum..=maximum).contains(&first) {
+        if !sequence.cycle {
+            transaction.confirm().await?;
+            let name = &sequence.name;
+            fail!(
+                SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                "nextval: reached the limit of sequence \"{name}\" ({end})"
+            );
+        }
+        first = start;
+    }
+    // Near the end runs shrink, so that no instance hoards the last values.
+    let length = ((end - first) / increment / 64).clamp(1, wanted.into());
+    let last = i64::try_from(first + (length - 1) * increment).expect("it lies within the limits");
+    transaction.put(sequence.tree, ROW_KEY, &last.to_le_bytes())?;
+    transaction.commit().await.map_err(|error| match error {
+        // At worst some values are skipped. The caller's transaction has had no effect.
+        conclave_transaction::Error::Unknown => conclave_transaction::Error::Unavailable,
+        other => other,
+    })?;
+    Ok(Some((first, length as i64)))
+}

@@ -1,0 +1,141 @@
+//! What a transaction took from the world, kept so that a second run can take the same again.
+//!
+//! A run that draws the same random numbers and sequence values is more likely to give the same
+//! answers. Nothing rests on that: the answers themselves are compared.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_transaction::{FreshTree, TreeId};
+use serde::{Deserialize, Serialize};
+
+use super::hold::Holds;
+use crate::catalog::Table;
+
+/// Of each source. Later draws are not repeated.
+const DRAWS_MAX: usize = 1 << 19;
+
+#[derive(Default)]
+pub(crate) struct Tape {
+    pub draws: Draws,
+    /// Empty trees, each with its purpose and whether this run has taken it.
+    trees: Vec<(String, FreshTree, bool)>,
+    copies: Vec<CopyData>,
+    pub(super) loads: Vec<Load>,
+    pub(super) holds: Option<Holds>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Source {
+    Random,
+    Clock,
+    Sequence(TreeId),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Draws(Vec<Track>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Track {
+    source: Source,
+    values: Vec<i64>,
+    #[serde(skip)]
+    position: usize,
+}
+
+/// What the client sent for one `COPY FROM`.
+#[derive(Default)]
+pub(super) struct CopyData {
+    statement: u32,
+    pub chunks: Vec<Bytes>,
+    pub is_complete: bool,
+    /// The data went into a bulk load and was not kept.
+    pub is_spent: bool,
+}
+
+/// Trees that were built from tables that stood still, and hold for as long as those are the same.
+#[derive(Clone)]
+pub(super) struct Load {
+    pub statement: u32,
+    /// The definitions of what was built and of what was read.
+    pub inputs: Vec<Arc<Table>>,
+    pub trees: Vec<FreshTree>,
+    pub count: u64,
+}
+
+impl Tape {
+    pub fn rewind(&mut self) {
+        self.draws.0.iter_mut().for_each(|track| track.position = 0);
+        self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
+    }
+
+    /// Whether another instance could run the transaction from its draws alone.
+    pub fn is_portable(&self) -> bool {
+        self.trees.is_empty()
+            && self.holds.is_none()
+            && self.draws.0.iter().all(|track| track.values.len() <= 256)
+    }
+
+    pub fn copied_bytes(&self) -> usize {
+        self.copies.iter().flat_map(|copy| &copy.chunks).map(Bytes::len).sum()
+    }
+
+    pub fn forget_copies(&mut self) {
+        self.copies.clear();
+    }
+
+    pub(super) fn take_tree(&mut self, purpose: &str) -> Option<FreshTree> {
+        let (_, tree, is_taken) =
+            self.trees.iter_mut().find(|(own, _, taken)| own == purpose && !taken)?;
+        *is_taken = true;
+        Some(tree.clone())
+    }
+
+    pub(super) fn record_tree(&mut self, purpose: &str, tree: FreshTree) {
+        self.trees.push((purpose.to_owned(), tree, true));
+    }
+
+    pub(super) fn copy_data(&mut self, statement: u32) -> &mut CopyData {
+        let position = self.copies.iter().position(|copy| copy.statement == statement);
+        let position = position.unwrap_or_else(|| {
+            self.copies.push(CopyData { statement, ..CopyData::default() });
+            self.copies.len() - 1
+        });
+        &mut self.copies[position]
+    }
+}
+
+impl Draws {
+    /// The value that an earlier run drew at this point.
+    pub(super) fn repeat(&mut self, source: Source) -> Option<i64> {
+        let track = self.0.iter_mut().find(|track| track.source == source)?;
+        let value = *track.values.get(track.position)?;
+        track.position += 1;
+        Some(value)
+    }
+
+    pub(super) fn record(&mut self, source: Source, value: i64) -> i64 {
+        match self.0.iter_mut().find(|track| track.source == source) {
+            Some(track) if track.values.len() < DRAWS_MAX => {
+                track.values.push(value);
+                track.position += 1;
+            }
+            Some(_) => {}
+            None => self.0.push(Track { source, values: vec![value], position: 1 }),
+        }
+        value
+    }
+
+    pub(super) fn positions(&self) -> Vec<usize> {
+        self.0.iter().map(|track| track.position).collect()
+    }
+
+    /// Forgets what was drawn since `positions`. It is in a load that later runs take as it is, so
+    /// they must not be handed it again.
+    pub(super) fn forget_since(&mut self, positions: &[usize]) {
+        for (at, track) in self.0.iter_mut().enumerate() {
+            track.position = positions.get(at).copied().unwrap_or(0);
+            track.values.truncate(track.position);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The state of one SQL transaction, across its statements and across its runs.
+
+use std::sync::Arc;
+
+use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
+use conclave_value::Context;
+use smallvec::SmallVec;
+
+use super::Portal;
+use super::tape::Tape;
+use crate::Engine;
+use crate::answers::Answers;
+use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
+use crate::configuration::Configuration;
+use crate::stop::Flow;
+
+pub(crate) struct Work {
+    pub transaction: Transaction,
+    pub answers: Answers,
+    pub tape: Tape,
+    /// `now()` and the time zone.
+    pub context: Context,
+    /// The session's configuration when the transaction began.
+    initial: Arc<Configuration>,
+
+    /// Its client will see answers before it has said all that the transaction is to do.
+    pub is_interactive: bool,
+
+    // What earlier runs have taught.
+    pub expects_writes: bool,
+    pub wants_snapshot: bool,
+    /// It was too large, so its inserts become bulk loads as soon as they can.
+    pub prefers_loads: bool,
+
+    // The rest belongs to one run.
+    /// Only a guess, until [`Work::read_catalog`] has been called.
+    pub catalog: Arc<Catalog>,
+    is_catalog_read: bool,
+    /// Counts the times that `catalog` was replaced, which makes plans void.
+    pub catalog_changes: u32,
+    pub configuration: Arc<Configuration>,
+    /// The same without `SET LOCAL`, if they differ: what the session keeps after a commit.
+    pub lasting: Option<Arc<Configuration>>,
+    /// Which of the latest steps is running, and how many of them have been answered for good.
+    pub step: usize,
+    pub answered_steps: usize,
+    /// The client has been asked for the data of a `COPY`.
+    pub has_copied: bool,
+    /// Counts the client's statements.
+    pub statement: u32,
+    /// The tables that have buffered writes, by the trees of their rows.
+    pub written: SmallVec<[TreeId; 4]>,
+    /// The trees that nobody else can see yet.
+    pub fresh: Vec<FreshTree>,
+    pub portals: Vec<Portal>,
+    /// The last value drawn from each sequence, the latest last.
+    pub drawn: Vec<(String, i64)>,
+    /// How many places in rows' queues it has taken.
+    pub places: usize,
+
+    // Spare buffers.
+    pub key: Vec<u8>,
+    pub value: Vec<u8>,
+}
+
+/// A point to which a transaction can be rolled back.
+#[derive(Clone)]
+pub(crate) struct Mark {
+    savepoint: Savepoint,
+    catalog: Arc<Catalog>,
+    configuration: Arc<Configuration>,
+    lasting: Option<Arc<Configuration>>,
+    statement: u32,
+}
+
+impl Work {
+    pub fn new(
+        transaction: Transaction,
+        catalog: Arc<Catalog>,
+        configuration: Arc<Configuration>,
+        now: i64,
+    ) -> Self {
+        Self {
+            transaction,
+            answers: Answers::default(),
+            tape: Tape::default(),
+            context: Context { zone: configuration.zone.clone(), now },
+            initial: configuration.clone(),
+            is_interactive: false,
+            expects_writes: false,
+            wants_snapshot: false,
+            prefers_loads: false,
+            catalog,
+            is_catalog_read: false,
+            catalog_changes: 0,
+            configuration,
+            lasting: None,
+            step: 0,
+            answered_steps: 0,
+            has_copied: false,
+            statement: 0,
+            written: SmallVec::new(),
+            fresh: Vec::new(),
+            portals: Vec::new(),
+            drawn: Vec::new(),
+            places: 0,
+            key: Vec::with_capacity(64),
+            value: Vec::with_capacity(128),
+        }
+    }
+
+    /// Goes back to the start, after a conflict.
+    pub async fn restart(&mut self, engine: &Engine) -> Flow<()> {
+        self.answers.restart();
+        self.tape.rewind();
+        self.configure(self.initial.clone(), None);
+        (self.catalog, self.is_catalog_read) = (engine.latest_catalog(), false);
+        (self.statement, self.places) = (0, 0);
+        self.written.clear();
+        self.portals.clear();
+        self.drawn.clear();
+        self.transaction.restart().await?;
+        self.fresh.clear();
+        if self.expects_writes {
+            self.transaction.expect_writes();
+        }
+        Ok(())
+    }
+
+    pub fn initial_configuration(&self) -> &Arc<Configuration> {
+        &self.initial
+    }
+
+    pub fn configure(&mut self, current: Arc<Configuration>, lasting: Option<Arc<Configuration>>) {
+        self.context.zone = current.zone.clone();
+        (self.configuration, self.lasting) = (current, lasting);
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.is_catalog_read
+    }
+
+    /// Reads the schema version, which is every transaction's first read.
+    pub async fn read_catalog(&mut self, engine: &Engine) -> Flow<()> {
+        if self.is_catalog_read {
+            return Ok(());
+        }
+        if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot() {
+            Box::pin(self.transaction.use_snapshot()).await?;
+        }
+        let version = read_version(&mut self.transaction).await?;
+        if version != self.catalog.version {
+            self.catalog = Box::pin(engine.catalog_at(version, &mut self.transaction)).await?;
+        }
+        self.is_catalog_read = true;
+        Ok(())
+    }
+
+    pub fn expect_writes(&mut self) {
+        if !self.expects_writes {
+            self.expects_writes = true;
+            self.transaction.expect_writes();
+        }
+    }
+
+    pub async fn put_object(&mut self, object: Object) -> Flow<()> {
+        self.change_catalog(object.key(), Some(object)).await
+    }
+
+    pub async fn change_catalog(&mut self, key: ObjectKey, object: Option<Object>) -> Flow<()> {
+        self.catalog =
+            Arc::new(write_change(&mut self.transaction, &self.catalog, key, object).await?);
+        self.catalog_changes += 1;
+        Ok(())
+    }
+
+    pub fn attach(&mut self, tree: FreshTree) -> Flow<TreeId> {
+        self.transaction.attach_tree(&tree)?;
+        let id = tree.id();
+        self.fresh.push(tree);
+        Ok(id)
+    }
+
+    pub fn is_fresh(&self, tree: TreeId) -> bool {
+        self.fresh.iter().any(|fresh| fresh.id() == tree)
+    }
+
+    /// The catalog must have been read.
+    pub fn mark(&mut self) -> Mark {
+        Mark {
+            savepoint: self.transaction.savepoint(),
+            catalog: self.catalog.clone(),
+            configuration: self.configuration.clone(),
+            lasting: self.lasting.clone(),
+            statement: self.statement,
+        }
+    }
+
+    pub fn roll_back_to(&mut self, mark: &Mark) {
+        self.transaction.rollback_to(mark.savepoint);
+        if !Arc::ptr_eq(&self.catalog, &mark.catalog) {
+            self.catalog = mark.catalog.clone();
+            self.catalog_changes += 1;
+        }
+        self.configure(mark.configuration.clone(), mark.lasting.clone());
+        self.portals.retain(|portal| portal.statement <= mark.statement);
+    }
+}

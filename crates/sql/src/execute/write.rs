@@ -1,0 +1,142 @@
+//! Changes one row, with its index entries, and checks the constraints that concern it alone.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use conclave_transaction::{Intent, MAX_KEY_LENGTH};
+use conclave_value::{Context, Result, SqlError, Value};
+
+use super::Executor;
+use super::reference::Pending;
+use crate::catalog::{Index, Path, Table};
+use crate::stop::{Flow, error, fail};
+
+/// Checks `NOT NULL` and `CHECK`.
+pub(crate) fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> {
+    let name = &table.name;
+    let describe = |error: SqlError| {
+        let values: Vec<_> = table.live_columns().map(|(at, _)| row[at].to_text(context)).collect();
+        error.with_detail(format!("Failing row contains ({}).", values.join(", ")))
+    };
+    if let Some((column, _)) =
+        table.columns.iter().zip(row).find(|(column, value)| column.not_null && value.is_null())
+    {
+        let column = &column.name;
+        let mut error = error!(
+            NOT_NULL_VIOLATION,
+            "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
+        );
+        (error.table, error.column) = (Some(name.clone()), Some(column.clone()));
+        return Err(describe(error));
+    }
+    for check in &table.checks {
+        if check.condition.evaluate(row, context)?.as_bool() == Some(false) {
+            let check = &check.name;
+            let error = error!(
+                CHECK_VIOLATION,
+                "new row for relation \"{name}\" violates check constraint \"{check}\""
+            );
+            return Err(describe(table.blame(check, error)));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn check_key_length(table: &Table, path: Path, key: &[u8]) -> Result<()> {
+    if key.len() > MAX_KEY_LENGTH {
+        let (length, name) = (key.len(), table.name_of(path));
+        fail!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "index row size {length} exceeds maximum {MAX_KEY_LENGTH} for index \"{name}\""
+        );
+    }
+    Ok(())
+}
+
+pub(super) fn differ(columns: &[usize], old: &[Value], new: &[Value]) -> bool {
+    columns.iter().any(|&column| old[column] != new[column])
+}
+
+impl Executor<'_> {
+    pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
+        self.await_access(table).await?;
+        if !self.work.written.contains(&table.tree) {
+            self.work.written.push(table.tree);
+        }
+        Ok(())
+    }
+
+    /// Replaces the row `old`, which has been read, with `new`. Either may be absent. What is left
+    /// to do about foreign keys is added to `pending`.
+    pub(super) async fn write_row(
+        &mut self,
+        table: &Arc<Table>,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+        pending: &mut Pending,
+    ) -> Flow<()> {
+        new.map(|row| check_row(table, row, &self.work.context)).transpose()?;
+        let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
+        let mut key = take(&mut self.work.key);
+        if let Some(row) = old {
+            table.encode_key(row, &mut key);
+            if !stays {
+                self.work.transaction.delete(table.tree, &key)?;
+            }
+            for index in &table.indexes {
+                if !stays || new.is_some_and(|new| differ(&index.columns, row, new)) {
+                    Box::pin(self.remove_entry(index, row, &key)).await?;
+                }
+            }
+        }
+        if let Some(row) = new {
+            if !stays {
+                table.encode_key(row, &mut key);
+                check_key_length(table, Path::Primary, &key)?;
+                if !table.key.is_empty()
+                    && self.work.transaction.get(table.tree, &key, Intent::Write).await?.is_some()
+                {
+                    return Err(table
+                        .duplicate_key(Path::Primary, &key, &self.work.context)
+                        .into());
+                }
+            }
+            table.encode_value(row, &mut self.work.value);
+            self.work.transaction.put(table.tree, &key, &self.work.value)?;
+            for (position, index) in table.indexes.iter().enumerate() {
+                if !stays || old.is_some_and(|old| differ(&index.columns, old, row)) {
+                    Box::pin(self.add_entry(table, position, row, &key)).await?;
+                }
+            }
+        }
+        self.work.key = key;
+        pending.note(&self.work.catalog, table, old, new);
+        Ok(())
+    }
+
+    async fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Flow<()> {
+        let (transaction, key) = (&mut self.work.transaction, &mut self.work.value);
+        // An entry with a value may be a long one, which can be deleted only once it has been read.
+        if !index.encode(row, row_key, key).is_empty() {
+            transaction.get(index.tree, key, Intent::Write).await?;
+        }
+        Ok(transaction.delete(index.tree, key)?)
+    }
+
+    async fn add_entry(
+        &mut self,
+        table: &Table,
+        position: usize,
+        row: &[Value],
+        row_key: &[u8],
+    ) -> Flow<()> {
+        let (index, transaction, key) =
+            (&table.indexes[position], &mut self.work.transaction, &mut self.work.value);
+        let value = index.encode(row, row_key, key);
+        check_key_length(table, Path::Index(position), key)?;
+        if !value.is_empty() && transaction.get(index.tree, key, Intent::Write).await?.is_some() {
+            return Err(table.duplicate_key(Path::Index(position), key, &self.work.context).into());
+        }
+        Ok(transaction.put(index.tree, key, value)?)
+    }
+}

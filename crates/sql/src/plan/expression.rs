@@ -1,0 +1,365 @@
+//! Typed expressions, and their evaluation.
+//!
+//! Evaluation never waits. What might (a subquery, a routine, a sequence) is a [`Task`]: on meeting
+//! one the evaluator halts, the executor performs it and notes its result, and evaluation starts
+//! over. The common expression therefore costs no future, and `CASE` stays lazy.
+
+use std::sync::Arc;
+
+use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Type, Value};
+use smallvec::SmallVec;
+
+use super::{Query, Slot};
+use crate::catalog::RoutineId;
+
+#[derive(Clone)]
+pub(crate) struct Expression {
+    pub operation: Operation,
+    pub operands: Vec<Expression>,
+    pub declared: DeclaredType,
+}
+
+#[derive(Clone)]
+pub(crate) enum Operation {
+    Constant(Value),
+    Slot(Slot),
+    Function(&'static Function),
+    Cast(Cast),
+    And,
+    Or,
+    Not,
+    IsNull,
+    IsTruth(Option<bool>),
+    IsDistinct,
+    /// Whether the first operand equals one of the others.
+    In,
+    /// Conditions and results in turn, then the result if none holds.
+    Case,
+    Coalesce,
+    Greatest,
+    Least,
+    /// An error that counts only if evaluation gets here.
+    Fail(SqlError),
+    /// Clones share the task, and within one evaluation they share its result.
+    Task(Arc<Task>),
+}
+
+pub(crate) enum Task {
+    /// Its operands are the left side of a quantifier, then the slots that it reads from outside.
+    Subquery(Subquery),
+    /// Its operands are the arguments.
+    Routine {
+        id: RoutineId,
+        is_volatile: bool,
+    },
+    /// The value of a column of the identity kind, which needs no grant.
+    Identity,
+    Builtin(Builtin),
+}
+
+/// The functions that depend on more than their arguments, the time zone and `now()`.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Builtin {
+    Random,
+    RandomUuid,
+    Clock,
+    Sleep,
+    NextValue,
+    CurrentValue,
+    LastValue,
+    SetValue,
+    SerialSequence,
+    CurrentSetting,
+    SetSetting,
+    CurrentUser,
+    SessionUser,
+    CurrentDatabase,
+}
+
+pub(crate) struct Subquery {
+    pub kind: SubqueryKind,
+    pub query: Query,
+    /// If not, it is run once for the whole statement.
+    pub is_correlated: bool,
+}
+
+pub(crate) enum SubqueryKind {
+    Scalar,
+    Exists,
+    /// Whether, for any row or for all, each test holds between an operand and an output.
+    Quantified {
+        tests: Vec<&'static Function>,
+        all: bool,
+    },
+}
+
+impl Default for Expression {
+    fn default() -> Self {
+        Self::null(Type::Unknown)
+    }
+}
+
+/// Two expressions are equal if they compute the same thing in the same way.
+impl PartialEq for Expression {
+    fn eq(&self, other: &Self) -> bool {
+        use Operation::*;
+        let same_operation = match (&self.operation, &other.operation) {
+            (Constant(a), Constant(b)) => a.is_identical(b) && self.base() == other.base(),
+            (Slot(a), Slot(b)) => a == b,
+            (Function(a), Function(b)) => std::ptr::eq(*a, *b),
+            (Cast(a), Cast(b)) => a == b,
+            (IsTruth(a), IsTruth(b)) => a == b,
+            (Fail(a), Fail(b)) => a == b,
+            (Task(a), Task(b)) => match (&**a, &**b) {
+                (self::Task::Routine { id: a, .. }, self::Task::Routine { id: b, .. }) => a == b,
+                (self::Task::Builtin(a), self::Task::Builtin(b)) => a == b,
+                _ => Arc::ptr_eq(a, b),
+            },
+            (a, b) => std::mem::discriminant(a) == std::mem::discriminant(b),
+        };
+        same_operation && self.operands == other.operands
+    }
+}
+
+impl Expression {
+    pub fn new(
+        operation: Operation,
+        operands: Vec<Self>,
+        declared: impl Into<DeclaredType>,
+    ) -> Self {
+        Self { operation, operands, declared: declared.into() }
+    }
+
+    pub fn constant(value: Value, declared: impl Into<DeclaredType>) -> Self {
+        Self::new(Operation::Constant(value), Vec::new(), declared)
+    }
+
+    pub fn null(declared: impl Into<DeclaredType>) -> Self {
+        Self::constant(Value::Null, declared)
+    }
+
+    pub fn slot(slot: Slot, declared: impl Into<DeclaredType>) -> Self {
+        Self::new(Operation::Slot(slot), Vec::new(), declared)
+    }
+
+    pub fn condition(operation: Operation, operands: Vec<Self>) -> Self {
+        Self::new(operation, operands, Type::Bool)
+    }
+
+    pub fn failure(error: SqlError, declared: impl Into<DeclaredType>) -> Self {
+        Self::new(Operation::Fail(error), Vec::new(), declared)
+    }
+
+    pub fn task(task: Task, operands: Vec<Self>, declared: impl Into<DeclaredType>) -> Self {
+        Self::new(Operation::Task(Arc::new(task)), operands, declared)
+    }
+
+    pub fn negated(self) -> Self {
+        Self::condition(Operation::Not, vec![self])
+    }
+
+    pub fn base(&self) -> Type {
+        self.declared.base
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        if let Operation::Slot(slot) = self.operation { Some(slot) } else { None }
+    }
+
+    pub fn as_constant(&self) -> Option<&Value> {
+        if let Operation::Constant(value) = &self.operation { Some(value) } else { None }
+    }
+
+    /// Whether `test` holds for any part of this.
+    pub fn any(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || self.operands.iter().any(|operand| operand.any(test))
+    }
+
+    pub fn reads(&self, is_among: impl Fn(Slot) -> bool) -> bool {
+        self.any(&|part| part.as_slot().is_some_and(&is_among))
+    }
+
+    pub fn reads_any(&self, slots: &[Slot]) -> bool {
+        self.reads(|slot| slots.contains(&slot))
+    }
+
+    pub fn has_task(&self) -> bool {
+        self.any(&|part| matches!(part.operation, Operation::Task(_)))
+    }
+
+    /// Whether its value depends on nothing but the slots that it reads.
+    pub fn is_immutable(&self) -> bool {
+        !self.any(&|part| match &part.operation {
+            Operation::Function(function) => !function.is_immutable(),
+            Operation::Cast(cast) => !cast.is_immutable(),
+            operation => matches!(operation, Operation::Task(_)),
+        })
+    }
+
+    /// Whether it matters how often it is evaluated.
+    pub fn is_volatile(&self) -> bool {
+        use Builtin::*;
+        self.any(&|part| match &part.operation {
+            Operation::Task(task) => match **task {
+                Task::Subquery(_) => false,
+                Task::Routine { is_volatile, .. } => is_volatile,
+                Task::Identity => true,
+                Task::Builtin(builtin) => matches!(
+                    builtin,
+                    Random | RandomUuid | Clock | Sleep | NextValue | SetValue | SetSetting
+                ),
+            },
+            _ => false,
+        })
+    }
+
+    /// A copy in which each slot is replaced, unless `replace` gives up on one. It gives up on a
+    /// task too, which may read slots by itself.
+    pub fn substitute(&self, replace: &impl Fn(Slot, &Self) -> Option<Self>) -> Option<Self> {
+        match self.operation {
+            Operation::Slot(slot) => replace(slot, self),
+            Operation::Task(_) => None,
+            _ => {
+                let operands = self.operands.iter().map(|operand| operand.substitute(replace));
+                Some(Self::new(
+                    self.operation.clone(),
+                    operands.collect::<Option<_>>()?,
+                    self.declared,
+                ))
+            }
+        }
+    }
+
+    /// The conditions that must all hold for this one to.
+    pub fn into_conjuncts(self) -> Vec<Self> {
+        match self.operation {
+            Operation::And => self.operands.into_iter().flat_map(Self::into_conjuncts).collect(),
+            Operation::Constant(Value::Bool(true)) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
+    /// Evaluates an expression that has no tasks.
+    pub fn evaluate(&self, slots: &[Value], context: &Context) -> Result<Value, SqlError> {
+        Evaluator { slots, context, performed: &[] }.evaluate(self).map_err(|halt| match halt {
+            Halt::Error(error) => error,
+            Halt::Needs(..) => SqlError::unsupported("a subquery or a volatile function here"),
+        })
+    }
+}
+
+pub(crate) enum Halt<'e> {
+    Error(SqlError),
+    /// The task must be performed, on these operands.
+    Needs(&'e Task, &'e [Expression]),
+}
+
+impl From<SqlError> for Halt<'_> {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+pub(crate) struct Evaluator<'a> {
+    pub slots: &'a [Value],
+    pub context: &'a Context,
+    pub performed: &'a [(&'a Task, Value)],
+}
+
+impl Evaluator<'_> {
+    #[inline]
+    pub fn evaluate<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        match &expression.operation {
+            Operation::Slot(slot) => Ok(self.slots[*slot].clone()),
+            Operation::Constant(value) => Ok(value.clone()),
+            _ => self.compute(expression),
+        }
+    }
+
+    fn compute<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        let operands = expression.operands.as_slice();
+        let operand = |position: usize| self.evaluate(&operands[position]);
+        Ok(match &expression.operation {
+            Operation::Slot(_) | Operation::Constant(_) => self.evaluate(expression)?,
+            Operation::Function(function) if operands.len() == 2 => {
+                function.call(&[operand(0)?, operand(1)?], self.context)?
+            }
+            Operation::Function(function) => {
+                let arguments: Result<SmallVec<[Value; 4]>, _> =
+                    (0..operands.len()).map(operand).collect();
+                function.call(&arguments?, self.context)?
+            }
+            Operation::Cast(cast) => cast.apply(operand(0)?, self.context)?,
+            Operation::And => self.connect(operands, false)?,
+            Operation::Or => self.connect(operands, true)?,
+            Operation::Not => {
+                operand(0)?.as_bool().map_or(Value::Null, |truth| Value::Bool(!truth))
+            }
+            Operation::IsNull => Value::Bool(operand(0)?.is_null()),
+            Operation::IsTruth(truth) => Value::Bool(operand(0)?.as_bool() == *truth),
+            Operation::IsDistinct => Value::Bool(operand(0)? != operand(1)?),
+            Operation::In => self.search(operand(0)?, &operands[1..])?,
+            Operation::Case => {
+                let (branches, otherwise) = operands.as_chunks();
+                for [condition, result] in branches {
+                    if self.evaluate(condition)?.is_true() {
+                        return self.evaluate(result);
+                    }
+                }
+                self.evaluate(&otherwise[0])?
+            }
+            Operation::Coalesce => {
+                let mut values = (0..operands.len()).map(operand);
+                values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
+            }
+            Operation::Greatest => self.extreme(operands, |value, best| value > best)?,
+            Operation::Least => self.extreme(operands, |value, best| value < best)?,
+            Operation::Fail(error) => return Err(error.clone().into()),
+            Operation::Task(task) => {
+                let found = self.performed.iter().find(|(done, _)| std::ptr::eq(*done, &**task));
+                found.ok_or(Halt::Needs(task, operands))?.1.clone()
+            }
+        })
+    }
+
+    /// `AND`, which false decides, or `OR`, which true decides.
+    fn connect<'e>(&self, operands: &'e [Expression], decisive: bool) -> Result<Value, Halt<'e>> {
+        let mut result = Value::Bool(!decisive);
+        for operand in operands {
+            match self.evaluate(operand)?.as_bool() {
+                Some(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+                Some(_) => {}
+                None => result = Value::Null,
+            }
+        }
+        Ok(result)
+    }
+
+    fn search<'e>(&self, sought: Value, list: &'e [Expression]) -> Result<Value, Halt<'e>> {
+        let mut result = Value::Bool(false);
+        for item in list {
+            let item = self.evaluate(item)?;
+            if item.is_null() || sought.is_null() {
+                result = Value::Null;
+            } else if item == sought {
+                return Ok(Value::Bool(true));
+            }
+        }
+        Ok(result)
+    }
+
+    fn extreme<'e>(
+        &self,
+        operands: &'e [Expression],
+        beats: fn(&Value, &Value) -> bool,
+    ) -> Result<Value, Halt<'e>> {
+        let mut best = Value::Null;
+        for operand in operands {
+            let value = self.evaluate(operand)?;
+            if !value.is_null() && (best.is_null() || beats(&value, &best)) {
+                best = value;
+            }
+        }
+        Ok(best)
+    }
+}

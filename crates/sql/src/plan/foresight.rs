@@ -1,0 +1,307 @@
+//! Foresees, from a statement's parameters alone, which rows it will touch.
+//!
+//! That is what lets a transaction fetch all its pages in one wave, or be sent to the instance that
+//! has them. The plan is walked once, through the routines that it calls, with each slot standing
+//! for an expression of the parameters if it is known to be one. What remains for each execution is
+//! to evaluate and encode a few keys. The result is only a hint, so loops are walked once, and what
+//! is not understood is left out.
+
+use conclave_transaction::{Direction, Footprint, Intent, TreeId};
+use conclave_value::{Context, Value, key};
+
+use super::*;
+use crate::routine::{Instruction, Program};
+
+const TOUCHES_MAX: usize = 64;
+const CALLS_MAX: usize = 64;
+/// In parts. A variable whose value is a larger expression of the parameters counts as unknown.
+const EXPRESSION_SIZE_MAX: usize = 32;
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct Touch {
+    tree: TreeId,
+    key: Vec<Expression>,
+    /// The place is the end of the keys that begin so, not their start.
+    is_at_end: bool,
+    intent: Intent,
+    /// It happens only if each of these has the truth that is given.
+    guards: Vec<(Expression, bool)>,
+}
+
+impl Plan {
+    /// Adds to `footprint`. `catalog` must be the one that the plan was made from.
+    pub fn foresee(
+        &self,
+        catalog: &Catalog,
+        arguments: &[Value],
+        context: &Context,
+        buffer: &mut Vec<u8>,
+        footprint: &mut Footprint,
+    ) {
+        let touches = self.touches.get_or_init(|| {
+            let parameters = self.parameters.iter().enumerate();
+            let mut known: Known =
+                parameters.map(|(at, &base)| Some(Expression::slot(at, base))).collect();
+            let mut walk = Walk { catalog, touches: Vec::new(), guards: Vec::new(), calls: 0 };
+            walk.plan(self, &mut known);
+            walk.touches
+        });
+        let evaluate = |expression: &Expression| expression.evaluate(arguments, context).ok();
+        let holds =
+            |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
+        for touch in touches.iter().filter(|touch| touch.guards.iter().all(holds)) {
+            buffer.clear();
+            let mut parts =
+                touch.key.iter().map(|part| Some(key::encode(&evaluate(part)?, buffer)));
+            match (parts.all(|encoded| encoded.is_some()), touch.is_at_end) {
+                (true, true) => footprint.add_prefix(touch.tree, buffer, touch.intent),
+                (true, false) => footprint.add_key(touch.tree, buffer, touch.intent),
+                (false, _) => {}
+            }
+        }
+    }
+}
+
+/// For each slot, its value as an expression of the statement's parameters.
+type Known = Vec<Option<Expression>>;
+
+fn resolve(expression: &Expression, known: &Known) -> Option<Expression> {
+    fn size(expression: &Expression) -> usize {
+        1 + expression.operands.iter().map(size).sum::<usize>()
+    }
+    let resolved = expression.substitute(&|slot, _| known.get(slot)?.clone());
+    resolved.filter(|resolved| size(resolved) <= EXPRESSION_SIZE_MAX)
+}
+
+fn learn(known: &mut Known, slot: Slot, value: Option<Expression>) {
+    if known.len() <= slot {
+        known.resize(slot + 1, None);
+    }
+    known[slot] = value;
+}
+
+struct Walk<'a> {
+    catalog: &'a Catalog,
+    touches: Vec<Touch>,
+    guards: Vec<(Expression, bool)>,
+    calls: usize,
+}
+
+impl Walk<'_> {
+    fn note(&mut self, tree: TreeId, key: Vec<Expression>, is_at_end: bool, intent: Intent) {
+        let mut touch = Touch { tree, key, is_at_end, intent, guards: self.guards.clone() };
+        // What both branches of a condition touch does not depend on it.
+        while let Some(last) = touch.guards.last_mut() {
+            last.1 = !last.1;
+            let twin = self.touches.iter().position(|other| *other == touch);
+            let (guard, truth) = touch.guards.pop().expect("it was just seen");
+            let Some(twin) = twin else {
+                touch.guards.push((guard, !truth));
+                break;
+            };
+            self.touches.remove(twin);
+        }
+        if !self.touches.contains(&touch) && self.touches.len() < TOUCHES_MAX {
+            self.touches.push(touch);
+        }
+    }
+
+    fn plan(&mut self, plan: &Plan, known: &mut Known) {
+        known.truncate(plan.parameters.len());
+        for prelude in &plan.preludes {
+            self.modify(prelude, known);
+        }
+        match &plan.body {
+            Body::Query(query) => self.query(query, known),
+            Body::Modify(modify) => self.modify(modify, known),
+            Body::Call(call) => self.call(call.routine, &call.arguments, known),
+            _ => {}
+        }
+    }
+
+    fn query(&mut self, query: &Query, known: &mut Known) {
+        self.node(&query.node, known);
+        query.outputs.iter().for_each(|output| self.tasks(output, known));
+    }
+
+    fn tasks(&mut self, expression: &Expression, known: &mut Known) {
+        expression.operands.iter().for_each(|operand| self.tasks(operand, known));
+        if let Operation::Task(task) = &expression.operation {
+            match &**task {
+                Task::Subquery(subquery) => self.query(&subquery.query, known),
+                Task::Routine { id, .. } => self.call(*id, &expression.operands, known),
+                Task::Identity | Task::Builtin(_) => {}
+            }
+        }
+    }
+
+    fn node(&mut self, node: &Node, known: &mut Known) {
+        node.inputs().into_iter().for_each(|input| self.node(input, known));
+        match node {
+            Node::Scan(scan) => self.scan(scan, known),
+            Node::Routine { call, .. } => self.call(call.routine, &call.arguments, known),
+            Node::Project { assignments, .. } => {
+                for (slot, value) in assignments {
+                    let resolved = resolve(value, known);
+                    learn(known, *slot, resolved);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn scan(&mut self, scan: &Scan, known: &mut Known) {
+        let (access, tree) = (&scan.access, scan.table.tree_of(scan.access.path));
+        let mut keys = vec![Vec::new()];
+        for (choices, column) in access.equal.iter().zip(scan.table.columns_of(access.path)) {
+            let values = match choices {
+                Choices::One(value) => std::slice::from_ref(value),
+                Choices::List(values) if values.len() <= TOUCHES_MAX => values,
+                _ => return,
+            };
+            let resolved = values.iter().map(|value| resolve(value, known));
+            let Some(values) = resolved.collect::<Option<Vec<_>>>() else { return };
+            if let [value] = &values[..] {
+                learn(known, scan.base + column, Some(value.clone()));
+            }
+            let extend = |key: Vec<_>| {
+                values.iter().map(move |v| [&key[..], std::slice::from_ref(v)].concat())
+            };
+            keys = keys.into_iter().flat_map(extend).collect();
+        }
+        let backward = access.direction == Direction::Backward && !scan.has_whole_keys();
+        let start = if backward { &access.upper } else { &access.lower };
+        for mut key in keys {
+            key.extend(start.as_ref().and_then(|(value, _)| resolve(value, known)));
+            // A scan of a whole table belongs on a snapshot, wherever its first page is.
+            if !key.is_empty() {
+                self.note(tree, key, backward, scan.intent);
+            }
+        }
+    }
+
+    fn modify(&mut self, modify: &Modify, known: &mut Known) {
+        self.node(&modify.source, known);
+        match (&modify.action, &modify.source) {
+            (Action::Insert { values, .. }, Node::Values { rows, slots }) => {
+                for row in rows.iter().take(TOUCHES_MAX) {
+                    for (slot, value) in slots.clone().zip(row) {
+                        let resolved = resolve(value, known);
+                        learn(known, slot, resolved);
+                    }
+                    self.insert(&modify.table, values, known);
+                }
+            }
+            (Action::Insert { values, .. }, _) => self.insert(&modify.table, values, known),
+            _ => {}
+        }
+    }
+
+    fn insert(&mut self, table: &Table, values: &[Expression], known: &Known) {
+        let prefix = |columns: &[usize]| -> Vec<_> {
+            columns.iter().map_while(|&column| resolve(&values[column], known)).collect()
+        };
+        for path in table.paths() {
+            let mut columns = table.columns_of(path).to_vec();
+            if path != Path::Primary && !table.is_unique(path) {
+                columns.extend(&table.key);
+            }
+            let key = prefix(&columns);
+            let is_whole =
+                key.len() == columns.len() && (table.is_unique(path) || !table.key.is_empty());
+            if !key.is_empty() {
+                self.note(table.tree_of(path), key, !is_whole, Intent::Write);
+            }
+        }
+        for foreign_key in &table.foreign_keys {
+            let key = prefix(&foreign_key.columns);
+            if let Ok(parent) = self.catalog.table(&foreign_key.parent)
+                && let Some(path) = parent.unique_path_on(&foreign_key.parent_columns)
+                && key.len() == foreign_key.columns.len()
+            {
+                self.note(parent.tree_of(path), key, false, Intent::Read);
+            }
+        }
+    }
+
+    fn call(&mut self, routine: RoutineId, arguments: &[Expression], known: &Known) {
+        self.calls += 1;
+        if self.calls <= CALLS_MAX
+            && let Ok(program) = self.catalog.program(routine)
+        {
+            let mut own = arguments.iter().map(|argument| resolve(argument, known)).collect();
+            self.instructions(program, 0..program.instructions.len(), &mut own);
+        }
+    }
+
+    fn instructions(
+        &mut self,
+        program: &Program,
+        range: std::ops::Range<usize>,
+        known: &mut Known,
+    ) {
+        let mut position = range.start;
+        while position < range.end {
+            let instruction = &program.instructions[position];
+            position += 1;
+            match instruction {
+                Instruction::Assign(slot, value) => {
+                    self.tasks(value, known);
+                    let resolved = resolve(value, known);
+                    learn(known, *slot, resolved);
+                }
+                Instruction::Run { plan, into, .. } => {
+                    self.plan(plan, &mut known.clone());
+                    into.iter().flatten().for_each(|(slot, _)| learn(known, *slot, None));
+                }
+                Instruction::Open { plan, .. } => self.plan(plan, &mut known.clone()),
+                Instruction::Fetch { into, .. } => {
+                    into.iter().for_each(|(slot, _)| learn(known, *slot, None));
+                }
+                Instruction::JumpUnless(condition, target)
+                    if (position..=range.end).contains(target) =>
+                {
+                    self.tasks(condition, known);
+                    position =
+                        self.branches(program, condition, position..*target, range.end, known);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Walks what `condition` guards, and its `ELSE` if it has one. Returns where they end.
+    fn branches(
+        &mut self,
+        program: &Program,
+        condition: &Expression,
+        then: std::ops::Range<usize>,
+        limit: usize,
+        known: &mut Known,
+    ) -> usize {
+        let end = match program.instructions[then.clone()].last() {
+            Some(&Instruction::Jump(end)) if (then.end..=limit).contains(&end) => end,
+            _ => then.end,
+        };
+        let guard = resolve(condition, known);
+        let mut outcomes = [known.clone(), known.clone()];
+        let ranges = [(then.clone(), true), (then.end..end, false)];
+        for ((range, truth), known) in ranges.into_iter().zip(&mut outcomes) {
+            let depth = self.guards.len();
+            self.guards.extend(guard.clone().map(|guard| (guard, truth)));
+            self.instructions(program, range, known);
+            self.guards.truncate(depth);
+        }
+        let [if_true, if_false] = outcomes;
+        let merge = |values| match values {
+            (a, b) if a == b => a,
+            (Some::<Expression>(a), Some(b)) => {
+                let declared = a.declared;
+                Some(Expression::new(Operation::Case, vec![guard.clone()?, a, b], declared))
+            }
+            _ => None,
+        };
+        *known = if_true.into_iter().zip(if_false).map(merge).collect();
+        end
+    }
+}

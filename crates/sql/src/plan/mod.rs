@@ -1,0 +1,173 @@
+//! Statements as they are executed: bound to one catalog, typed, and with their paths chosen.
+//!
+//! Rows are not handed from node to node. Every parameter, variable, column and intermediate result
+//! of a statement has its own [`Slot`] in one flat frame: a node that produces a row writes it to
+//! its slots, and expressions read slots. So a join copies nothing, and a correlated subquery or a
+//! routine's variable needs no mechanism of its own.
+
+mod access;
+mod explain;
+mod expression;
+mod foresight;
+mod node;
+mod optimize;
+
+use std::sync::{Arc, OnceLock};
+
+use conclave_syntax::ast::{self, Privilege};
+use conclave_value::Type;
+use conclave_value::copy::CopyOptions;
+
+pub(crate) use expression::*;
+pub(crate) use foresight::Touch;
+pub(crate) use node::*;
+pub(crate) use optimize::optimize;
+
+use crate::Field;
+use crate::catalog::{Catalog, Object, Path, RoutineId, SchemaVersion, Table};
+use crate::routine::Source;
+
+/// A position in the frame.
+pub(crate) type Slot = usize;
+
+pub(crate) struct Plan {
+    pub version: SchemaVersion,
+    is_private: bool,
+    pub body: Body,
+    /// The changes in a `WITH` clause.
+    pub preludes: Vec<Modify>,
+    /// The types of the first slots.
+    pub parameters: Vec<Type>,
+    /// The result's columns, if it has rows.
+    pub fields: Option<Vec<Field>>,
+    pub slot_count: usize,
+    pub uses: Uses,
+    touches: OnceLock<Vec<Touch>>,
+}
+
+/// What a statement uses of the catalog.
+#[derive(Default)]
+pub(crate) struct Uses {
+    /// What a role must have been granted.
+    pub needs: Vec<(Object, Privilege)>,
+    /// Once for each time that it is read or changed, through views too.
+    pub tables: Vec<Arc<Table>>,
+    pub routines: Vec<RoutineId>,
+    /// It reads a range of keys, and so may run long.
+    pub scans: bool,
+    pub has_subqueries: bool,
+}
+
+impl Uses {
+    pub fn is_empty(&self) -> bool {
+        self.needs.is_empty() && !self.has_subqueries
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.needs.extend(other.needs);
+        self.tables.extend(other.tables);
+        self.routines.extend(other.routines);
+        self.scans |= other.scans;
+        self.has_subqueries |= other.has_subqueries;
+    }
+}
+
+pub(crate) enum Body {
+    Query(Query),
+    Modify(Box<Modify>),
+    Call(Call),
+    /// `DO`.
+    Block(Arc<Source>),
+    CopyOut(Query, CopyOptions),
+    Explain(Vec<String>),
+    /// A change of the catalog, which is interpreted from its syntax.
+    Define(Box<ast::Statement>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Query {
+    pub node: Node,
+    /// Evaluated for each row of the node.
+    pub outputs: Vec<Expression>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub routine: RoutineId,
+    /// One for each parameter, null for those that are only outputs.
+    pub arguments: Vec<Expression>,
+}
+
+/// An insert, an update or a delete: one change for each row of `source`.
+pub(crate) struct Modify {
+    pub table: Arc<Table>,
+    pub source: Node,
+    pub action: Action,
+    /// Where the row as it was, and as it will be, begin.
+    pub old: Slot,
+    pub new: Slot,
+    /// The slots that a change needs, and that are saved while it waits for the source to end.
+    pub carried: Vec<Slot>,
+    pub returning: Vec<Expression>,
+}
+
+pub(crate) enum Action {
+    /// `values` has an expression for each column.
+    Insert {
+        values: Vec<Expression>,
+        on_conflict: Option<OnConflict>,
+    },
+    /// A joined source may find a row twice, and only the first time counts.
+    Update {
+        assignments: Vec<(usize, Expression)>,
+        is_joined: bool,
+    },
+    Delete {
+        is_joined: bool,
+    },
+}
+
+/// The row that is in the way is put at `old`, and the one that was to be inserted is at `new`.
+pub(crate) struct OnConflict {
+    pub arbiters: Vec<Path>,
+    /// Absent for `DO NOTHING`.
+    pub assignments: Option<Vec<(usize, Expression)>>,
+    pub filter: Option<Expression>,
+}
+
+impl Plan {
+    pub fn new(catalog: &Catalog, body: Body, fields: Option<Vec<Field>>) -> Self {
+        Self {
+            version: catalog.version,
+            is_private: catalog.is_private,
+            body,
+            preludes: Vec::new(),
+            parameters: Vec::new(),
+            fields,
+            slot_count: 0,
+            uses: Uses::default(),
+            touches: OnceLock::new(),
+        }
+    }
+
+    /// Whether it is known to have been made from this catalog.
+    pub fn is_for(&self, catalog: &Catalog) -> bool {
+        self.version == catalog.version && !self.is_private && !catalog.is_private
+    }
+
+    /// Whether it can run on an instance that has neither the session nor the client.
+    pub fn is_forwardable(&self) -> bool {
+        match &self.body {
+            Body::Query(_) | Body::Call(_) => true,
+            Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
+            Body::Block(..) | Body::CopyOut(..) | Body::Explain(_) | Body::Define(_) => false,
+        }
+    }
+
+    /// Whether it surely changes nothing, and reads only the tables that it names.
+    pub fn is_plain_query(&self) -> bool {
+        matches!(self.body, Body::Query(_) | Body::CopyOut(..))
+            && self.preludes.is_empty()
+            && self.uses.routines.is_empty()
+    }
+}

@@ -1,0 +1,387 @@
+//! The operators that produce rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_transaction::{Direction, Intent};
+use conclave_value::copy::CopyOptions;
+use conclave_value::{Aggregate, DeclaredType};
+
+use super::{Call, Expression, Slot};
+use crate::catalog::{Path, Table};
+
+#[derive(Clone, Default)]
+pub(crate) enum Node {
+    /// One row, with no columns.
+    #[default]
+    Once,
+    Scan(Box<Scan>),
+    Values {
+        rows: Vec<Vec<Expression>>,
+        slots: Range<Slot>,
+    },
+    /// `generate_series`.
+    Series(Box<Series>),
+    /// The rows that a function returns.
+    Routine {
+        call: Call,
+        slots: Range<Slot>,
+    },
+    /// The rows that one of the plan's preludes returned.
+    Prelude {
+        position: usize,
+        slots: Range<Slot>,
+    },
+    CopyIn(Box<CopyIn>),
+    Filter {
+        input: Box<Node>,
+        conditions: Vec<Expression>,
+    },
+    /// At the top of a subquery, `hides_input` says that nothing above reads the input's slots.
+    Project {
+        input: Box<Node>,
+        assignments: Vec<(Slot, Expression)>,
+        hides_input: bool,
+    },
+    Join(Box<Join>),
+    Aggregate(Box<Grouping>),
+    Window(Box<Window>),
+    Sort(Box<Sort>),
+    /// The first row for each value of the keys.
+    Distinct {
+        input: Box<Node>,
+        keys: Vec<Expression>,
+    },
+    Limit {
+        input: Box<Node>,
+        limit: Box<Limit>,
+    },
+    /// The rows of each branch in turn. They all write the same slots.
+    Append(Vec<Node>),
+    /// `INTERSECT` or `EXCEPT`. Both sides write the same slots.
+    Match {
+        sides: Box<[Node; 2]>,
+        slots: Range<Slot>,
+        keeps_matches: bool,
+        all: bool,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct Scan {
+    pub table: Arc<Table>,
+    /// Where the row goes.
+    pub base: Slot,
+    /// Which of its values anything reads.
+    pub wanted: Vec<bool>,
+    pub access: Access,
+    pub filter: Vec<Expression>,
+    pub intent: Intent,
+    /// An interactive transaction queues for each row.
+    pub queues: bool,
+    /// How many rows are likely to be enough.
+    pub enough: Option<Limit>,
+}
+
+/// Which keys of which tree to read.
+#[derive(Clone)]
+pub(crate) struct Access {
+    pub path: Path,
+    /// The values that each of the first columns may have.
+    pub equal: Vec<Choices>,
+    /// Bounds on the column after those, and whether each is inclusive.
+    pub lower: Option<(Expression, bool)>,
+    pub upper: Option<(Expression, bool)>,
+    pub direction: Direction,
+}
+
+#[derive(Clone)]
+pub(crate) enum Choices {
+    One(Expression),
+    List(Vec<Expression>),
+    /// A task that is `column IN (subquery)`, whose subquery is not correlated.
+    Subquery(Expression),
+}
+
+#[derive(Clone)]
+pub(crate) struct Series {
+    /// The start, the stop and the step.
+    pub bounds: [Expression; 3],
+    pub slot: Slot,
+    /// The slot's value plus the step, which is in the slot after it.
+    pub successor: Expression,
+}
+
+#[derive(Clone)]
+pub(crate) struct CopyIn {
+    pub options: CopyOptions,
+    pub table: String,
+    pub columns: Vec<(String, DeclaredType)>,
+    pub slots: Range<Slot>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Join {
+    pub left: Node,
+    pub right: Node,
+    pub conditions: Vec<Expression>,
+    /// A left row without a partner is kept, with nulls for the right side.
+    pub is_outer: bool,
+    /// The right side reads the left one's slots.
+    pub is_lateral: bool,
+    /// If given, the right side is read once, into a hash table: pairs of a left and a right key.
+    /// Otherwise it is read again for each left row.
+    pub hash_keys: Option<Vec<(Expression, Expression)>>,
+    pub right_slots: Vec<Slot>,
+}
+
+/// For each group it gives the keys, the aggregates, and the input's slots as of its first row.
+#[derive(Clone)]
+pub(crate) struct Grouping {
+    pub input: Node,
+    pub keys: Vec<(Slot, Expression)>,
+    pub calls: Vec<AggregateCall>,
+    /// The rows of a group arrive together.
+    pub is_streamed: bool,
+    pub carried: Vec<Slot>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct AggregateCall {
+    pub slot: Slot,
+    pub name: String,
+    pub function: Aggregate,
+    pub arguments: Vec<Expression>,
+    pub is_distinct: bool,
+    pub order: Vec<SortKey>,
+    pub filter: Option<Expression>,
+}
+
+/// One window function, over an input that is sorted by partition and then by order.
+#[derive(Clone)]
+pub(crate) struct Window {
+    pub input: Node,
+    pub partition: Vec<Expression>,
+    pub order: Vec<Expression>,
+    pub call: WindowCall,
+    pub carried: Vec<Slot>,
+}
+
+#[derive(Clone)]
+pub(crate) struct WindowCall {
+    pub slot: Slot,
+    pub function: WindowFunction,
+    pub arguments: Vec<Expression>,
+    pub filter: Option<Expression>,
+    pub frame: [FrameEdge; 2],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    /// `lag` or `lead`. Its arguments are the value, the distance and the default.
+    Shift {
+        backward: bool,
+    },
+    FirstValue,
+    LastValue,
+    Aggregate(Aggregate),
+}
+
+/// The first or the last row of a window frame.
+#[derive(Clone)]
+pub(crate) enum FrameEdge {
+    Partition,
+    /// Of the rows that the order does not tell from the current one.
+    Peers,
+    Row {
+        distance: Expression,
+        backward: bool,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct Sort {
+    pub input: Node,
+    pub keys: Vec<SortKey>,
+    /// Rows beyond it need not be kept.
+    pub limit: Option<Limit>,
+    pub carried: Vec<Slot>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct SortKey {
+    pub expression: Expression,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Limit {
+    /// Either is null if it was not given.
+    pub count: Expression,
+    pub offset: Expression,
+}
+
+impl SortKey {
+    pub fn natural(expression: Expression, descending: bool) -> Self {
+        Self { expression, descending, nulls_first: descending }
+    }
+}
+
+impl Limit {
+    pub fn one() -> Self {
+        use conclave_value::{Type, Value};
+        let count = Expression::constant(Value::Int(1), Type::Int8);
+        Self { count, offset: Expression::null(Type::Int8) }
+    }
+}
+
+impl Scan {
+    pub fn new(table: Arc<Table>, base: Slot) -> Self {
+        Self {
+            wanted: vec![true; table.width()],
+            table,
+            base,
+            access: Access::whole(Path::Primary),
+            filter: Vec::new(),
+            intent: Intent::Read,
+            queues: false,
+            enough: None,
+        }
+    }
+
+    pub fn row(&self) -> Range<Slot> {
+        self.base..self.base + self.table.width()
+    }
+
+    /// Whether each choice of values is the whole of a unique key.
+    pub fn has_whole_keys(&self) -> bool {
+        let path = self.access.path;
+        self.access.equal.len() == self.table.columns_of(path).len() && self.table.is_unique(path)
+    }
+
+    /// Whether it reads one row by its primary key.
+    pub fn is_point(&self) -> bool {
+        self.access.path == Path::Primary && self.is_single()
+    }
+
+    fn is_single(&self) -> bool {
+        let is_one = |choices| matches!(choices, &Choices::One(_));
+        self.has_whole_keys() && self.access.equal.iter().all(is_one)
+    }
+}
+
+impl Access {
+    pub fn whole(path: Path) -> Self {
+        Self { path, equal: Vec::new(), lower: None, upper: None, direction: Direction::Forward }
+    }
+}
+
+impl Node {
+    pub fn filtered(self, conditions: Vec<Expression>) -> Self {
+        if conditions.is_empty() {
+            self
+        } else {
+            Self::Filter { input: Box::new(self), conditions }
+        }
+    }
+
+    pub fn projected(self, assignments: Vec<(Slot, Expression)>, hides_input: bool) -> Self {
+        if assignments.is_empty() && !hides_input {
+            return self;
+        }
+        Self::Project { input: Box::new(self), assignments, hides_input }
+    }
+
+    pub fn sorted(self, keys: Vec<SortKey>) -> Self {
+        if keys.is_empty() {
+            return self;
+        }
+        Self::Sort(Box::new(Sort { input: self, keys, limit: None, carried: Vec::new() }))
+    }
+
+    pub fn limited(self, limit: Limit) -> Self {
+        Self::Limit { input: Box::new(self), limit: Box::new(limit) }
+    }
+
+    pub fn joined(self, right: Self, conditions: Vec<Expression>, kind: JoinShape) -> Self {
+        Self::Join(Box::new(Join {
+            left: self,
+            right,
+            conditions,
+            is_outer: kind.is_outer,
+            is_lateral: kind.is_lateral,
+            hash_keys: None,
+            right_slots: Vec::new(),
+        }))
+    }
+
+    /// Whether it gives one row at most.
+    pub fn is_single(&self) -> bool {
+        match self {
+            Self::Once => true,
+            Self::Scan(scan) => scan.is_single(),
+            Self::Filter { input, .. } | Self::Project { input, .. } => input.is_single(),
+            _ => false,
+        }
+    }
+
+    pub fn inputs(&self) -> Vec<&Self> {
+        match self {
+            Self::Once | Self::Scan(_) | Self::Values { .. } | Self::Series(_) => Vec::new(),
+            Self::Routine { .. } | Self::Prelude { .. } | Self::CopyIn(_) => Vec::new(),
+            Self::Filter { input, .. } | Self::Project { input, .. } => vec![input],
+            Self::Distinct { input, .. } | Self::Limit { input, .. } => vec![input],
+            Self::Join(join) => vec![&join.left, &join.right],
+            Self::Aggregate(grouping) => vec![&grouping.input],
+            Self::Window(window) => vec![&window.input],
+            Self::Sort(sort) => vec![&sort.input],
+            Self::Append(branches) => branches.iter().collect(),
+            Self::Match { sides, .. } => sides.iter().collect(),
+        }
+    }
+
+    pub fn has_range_scan(&self) -> bool {
+        match self {
+            Self::Scan(scan) => !scan.is_single(),
+            _ => self.inputs().into_iter().any(Self::has_range_scan),
+        }
+    }
+
+    /// The slots that make up one of its rows.
+    pub fn slots(&self) -> Vec<Slot> {
+        let of_inputs = || self.inputs().into_iter().flat_map(Self::slots);
+        match self {
+            Self::Scan(scan) => scan.row().filter(|slot| scan.wanted[slot - scan.base]).collect(),
+            Self::Values { slots, .. } | Self::Routine { slots, .. } => slots.clone().collect(),
+            Self::Prelude { slots, .. } | Self::Match { slots, .. } => slots.clone().collect(),
+            Self::CopyIn(copy) => copy.slots.clone().collect(),
+            Self::Series(series) => vec![series.slot],
+            Self::Project { assignments, hides_input, .. } => {
+                let assigned = assignments.iter().map(|(slot, _)| *slot);
+                if *hides_input {
+                    assigned.collect()
+                } else {
+                    of_inputs().chain(assigned).collect()
+                }
+            }
+            Self::Aggregate(grouping) => {
+                let keys = grouping.keys.iter().map(|(slot, _)| *slot);
+                let results = grouping.calls.iter().map(|call| call.slot);
+                grouping.carried.iter().copied().chain(keys).chain(results).collect()
+            }
+            Self::Window(window) => of_inputs().chain([window.call.slot]).collect(),
+            Self::Append(branches) => branches[0].slots(),
+            _ => of_inputs().collect(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct JoinShape {
+    pub is_outer: bool,
+    pub is_lateral: bool,
+}

@@ -1,0 +1,409 @@
+//! Compiles a routine's declarations, assignments and SQL statements.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, ExprKind, Statement, Variable, VariableType};
+use conclave_value::{Coercion, DeclaredType, Result, SqlError, Type, Value};
+
+use super::control::Enclosure;
+use super::variables::{Kind, Record, Scalar};
+use super::{Body, Instruction, Program, Source, Targets, Variables};
+use crate::Field;
+use crate::bind::Binder;
+use crate::catalog::{Catalog, Routine};
+use crate::plan::{self, Expression, Operation, Plan, Uses};
+use crate::stop::{error, fail, unsupported};
+
+pub(super) struct Compiler<'a> {
+    pub catalog: &'a Catalog,
+    pub routine: &'a Routine,
+    pub variables: Variables,
+    pub program: Program,
+    /// What the expressions of the next instruction use.
+    uses: Uses,
+    /// The blocks and loops around this point, the routine itself first.
+    pub enclosures: Vec<Enclosure>,
+    /// The `SQLSTATE` slots of the handlers around this point.
+    pub handlers: Vec<plan::Slot>,
+    pub outputs: Vec<Scalar>,
+    /// The first mistake that PostgreSQL would find when the routine is created.
+    mistake: Result<()>,
+}
+
+/// Returns also the first mistake that does not depend on the catalog.
+pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Result<()>) {
+    let routine = &*source.routine;
+    let mut variables = Variables::default();
+    (variables.parameter_count, variables.yield_to_columns) =
+        (routine.parameters.len(), routine.is_sql);
+    let mut outputs = Vec::new();
+    for parameter in &routine.parameters {
+        let scalar = variables.allocate(parameter.base);
+        outputs.extend(parameter.is_output.then_some(scalar));
+        if let Some(name) =
+            parameter.name.as_ref().filter(|_| parameter.is_input || !routine.is_sql)
+        {
+            variables.declare(name, Some(&routine.name), Kind::Scalar(scalar));
+        }
+    }
+    let (found, _row_count) = (variables.allocate(Type::Bool), variables.allocate(Type::Int8));
+    let program = Program {
+        source: source.clone(),
+        instructions: Vec::new(),
+        uses: Vec::new(),
+        slot_count: variables.types().len(),
+        found: found.slot,
+        writes: false,
+        callees: Vec::new(),
+    };
+    let (enclosures, handlers, uses) = (Vec::new(), Vec::new(), Uses::default());
+    let mut compiler = Compiler {
+        catalog,
+        routine,
+        variables,
+        program,
+        uses,
+        enclosures,
+        handlers,
+        outputs,
+        mistake: Ok(()),
+    };
+    match &source.body {
+        Ok(Body::Procedural(block)) => {
+            compiler.variables.declare("found", Some(&routine.name), Kind::Scalar(found));
+            compiler.procedural_body(block);
+        }
+        Ok(Body::Sql(statements)) => compiler.sql_body(statements),
+        Err(error) => compiler.reject(error.clone()),
+    }
+    (compiler.program, compiler.mistake)
+}
+
+impl Compiler<'_> {
+    pub fn position(&self) -> usize {
+        self.program.instructions.len()
+    }
+
+    /// Adds an instruction, and returns its position.
+    pub fn push(&mut self, instruction: Instruction) -> usize {
+        let (program, uses) = (&mut self.program, std::mem::take(&mut self.uses));
+        program.slot_count = program.slot_count.max(self.variables.types().len());
+        program.callees.extend(&uses.routines);
+        if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
+            program.slot_count = program.slot_count.max(plan.slot_count);
+            program.callees.extend(&plan.uses.routines);
+            program.writes |= !plan.preludes.is_empty()
+                || !matches!(plan.body, plan::Body::Query(_) | plan::Body::Call(_));
+        }
+        program.uses.push((!uses.is_empty()).then(|| Box::new(uses)));
+        program.instructions.push(instruction);
+        program.instructions.len() - 1
+    }
+
+    pub fn push_or_fail(&mut self, instruction: Result<Instruction>) -> usize {
+        self.push(instruction.unwrap_or_else(|error| Instruction::Fail(unplaced(error))))
+    }
+
+    /// Notes a mistake in the source itself.
+    pub fn blame(&mut self, error: SqlError) -> SqlError {
+        if self.mistake.is_ok() {
+            self.mistake = Err(unplaced(error.clone()));
+        }
+        error
+    }
+
+    pub fn reject(&mut self, error: SqlError) {
+        let error = self.blame(error);
+        self.push_or_fail(Err(error));
+    }
+
+    /// Binds an expression of the next instruction. If that fails, so will its evaluation.
+    pub fn bind(&mut self, bind: impl FnOnce(&mut Binder) -> Result<Expression>) -> Expression {
+        let mut binder = Binder::in_routine(self.catalog, &self.variables);
+        let bound = bind(&mut binder);
+        let (slot_count, uses) = binder.finish();
+        self.program.slot_count = self.program.slot_count.max(slot_count);
+        self.uses.add(uses);
+        bound.unwrap_or_else(|error| Expression::failure(unplaced(error), Type::Text))
+    }
+
+    pub fn value(&mut self, expr: &ast::Expr, target: impl Into<DeclaredType>) -> Expression {
+        self.bind(|binder| binder.value(expr, Some(target.into())))
+    }
+
+    pub fn set(&mut self, scalar: Scalar, value: Value) {
+        self.push(Instruction::Assign(scalar.slot, Expression::constant(value, scalar.declared)));
+    }
+
+    pub fn assign(&mut self, scalar: Scalar, expr: &ast::Expr) {
+        let value = self.value(expr, scalar.declared);
+        self.push(Instruction::Assign(scalar.slot, checked(scalar, value)));
+    }
+
+    pub fn found(&self) -> Scalar {
+        Scalar::plain(self.program.found, Type::Bool)
+    }
+
+    pub fn declare(&mut self, declaration: &ast::Declaration, label: Option<&str>) {
+        let name = &declaration.name;
+        let declared = match &declaration.declared {
+            VariableType::Scalar(declared) => Ok(*declared),
+            VariableType::TypeOf(other) => self.type_of(other),
+            VariableType::RowOf(table) => {
+                return self.declare_record(declaration, label, Some(table));
+            }
+            VariableType::Record => return self.declare_record(declaration, label, None),
+        };
+        let scalar = self.variables.allocate(declared.clone().unwrap_or(Type::Text.into()));
+        let scalar =
+            Scalar { is_constant: declaration.constant, not_null: declaration.not_null, ..scalar };
+        match (declared, &declaration.initial) {
+            (Err(error), _) => drop(self.push_or_fail(Err(error))),
+            (Ok(_), Some(initial)) => self.assign(scalar, initial),
+            (Ok(_), None) if scalar.not_null => {
+                self.reject(error!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "variable \"{name}\" must have a default value"
+                ));
+            }
+            (Ok(_), None) => self.set(scalar, Value::Null),
+        }
+        self.variables.declare(name, label, Kind::Scalar(scalar));
+    }
+
+    fn type_of(&self, Variable { qualifier, name }: &Variable) -> Result<DeclaredType> {
+        match (self.variables.read(qualifier.as_deref(), name), qualifier) {
+            (Some(value), _) => Ok(value?.declared),
+            (None, Some(table)) => {
+                let table = self.catalog.table(table)?;
+                Ok(table.columns[table.column(name)?].declared)
+            }
+            (None, None) => fail!(SYNTAX_ERROR, "\"{name}\" is not a known variable"),
+        }
+    }
+
+    fn declare_record(
+        &mut self,
+        declaration: &ast::Declaration,
+        label: Option<&str>,
+        table: Option<&String>,
+    ) {
+        let fields = table.map_or(Ok(Vec::new()), |name| {
+            let columns = self.catalog.table(name)?.live_columns();
+            Ok(columns
+                .map(|(_, column)| Field { name: column.name.clone(), declared: column.declared })
+                .collect())
+        });
+        let record =
+            self.variables.allocate_record(fields.clone().unwrap_or_default(), table.is_some());
+        self.variables.declare(&declaration.name, label, Kind::Record(record.clone()));
+        let clear = fields.and_then(|_| {
+            if declaration.initial.is_some() {
+                unsupported!("a record with an initial value");
+            }
+            let nothing = plan::Query { node: plan::Node::Once, outputs: Vec::new() };
+            let plan = Box::new(Plan::new(self.catalog, plan::Body::Query(nothing), None));
+            Ok(Instruction::Run { plan, into: Some(self.fill_record(record, &[])?), strict: false })
+        });
+        self.push_or_fail(clear);
+    }
+
+    /// What an assignment to `target` writes, and the record that it is a field of, if any.
+    pub fn target(&mut self, target: &Variable) -> Result<Kind> {
+        let Variable { qualifier, name } = target;
+        if let Some(qualifier) = qualifier
+            && let Some(Kind::Record(record)) = self.variables.find(None, qualifier)
+        {
+            if !record.is_fixed {
+                unsupported!(
+                    "assigning to one field of a record that is not of a table's row type"
+                );
+            }
+            return record.field(qualifier, name).map(Kind::Scalar);
+        }
+        match self.variables.find(qualifier.as_deref(), name).cloned() {
+            Some(Kind::Scalar(Scalar { is_constant: true, .. })) => {
+                let state = conclave_value::SqlState::parse("22005").expect("it is a code");
+                Err(self.blame(SqlError::new(
+                    state,
+                    format!("variable \"{name}\" is declared CONSTANT"),
+                )))
+            }
+            Some(kind) => Ok(kind),
+            None => Err(self.blame(error!(SYNTAX_ERROR, "\"{name}\" is not a known variable"))),
+        }
+    }
+
+    pub fn scalar_target(&mut self, target: &Variable) -> Result<Scalar> {
+        match self.target(target)? {
+            Kind::Scalar(scalar) => Ok(scalar),
+            Kind::Record(_) => unsupported!("assigning to a whole record here"),
+        }
+    }
+
+    pub fn targets(&mut self, targets: &[Variable], fields: &[Field]) -> Result<Targets> {
+        if let [only] = targets
+            && let Kind::Record(mut record) = self.target(only)?
+        {
+            if !record.is_fixed {
+                record.fields = fields.to_vec();
+                self.variables.reshape(record.clone());
+            }
+            return self.fill_record(record, fields);
+        }
+        let scalars: Vec<_> =
+            targets.iter().map(|target| self.scalar_target(target)).collect::<Result<_>>()?;
+        self.fill(&scalars, fields)
+    }
+
+    fn fill_record(&self, record: Record, fields: &[Field]) -> Result<Targets> {
+        let mut targets = self.fill(&record.scalars()?, fields)?;
+        targets.push((record.slot, record.shape()));
+        Ok(targets)
+    }
+
+    /// Targets beyond the row's columns get nulls.
+    pub fn fill(&self, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
+        let mut binder = Binder::new(self.catalog, Vec::new());
+        let target = |(position, &scalar): (usize, &Scalar)| {
+            let value =
+                fields.get(position).map(|field| Expression::slot(position, field.declared));
+            let value =
+                binder.convert(value.unwrap_or_default(), scalar.declared, Coercion::Procedural)?;
+            Ok((scalar.slot, checked(scalar, value)))
+        };
+        scalars.iter().enumerate().map(target).collect()
+    }
+
+    pub fn plan(&self, statement: &Statement) -> Result<Box<Plan>> {
+        match statement {
+            Statement::Transaction(_) => unsupported!("transaction control in a routine"),
+            _ => Binder::in_routine(self.catalog, &self.variables).plan(statement).map(Box::new),
+        }
+    }
+
+    pub fn statement(
+        &mut self,
+        statement: &Statement,
+        into: Option<&ast::IntoClause>,
+    ) -> Result<Instruction> {
+        // A mistake in the targets is one in the source, whether the statement can be bound or not.
+        into.iter().flat_map(|into| &into.targets).for_each(|target| drop(self.target(target)));
+        let plan = self.plan(statement)?;
+        let targets = match (statement, into, &plan.fields) {
+            (Statement::Call(call), None, Some(fields)) => Some(self.call_targets(call, fields)?),
+            (_, Some(into), Some(fields)) => Some(self.targets(&into.targets, fields)?),
+            (_, Some(_), None) => {
+                fail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
+            }
+            (_, None, Some(_)) => fail!(SYNTAX_ERROR, "query has no destination for result data"),
+            (_, None, None) => None,
+        };
+        Ok(Instruction::Run { plan, into: targets, strict: into.is_some_and(|into| into.strict) })
+    }
+
+    fn call_targets(&mut self, call: &ast::FunctionCall, fields: &[Field]) -> Result<Targets> {
+        let given: Vec<_> = call
+            .arguments
+            .iter()
+            .chain(call.named_arguments.iter().map(|(_, value)| value))
+            .collect();
+        let mut scalars = Vec::new();
+        for position in Binder::in_routine(self.catalog, &self.variables).output_arguments(call)? {
+            let Some(ExprKind::Column { table, name }) =
+                position.map(|position| &given[position].kind)
+            else {
+                fail!(SYNTAX_ERROR, "the argument for an output parameter is not writable");
+            };
+            scalars.push(
+                self.scalar_target(&Variable { qualifier: table.clone(), name: name.clone() })?,
+            );
+        }
+        self.fill(&scalars, fields)
+    }
+
+    /// Variables for one row of the routine's result.
+    pub fn result_row(&mut self) -> Vec<Scalar> {
+        self.routine.results().into_iter().map(|(_, base)| self.variables.allocate(base)).collect()
+    }
+
+    /// For a statement whose rows are the routine's.
+    pub fn fill_result(&self, row: &[Scalar], fields: Option<&[Field]>) -> Result<Targets> {
+        match fields {
+            Some(fields) if fields.len() == row.len() => self.fill(row, fields),
+            _ => fail!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
+        }
+    }
+
+    fn sql_body(&mut self, statements: &[Statement]) {
+        let is_void = self.routine.results().iter().all(|(_, base)| *base == Type::Void);
+        let (last, others) = match statements.split_last() {
+            Some((last, others)) if !is_void => (Some(last), others),
+            _ => (None, statements),
+        };
+        for statement in others {
+            let run = self.plan(statement).map(|plan| Instruction::Run {
+                plan,
+                into: None,
+                strict: false,
+            });
+            self.push_or_fail(run);
+        }
+        match last {
+            None if is_void => self.emit_implicit_result(),
+            None => self.reject(error!(
+                INVALID_FUNCTION_DEFINITION,
+                "the function's body must end with a query"
+            )),
+            Some(last) if self.routine.returns_set => self.return_rows(last),
+            Some(last) => {
+                let row = self.result_row();
+                let run = self.plan(last).and_then(|plan| {
+                    let into = Some(self.fill_result(&row, plan.fields.as_deref())?);
+                    Ok(Instruction::Run { plan, into, strict: false })
+                });
+                self.push_or_fail(run);
+                self.push(Instruction::Emit(row.into_iter().map(Scalar::value).collect()));
+            }
+        }
+    }
+
+    /// The result of a routine whose `RETURN` has no value.
+    pub fn emit_implicit_result(&mut self) {
+        if !self.outputs.is_empty() {
+            self.push(Instruction::Emit(
+                self.outputs.iter().map(|output| output.value()).collect(),
+            ));
+        } else if self.routine.returns == Some(Type::Void) {
+            self.push(Instruction::Emit(vec![Expression::constant(Value::text(""), Type::Void)]));
+        }
+    }
+}
+
+/// A position in a routine's body means nothing to the client that called it.
+fn unplaced(mut error: SqlError) -> SqlError {
+    error.position = None;
+    error
+}
+
+pub(super) fn or_fail(value: Expression, error: SqlError) -> Expression {
+    let declared = value.declared;
+    Expression::new(
+        Operation::Coalesce,
+        vec![value, Expression::failure(error, declared)],
+        declared,
+    )
+}
+
+pub(super) fn checked(scalar: Scalar, value: Expression) -> Expression {
+    match scalar.not_null {
+        true => or_fail(
+            value,
+            error!(
+                NULL_VALUE_NOT_ALLOWED,
+                "null value cannot be assigned to a variable declared NOT NULL"
+            ),
+        ),
+        false => value,
+    }
+}

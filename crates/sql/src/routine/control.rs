@@ -1,0 +1,452 @@
+//! Compiles PL/pgSQL's control structures into jumps.
+
+use conclave_syntax::ast::{self, Expr, LoopKind, RaiseLevel, Statement, Step};
+use conclave_value::{Coercion, Result, SqlState, Type, Value};
+
+use super::compile::{Compiler, checked, or_fail};
+use super::variables::{Kind, Scalar};
+use super::{Instruction, Protection, Raise, Targets};
+use crate::Field;
+use crate::plan::{Expression, Operation};
+use crate::stop::error;
+
+/// The target of a jump that has yet to be set.
+const LATER: usize = usize::MAX;
+
+/// A block or a loop, and the jumps out of it and to its next turn.
+#[derive(Default)]
+pub(super) struct Enclosure {
+    label: Option<String>,
+    is_loop: bool,
+    exits: Vec<usize>,
+    continues: Vec<usize>,
+}
+
+impl Compiler<'_> {
+    pub fn procedural_body(&mut self, block: &ast::Block) {
+        self.set(self.found(), Value::Bool(false));
+        self.enclosures.push(Enclosure::default());
+        self.block(block);
+        if self.returns_values() && !self.routine.returns_set {
+            let error = error!(
+                FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                "control reached end of function without RETURN"
+            );
+            self.push(Instruction::Fail(error));
+        }
+        self.close_enclosure();
+        if !self.routine.returns_set {
+            self.emit_implicit_result();
+        }
+    }
+
+    /// Whether `RETURN` or `RETURN NEXT` must give the result.
+    fn returns_values(&self) -> bool {
+        self.outputs.is_empty() && self.routine.returns.is_some_and(|base| base != Type::Void)
+    }
+
+    /// Makes the jumps at these positions lead to the next instruction.
+    fn land(&mut self, jumps: impl IntoIterator<Item = usize>) {
+        let here = self.position();
+        for jump in jumps {
+            match &mut self.program.instructions[jump] {
+                Instruction::Jump(target) | Instruction::JumpUnless(_, target) => *target = here,
+                Instruction::Fetch { exit, .. } => *exit = here,
+                _ => {}
+            }
+        }
+    }
+
+    fn close_enclosure(&mut self) {
+        let enclosure = self.enclosures.pop().expect("it was opened");
+        self.land(enclosure.exits);
+    }
+
+    fn block(&mut self, block: &ast::Block) {
+        let level = self.variables.level();
+        self.enclosures.push(Enclosure { label: block.label.clone(), ..Enclosure::default() });
+        for declaration in &block.declarations {
+            self.declare(declaration, block.label.as_deref());
+        }
+        if block.handlers.is_empty() {
+            self.steps(&block.body)
+        } else {
+            self.protected(block)
+        }
+        self.close_enclosure();
+        self.variables.release(level);
+    }
+
+    fn protected(&mut self, block: &ast::Block) {
+        let [state, message] = [(); 2].map(|()| self.variables.allocate(Type::Text));
+        let start = self.push(Instruction::Jump(LATER));
+        self.steps(&block.body);
+        let mut protection = Protection {
+            body: start + 1..self.position(),
+            handlers: Vec::new(),
+            state: state.slot,
+        };
+        self.variables.declare("sqlstate", None, Kind::Scalar(state));
+        self.variables.declare("sqlerrm", None, Kind::Scalar(message));
+        self.handlers.push(state.slot);
+        let mut ends = Vec::new();
+        for handler in &block.handlers {
+            ends.push(self.push(Instruction::Jump(LATER)));
+            protection.handlers.push((handler.conditions.clone(), self.position()));
+            self.steps(&handler.body);
+        }
+        self.handlers.pop();
+        self.land(ends);
+        self.program.instructions[start] = Instruction::Protect(Box::new(protection));
+    }
+
+    fn steps(&mut self, steps: &[Step]) {
+        steps.iter().for_each(|step| self.step(step));
+    }
+
+    fn step(&mut self, step: &Step) {
+        let level = self.variables.level();
+        match step {
+            Step::Block(block) => self.block(block),
+            Step::Assign { target, value } => match self.scalar_target(target) {
+                Ok(scalar) => self.assign(scalar, value),
+                Err(error) => drop(self.push_or_fail(Err(error))),
+            },
+            Step::If { branches, otherwise } => {
+                self.branches(
+                    branches,
+                    |this, condition| this.value(condition, Type::Bool),
+                    Some(otherwise),
+                );
+            }
+            Step::Case { operand, branches, otherwise } => {
+                self.case(operand.as_ref(), branches, otherwise.as_deref())
+            }
+            Step::Loop { label, kind, body } => self.repeat(label.as_deref(), kind, body),
+            Step::Exit { label, when } => self.leave(label.as_deref(), when.as_ref(), true),
+            Step::Continue { label, when } => self.leave(label.as_deref(), when.as_ref(), false),
+            Step::Return(value) => {
+                self.give(value.as_ref(), false);
+                let jump = self.push(Instruction::Jump(LATER));
+                self.enclosures[0].exits.push(jump);
+            }
+            Step::ReturnNext(_) | Step::ReturnQuery(_) if !self.routine.returns_set => {
+                self.reject(error!(
+                    DATATYPE_MISMATCH,
+                    "cannot return several rows from a non-SETOF function"
+                ));
+            }
+            Step::ReturnNext(value) => self.give(value.as_ref(), true),
+            Step::ReturnQuery(query) => self.return_rows(&Statement::Query(query.clone())),
+            Step::Raise(raise) => self.raise(raise),
+            Step::Reraise => {
+                let outside = || {
+                    error!(
+                        STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER,
+                        "RAISE without parameters cannot be used outside an exception handler"
+                    )
+                };
+                self.push_or_fail(
+                    self.handlers.last().copied().map(Instruction::Reraise).ok_or_else(outside),
+                );
+            }
+            Step::Assert { condition, message } => self.assert(condition, message.as_ref()),
+            Step::Perform(query) => {
+                let plan = self.plan(&Statement::Query(query.clone()));
+                self.push_or_fail(plan.map(|plan| Instruction::Run {
+                    plan,
+                    into: None,
+                    strict: false,
+                }));
+            }
+            Step::GetRowCount(target) => {
+                let count = Expression::slot(self.program.found + 1, Type::Int8);
+                let assign = self.scalar_target(target).map(|scalar| {
+                    let count = self.bind(|binder| {
+                        binder.convert(count, scalar.declared, Coercion::Procedural)
+                    });
+                    Instruction::Assign(scalar.slot, checked(scalar, count))
+                });
+                self.push_or_fail(assign);
+            }
+            Step::Sql { statement, into } => {
+                let run = self.statement(statement, into.as_ref());
+                self.push_or_fail(run);
+            }
+        }
+        self.variables.release(level);
+    }
+
+    /// Without `otherwise`, it is an error if no branch is taken.
+    fn branches<T>(
+        &mut self,
+        branches: &[(T, Vec<Step>)],
+        condition: impl Fn(&mut Self, &T) -> Expression,
+        otherwise: Option<&[Step]>,
+    ) {
+        let mut ends = Vec::new();
+        for (position, (test, body)) in branches.iter().enumerate() {
+            let condition = condition(self, test);
+            let skip = self.push(Instruction::JumpUnless(condition, LATER));
+            self.steps(body);
+            if position + 1 < branches.len() || otherwise.is_none_or(|steps| !steps.is_empty()) {
+                ends.push(self.push(Instruction::Jump(LATER)));
+            }
+            self.land([skip]);
+        }
+        match otherwise {
+            Some(steps) => self.steps(steps),
+            None => drop(self.push(Instruction::Fail(error!(CASE_NOT_FOUND, "case not found")))),
+        }
+        self.land(ends);
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&Expr>,
+        branches: &[(Vec<Expr>, Vec<Step>)],
+        otherwise: Option<&[Step]>,
+    ) {
+        let Some(operand) = operand else {
+            return self.branches(
+                branches,
+                |this, tests| this.value(&tests[0], Type::Bool),
+                otherwise,
+            );
+        };
+        const NAME: &str = "the operand of CASE";
+        let value = self.bind(|binder| binder.value(operand, None));
+        let scalar = self.variables.allocate(value.declared);
+        self.variables.declare(NAME, None, Kind::Scalar(scalar));
+        self.push(Instruction::Assign(scalar.slot, value));
+        let expr = |kind| Expr { kind, position: 0 };
+        let operand = Box::new(expr(ast::ExprKind::Column { table: None, name: NAME.to_owned() }));
+        let test = |this: &mut Self, list: &Vec<_>| {
+            this.value(&expr(ast::ExprKind::InList(operand.clone(), list.clone())), Type::Bool)
+        };
+        self.branches(branches, test, otherwise);
+    }
+
+    fn leave(&mut self, label: Option<&str>, when: Option<&Expr>, is_exit: bool) {
+        let skip = when.map(|condition| {
+            let condition = self.value(condition, Type::Bool);
+            self.push(Instruction::JumpUnless(condition, LATER))
+        });
+        let jump = self.push(Instruction::Jump(LATER));
+        self.land(skip);
+        let is_meant = |enclosure: &&mut Enclosure| {
+            label.map_or(enclosure.is_loop, |_| enclosure.label.as_deref() == label)
+        };
+        match self.enclosures.iter_mut().rev().find(is_meant) {
+            Some(enclosure) if is_exit => enclosure.exits.push(jump),
+            Some(enclosure) => enclosure.continues.push(jump),
+            None => unreachable!("the parser checks labels"),
+        }
+    }
+
+    fn repeat(&mut self, label: Option<&str>, kind: &LoopKind, body: &[Step]) {
+        let run_body = |this: &mut Self| this.steps(body);
+        match kind {
+            LoopKind::Forever => self.turns(label, None, run_body, None),
+            LoopKind::While(condition) => {
+                let test = Instruction::JumpUnless(self.value(condition, Type::Bool), LATER);
+                self.turns(label, Some(Ok(test)), run_body, None);
+            }
+            LoopKind::Range { variable, reverse, from, to, by } => {
+                self.count(label, variable, *reverse, [Some(from), Some(to), by.as_ref()], body);
+            }
+            LoopKind::Rows { targets, statement } => {
+                let into = |this: &mut Self, fields: Option<&[Field]>| {
+                    this.targets(targets, fields.unwrap_or_default())
+                };
+                self.each_row(label, statement, into, run_body);
+            }
+        }
+    }
+
+    /// A loop that `test` leaves, and whose every turn ends with `step`.
+    fn turns(
+        &mut self,
+        label: Option<&str>,
+        test: Option<Result<Instruction>>,
+        body: impl FnOnce(&mut Self),
+        step: Option<Instruction>,
+    ) {
+        let start = self.position();
+        let exits = test.map(|test| self.push_or_fail(test)).into_iter().collect();
+        self.enclosures.push(Enclosure {
+            label: label.map(str::to_owned),
+            is_loop: true,
+            exits,
+            continues: Vec::new(),
+        });
+        body(self);
+        let continues =
+            std::mem::take(&mut self.enclosures.last_mut().expect("it was opened").continues);
+        self.land(continues);
+        if let Some(step) = step {
+            self.push(step);
+        }
+        self.push(Instruction::Jump(start));
+        self.close_enclosure();
+    }
+
+    /// The same, and afterwards `FOUND` says whether it turned at all.
+    fn noted_turns(
+        &mut self,
+        has_turned: Scalar,
+        label: Option<&str>,
+        test: Result<Instruction>,
+        body: impl FnOnce(&mut Self),
+        step: Option<Instruction>,
+    ) {
+        self.set(has_turned, Value::Bool(false));
+        let noted_body = |this: &mut Self| {
+            this.set(has_turned, Value::Bool(true));
+            body(this);
+        };
+        self.turns(label, Some(test), noted_body, step);
+        self.push(Instruction::Assign(self.found().slot, has_turned.value()));
+    }
+
+    fn count(
+        &mut self,
+        label: Option<&str>,
+        name: &str,
+        reverse: bool,
+        bounds: [Option<&Expr>; 3],
+        body: &[Step],
+    ) {
+        // Wider than the variable, so that the last step cannot overflow.
+        let [counter, end, stride] = bounds.map(|bound| {
+            let one = Expression::constant(Value::Int(1), Type::Int4);
+            let value = bound.map_or(one, |bound| self.value(bound, Type::Int4));
+            let scalar = self.variables.allocate(Type::Int8);
+            let error = error!(NULL_VALUE_NOT_ALLOWED, "a bound of a FOR loop cannot be null");
+            self.push(Instruction::Assign(scalar.slot, or_fail(value, error)));
+            scalar
+        });
+        let mut operator = |symbol, left: Scalar, right| {
+            self.bind(|binder| binder.operator(symbol, Some(left.value()), right))
+        };
+        let is_stuck = operator("<", stride, Expression::constant(Value::Int(1), Type::Int8));
+        let goes_on = operator(if reverse { ">=" } else { "<=" }, counter, end.value());
+        let next = operator(if reverse { "-" } else { "+" }, counter, stride.value());
+        let skip = self.push(Instruction::JumpUnless(is_stuck, LATER));
+        self.push(Instruction::Fail(error!(
+            INVALID_PARAMETER_VALUE,
+            "BY value of FOR loop must be greater than zero"
+        )));
+        self.land([skip]);
+
+        let (variable, has_turned) =
+            (self.variables.allocate(Type::Int4), self.variables.allocate(Type::Bool));
+        self.variables.declare(name, label, Kind::Scalar(variable));
+        let run_body = |this: &mut Self| {
+            this.push(Instruction::Assign(variable.slot, counter.value()));
+            this.steps(body);
+        };
+        let (test, step) =
+            (Instruction::JumpUnless(goes_on, LATER), Instruction::Assign(counter.slot, next));
+        self.noted_turns(has_turned, label, Ok(test), run_body, Some(step));
+    }
+
+    fn each_row(
+        &mut self,
+        label: Option<&str>,
+        statement: &Statement,
+        into: impl FnOnce(&mut Self, Option<&[Field]>) -> Result<Targets>,
+        body: impl FnOnce(&mut Self),
+    ) {
+        let has_turned = self.variables.allocate(Type::Bool);
+        let (name, plan) = (has_turned.slot, self.plan(statement));
+        let into =
+            plan.as_ref().map_err(Clone::clone).and_then(|plan| into(self, plan.fields.as_deref()));
+        let shape =
+            plan.as_ref().map_or(Vec::new(), |plan| plan.fields.clone().unwrap_or_default());
+        self.push_or_fail(plan.map(|plan| Instruction::Open { plan, name }));
+        let fetch = into.map(|into| Instruction::Fetch { name, shape, into, exit: LATER });
+        self.noted_turns(has_turned, label, fetch, body, None);
+    }
+
+    pub fn return_rows(&mut self, statement: &Statement) {
+        let row = self.result_row();
+        let emit = Instruction::Emit(row.iter().map(|scalar| scalar.value()).collect());
+        self.each_row(
+            None,
+            statement,
+            |this, fields| this.fill_result(&row, fields),
+            |this| _ = this.push(emit),
+        );
+    }
+
+    /// The value of a `RETURN`, or of a `RETURN NEXT`.
+    fn give(&mut self, value: Option<&Expr>, is_next: bool) {
+        let needs_value = self.returns_values() && is_next == self.routine.returns_set;
+        match (value, self.routine.returns) {
+            (Some(value), Some(base)) if needs_value => {
+                let value = self.value(value, base);
+                self.push(Instruction::Emit(vec![value]));
+            }
+            (Some(_), _) => self.reject(error!(
+                DATATYPE_MISMATCH,
+                "RETURN cannot have a parameter in this routine"
+            )),
+            (None, _) if needs_value => {
+                self.reject(error!(SYNTAX_ERROR, "RETURN needs a value in this function"))
+            }
+            (None, _) if is_next => self.emit_implicit_result(),
+            (None, _) => {}
+        }
+    }
+
+    fn raise(&mut self, raise: &ast::Raise) {
+        let mut message = Vec::new();
+        for (position, piece) in raise.format.iter().enumerate() {
+            message.push(Expression::constant(Value::text(piece.as_str()), Type::Text));
+            message.extend(
+                raise
+                    .arguments
+                    .get(position)
+                    .map(|argument| self.bind(|binder| binder.value(argument, None))),
+            );
+        }
+        let mut option = |expr: &Option<Expr>| {
+            let error = error!(NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
+            expr.as_ref().map(|expr| or_fail(self.value(expr, Type::Text), error))
+        };
+        message.extend(option(&raise.message));
+        let (detail, hint, code) =
+            (option(&raise.detail), option(&raise.hint), option(&raise.error_code));
+        self.push(Instruction::Raise(Box::new(Raise {
+            level: raise.level,
+            state: raise.state,
+            message,
+            detail,
+            hint,
+            code,
+        })));
+    }
+
+    fn assert(&mut self, condition: &Expr, message: Option<&Expr>) {
+        let holds = Expression::condition(
+            Operation::IsTruth(Some(true)),
+            vec![self.value(condition, Type::Bool)],
+        );
+        let skip = self.push(Instruction::JumpUnless(holds.negated(), LATER));
+        let mut messages: Vec<_> =
+            message.map(|message| self.value(message, Type::Text)).into_iter().collect();
+        messages.push(Expression::constant(Value::text("assertion failed"), Type::Text));
+        let message = vec![Expression::new(Operation::Coalesce, messages, Type::Text)];
+        let (level, state) = (RaiseLevel::Exception, Some(SqlState::ASSERT_FAILURE));
+        self.push(Instruction::Raise(Box::new(Raise {
+            level,
+            state,
+            message,
+            detail: None,
+            hint: None,
+            code: None,
+        })));
+        self.land([skip]);
+    }
+}

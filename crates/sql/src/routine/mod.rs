@@ -1,0 +1,144 @@
+//! Procedures and functions, in PL/pgSQL or SQL.
+//!
+//! A routine is compiled once for each catalog, into a flat list of instructions over one frame.
+//! The positions of the instructions and the slots of the variables depend on the source alone: a
+//! statement that cannot be bound becomes an instruction that fails. So a routine that changes the
+//! schema is simply compiled again, and goes on from the same position in the same frame.
+
+mod compile;
+mod control;
+mod run;
+mod variables;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, Condition, RaiseLevel};
+use conclave_value::{Result, SqlError, SqlState};
+
+pub(crate) use self::variables::Variables;
+use crate::Field;
+use crate::catalog::{Catalog, Grants, Routine, RoutineId};
+use crate::plan::{Expression, Plan, Slot, Uses};
+
+/// A routine with its body parsed.
+pub(crate) struct Source {
+    routine: Arc<Routine>,
+    body: Result<Body>,
+}
+
+enum Body {
+    Procedural(ast::Block),
+    Sql(Vec<ast::Statement>),
+}
+
+pub(crate) struct Program {
+    source: Arc<Source>,
+    pub instructions: Vec<Instruction>,
+    /// For each instruction, what its expressions use, if they use anything.
+    uses: Vec<Option<Box<Uses>>>,
+    slot_count: usize,
+    /// Where `FOUND` is. The row count follows it.
+    found: Slot,
+    /// Whether it changes something itself, and which routines it calls.
+    pub writes: bool,
+    pub callees: Vec<RoutineId>,
+}
+
+/// Where a row's values go: each expression is over a frame that is just the row.
+pub(crate) type Targets = Vec<(Slot, Expression)>;
+
+pub(crate) enum Instruction {
+    Assign(Slot, Expression),
+    Jump(usize),
+    JumpUnless(Expression, usize),
+    /// Runs a statement. `strict` demands exactly one row.
+    Run {
+        plan: Box<Plan>,
+        into: Option<Targets>,
+        strict: bool,
+    },
+    /// Runs a statement, and keeps its rows for a loop, which the slot of its own flag names.
+    Open {
+        plan: Box<Plan>,
+        name: Slot,
+    },
+    Fetch {
+        name: Slot,
+        shape: Vec<Field>,
+        into: Targets,
+        exit: usize,
+    },
+    /// Adds a row to the routine's result.
+    Emit(Vec<Expression>),
+    Raise(Box<Raise>),
+    /// Raises again what the block whose `SQLSTATE` is in this slot has caught.
+    Reraise(Slot),
+    Protect(Box<Protection>),
+    Fail(SqlError),
+}
+
+pub(crate) struct Raise {
+    level: RaiseLevel,
+    state: Option<SqlState>,
+    /// All of type text. The message is the concatenation of its parts.
+    message: Vec<Expression>,
+    detail: Option<Expression>,
+    hint: Option<Expression>,
+    code: Option<Expression>,
+}
+
+/// A block with an `EXCEPTION` clause.
+#[derive(Clone)]
+pub(crate) struct Protection {
+    body: Range<usize>,
+    handlers: Vec<(Vec<Condition>, usize)>,
+    /// Where `SQLSTATE` is. `SQLERRM` follows it.
+    state: Slot,
+}
+
+impl Source {
+    pub fn parse(routine: Arc<Routine>) -> Self {
+        let body = match routine.is_sql {
+            true => conclave_syntax::parse(&routine.body).map(|statements| {
+                Body::Sql(statements.into_iter().map(|statement| statement.tree).collect())
+            }),
+            false => conclave_syntax::parse_block(&routine.body).map(Body::Procedural),
+        };
+        Self { routine, body }
+    }
+
+    /// The body of a `DO` statement.
+    pub fn anonymous(block: &ast::Block) -> Self {
+        let routine = Routine {
+            id: RoutineId::default(),
+            name: "inline_code_block".to_owned(),
+            is_procedure: true,
+            parameters: Vec::new(),
+            returns: None,
+            returns_set: false,
+            is_sql: false,
+            body: String::new(),
+            strict: false,
+            volatile: true,
+            security_definer: false,
+            grants: Grants::default(),
+        };
+        Self { routine: Arc::new(routine), body: Ok(Body::Procedural(block.clone())) }
+    }
+
+    /// Fails if the body has a mistake that does not depend on the catalog.
+    pub fn validate(self, catalog: &Catalog) -> Result<()> {
+        compile::compile(catalog, Arc::new(self)).1
+    }
+}
+
+impl Program {
+    pub fn of_routine(catalog: &Catalog, routine: &Arc<Routine>) -> Arc<Self> {
+        Self::of_source(catalog, &Arc::new(Source::parse(routine.clone())))
+    }
+
+    fn of_source(catalog: &Catalog, source: &Arc<Source>) -> Arc<Self> {
+        Arc::new(compile::compile(catalog, source.clone()).0)
+    }
+}

@@ -1,0 +1,303 @@
+//! Runs compiled routines.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{Condition, RaiseLevel};
+use conclave_value::{SqlError, SqlState, Value};
+use futures::future::BoxFuture;
+
+use super::{Instruction, Program, Protection, Raise, Source, Targets};
+use crate::catalog::RoutineId;
+use crate::execute::{Executor, Frame, Mark, Outcome, RowStore};
+use crate::plan::{Body, Expression, Plan, Slot};
+use crate::stop::{Flow, Stop, error, fail, unsupported};
+use crate::{Field, Severity};
+
+/// Each level takes a few kilobytes of a thread's stack.
+const DEPTH_MAX: usize = 64;
+
+/// What one running routine has, besides its frame.
+#[derive(Default)]
+struct Activation {
+    position: usize,
+    loops: Vec<Loop>,
+    /// The blocks with handlers that were entered, the innermost last. Some may have been left.
+    guards: Vec<(Protection, Mark)>,
+    caught: Vec<(Slot, SqlError)>,
+}
+
+struct Loop {
+    name: Slot,
+    shape: Vec<Field>,
+    rows: RowStore,
+    next: usize,
+}
+
+impl Executor<'_> {
+    /// Calls a routine with arguments from the caller's frame, and adds its result to `rows`.
+    pub fn call<'s>(
+        &'s mut self,
+        id: RoutineId,
+        arguments: &'s [Expression],
+        caller: &'s mut Frame,
+        rows: &'s mut RowStore,
+    ) -> BoxFuture<'s, Flow<()>> {
+        Box::pin(async move {
+            let mut frame = Frame::new(&[], self.catalog().program(id)?.slot_count);
+            for (slot, argument) in arguments.iter().enumerate() {
+                frame.slots[slot] = self.value(argument, caller).await?;
+            }
+            let program = self.catalog().program(id)?.clone();
+            let routine = &program.source.routine;
+            if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
+                let nulls = routine.results().into_iter().map(|_| Value::Null);
+                return Ok(if routine.returns_set {
+                    Ok(())
+                } else {
+                    rows.push(nulls, self.engine)
+                }?);
+            }
+            let before = (self.open_statements, self.queues);
+            let role = if routine.security_definer { self.role.take() } else { None };
+            self.open_statements += usize::from(caller.reads_tables());
+            // What a procedure reads reaches its client only through its outputs.
+            self.queues &= !routine.is_procedure
+                || routine.parameters.iter().any(|parameter| parameter.is_output);
+            let result = self.interpret(program, &mut frame, rows).await;
+            (self.open_statements, self.queues) = before;
+            self.role = self.role.take().or(role);
+            result
+        })
+    }
+
+    pub async fn run_block(&mut self, source: &Arc<Source>) -> Flow<Outcome> {
+        let program = Program::of_source(self.catalog(), source);
+        let queues = std::mem::take(&mut self.queues);
+        let result = self.interpret(program, &mut Frame::default(), &mut RowStore::default()).await;
+        self.queues = queues;
+        result.map(|()| Outcome::of("DO"))
+    }
+
+    async fn interpret(
+        &mut self,
+        mut program: Arc<Program>,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        if self.depth == DEPTH_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "routines are nested more than {DEPTH_MAX} deep");
+        }
+        let depth = self.depth;
+        let (mut activation, mut catalog_changes) =
+            (Activation::default(), self.work.catalog_changes);
+        frame.slots.resize(program.slot_count, Value::Null);
+        while activation.position < program.instructions.len() {
+            self.depth = depth + 1;
+            self.tick().await?;
+            let position = activation.position;
+            activation.position += 1;
+            match self.execute(&program, position, &mut activation, frame, rows).await {
+                Ok(()) => {}
+                Err(Stop::Error(error)) => {
+                    rows.drop_unfinished();
+                    self.catch(error, &program, position, &mut activation, frame)?;
+                }
+                Err(stop) => return Err(stop),
+            }
+            if catalog_changes != self.work.catalog_changes {
+                (program, catalog_changes) = (
+                    Program::of_source(self.catalog(), &program.source),
+                    self.work.catalog_changes,
+                );
+                frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
+            }
+        }
+        self.depth = depth;
+        Ok(())
+    }
+
+    async fn execute(
+        &mut self,
+        program: &Program,
+        position: usize,
+        activation: &mut Activation,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        if let Some(uses) = &program.uses[position] {
+            self.enter(uses, frame)?;
+        }
+        match &program.instructions[position] {
+            Instruction::Assign(slot, value) => {
+                frame.slots[*slot] = self.value(value, frame).await?
+            }
+            Instruction::Jump(target) => activation.position = *target,
+            Instruction::JumpUnless(condition, target) => {
+                if !self.value(condition, frame).await?.is_true() {
+                    activation.position = *target;
+                }
+            }
+            Instruction::Run { plan, into, strict } => {
+                let mut result = RowStore::default();
+                let enough = if into.is_some() { 1 + usize::from(*strict) } else { usize::MAX };
+                let outcome = self.run(plan, frame, &mut result, enough).await?;
+                if let Some(targets) = into {
+                    self.take_result(plan, &result, targets, *strict, frame)?;
+                }
+                if let (Some(count), true) =
+                    (outcome.count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
+                {
+                    frame.slots[program.found] = Value::Bool(count > 0);
+                    frame.slots[program.found + 1] = Value::Int(count as i64);
+                }
+            }
+            Instruction::Open { plan, name } => {
+                Box::pin(self.open_loop(plan, *name, activation, frame)).await?
+            }
+            Instruction::Fetch { name, shape, into, exit } => {
+                let state = activation
+                    .loops
+                    .iter_mut()
+                    .find(|state| state.name == *name)
+                    .expect("it was opened");
+                if state.shape != *shape {
+                    unsupported!("changing the columns of a query within a loop over it");
+                }
+                state.next += 1;
+                match state.rows.get(state.next - 1) {
+                    Some(row) => self.store(into, row, frame)?,
+                    None => (state.rows, activation.position) = (RowStore::default(), *exit),
+                }
+            }
+            Instruction::Emit(values) => self.add_row(values, frame, rows).await?,
+            Instruction::Raise(raise) => Box::pin(self.raise(raise, frame)).await?,
+            Instruction::Reraise(state) => {
+                let (_, error) =
+                    activation.caught.iter().find(|(own, _)| own == state).expect("it was caught");
+                return Err(error.clone().into());
+            }
+            Instruction::Protect(protection) => {
+                activation.guards.retain(|(guard, _)| guard.body.contains(&position));
+                activation.guards.push(((**protection).clone(), self.work.mark()));
+            }
+            Instruction::Fail(error) => return Err(error.clone().into()),
+        }
+        Ok(())
+    }
+
+    async fn open_loop(
+        &mut self,
+        plan: &Plan,
+        name: Slot,
+        activation: &mut Activation,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        activation.loops.retain(|state| state.name < name);
+        let (mut rows, shape) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
+        self.run(plan, frame, &mut rows, usize::MAX).await?;
+        activation.loops.push(Loop { name, shape, rows, next: 0 });
+        Ok(())
+    }
+
+    fn take_result(
+        &self,
+        plan: &Plan,
+        result: &RowStore,
+        targets: &Targets,
+        strict: bool,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        match result.get(0) {
+            Some(_) if result.len() > 1 && (strict || matches!(plan.body, Body::Modify(_))) => {
+                fail!(TOO_MANY_ROWS, "query returned more than one row")
+            }
+            Some(row) => self.store(targets, row, frame),
+            None if strict => fail!(NO_DATA_FOUND, "query returned no rows"),
+            None => self.store(
+                targets,
+                &vec![Value::Null; plan.fields.as_ref().map_or(0, Vec::len)],
+                frame,
+            ),
+        }
+    }
+
+    fn store(&self, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
+        for (slot, value) in targets {
+            frame.slots[*slot] = value.evaluate(row, &self.work.context)?;
+        }
+        Ok(())
+    }
+
+    /// Hands an error at `position` to the innermost handler that wants it, or else to the caller.
+    fn catch(
+        &mut self,
+        error: SqlError,
+        program: &Program,
+        position: usize,
+        activation: &mut Activation,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        let wants = |condition: &Condition| match condition {
+            Condition::Others => {
+                ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state)
+            }
+            Condition::State(state) => state.covers(error.state),
+        };
+        while let Some((guard, mark)) = activation.guards.pop() {
+            let handler =
+                guard.handlers.iter().find(|(conditions, _)| conditions.iter().any(wants));
+            if let Some((_, start)) = handler.filter(|_| guard.body.contains(&position)) {
+                self.work.roll_back_to(&mark);
+                self.stop_loading();
+                activation.position = *start;
+                frame.slots[guard.state] = Value::text(error.state.as_str());
+                frame.slots[guard.state + 1] = Value::text(error.message.as_str());
+                activation.caught.retain(|(own, _)| *own != guard.state);
+                activation.caught.push((guard.state, error));
+                return Ok(());
+            }
+        }
+        let routine = &program.source.routine;
+        let language = if routine.is_sql { "SQL" } else { "PL/pgSQL" };
+        Err(error.with_context(format_args!("{language} function {}", routine.name)).into())
+    }
+
+    async fn raise(&mut self, raise: &Raise, frame: &mut Frame) -> Flow<()> {
+        let mut message = String::new();
+        for part in &raise.message {
+            match self.value(part, frame).await? {
+                Value::Null => message.push_str("<NULL>"),
+                value => message.push_str(&value.to_text(&self.work.context)),
+            }
+        }
+        let mut options = [None, None, None];
+        for (text, option) in options.iter_mut().zip([&raise.detail, &raise.hint, &raise.code]) {
+            if let Some(value) = option {
+                *text = Some(self.value(value, frame).await?.to_text(&self.work.context));
+            }
+        }
+        let [detail, hint, code] = options;
+        let unknown =
+            |code| error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{code}\"");
+        let state = code
+            .as_ref()
+            .map(|code| SqlState::parse(code).ok_or_else(|| unknown(code)))
+            .transpose()?;
+        let state = state.or(raise.state).unwrap_or(match raise.level {
+            RaiseLevel::Exception => SqlState::RAISE_EXCEPTION,
+            RaiseLevel::Warning => SqlState::WARNING,
+            _ => SqlState::SUCCESSFUL_COMPLETION,
+        });
+        let mut error =
+            SqlError::new(state, code.filter(|_| message.is_empty()).unwrap_or(message));
+        (error.detail, error.hint) = (detail, hint);
+        match raise.level {
+            RaiseLevel::Debug | RaiseLevel::Log => {}
+            RaiseLevel::Info => self.notice(Severity::Info, error)?,
+            RaiseLevel::Notice => self.notice(Severity::Notice, error)?,
+            RaiseLevel::Warning => self.notice(Severity::Warning, error)?,
+            RaiseLevel::Exception => return Err(error.into()),
+        }
+        self.relieve(false).await
+    }
+}

@@ -1,0 +1,185 @@
+//! The variables that are in scope at a point of a routine.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use conclave_value::{DeclaredType, Result, Type, Value};
+
+use crate::Field;
+use crate::plan::{Expression, Operation, Slot};
+use crate::stop::{error, fail, unsupported};
+
+/// Every record has room for this many fields, so that no slot depends on the catalog.
+const RECORD_WIDTH: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Variables {
+    /// From the outermost block inwards.
+    entries: Vec<Entry>,
+    /// One for each slot in use.
+    types: Vec<Type>,
+    pub parameter_count: usize,
+    /// A name that is also a column's means the column, as in a routine written in SQL.
+    pub yield_to_columns: bool,
+}
+
+struct Entry {
+    name: String,
+    /// The label of its block, or the name of the routine.
+    label: Option<String>,
+    kind: Kind,
+}
+
+#[derive(Clone)]
+pub(super) enum Kind {
+    Scalar(Scalar),
+    Record(Record),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Scalar {
+    pub slot: Slot,
+    pub declared: DeclaredType,
+    pub is_constant: bool,
+    pub not_null: bool,
+}
+
+/// Its fields are typed when it is compiled, by the last assignment in the text. Its first slot
+/// says which fields it really has when it runs, and every read checks that.
+#[derive(Clone)]
+pub(super) struct Record {
+    pub slot: Slot,
+    pub fields: Vec<Field>,
+    /// It is of a table's row type, and keeps those fields.
+    pub is_fixed: bool,
+}
+
+impl Scalar {
+    pub fn plain(slot: Slot, declared: impl Into<DeclaredType>) -> Self {
+        Self { slot, declared: declared.into(), is_constant: false, not_null: false }
+    }
+
+    pub fn value(self) -> Expression {
+        Expression::slot(self.slot, self.declared)
+    }
+}
+
+impl Record {
+    pub fn shape(&self) -> Expression {
+        let fields: Vec<_> =
+            self.fields.iter().map(|field| (&field.name, field.declared)).collect();
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(fields);
+        Expression::constant(Value::Int(hash.cast_signed()), Type::Int8)
+    }
+
+    pub fn scalars(&self) -> Result<Vec<Scalar>> {
+        if self.fields.len() > RECORD_WIDTH {
+            unsupported!("a record of more than {RECORD_WIDTH} fields");
+        }
+        Ok((self.slot + 1..)
+            .zip(&self.fields)
+            .map(|(slot, field)| Scalar::plain(slot, field.declared))
+            .collect())
+    }
+
+    pub fn field(&self, record: &str, name: &str) -> Result<Scalar> {
+        match self.fields.iter().position(|field| field.name == name) {
+            Some(position) => Ok(self.scalars()?[position]),
+            None if self.fields.is_empty() => {
+                fail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet")
+            }
+            None => fail!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
+        }
+    }
+
+    /// `value`, provided that the record has the fields that it was compiled to have.
+    pub fn guarded(&self, record: &str, value: Expression) -> Expression {
+        let is_shaped = Expression::condition(
+            Operation::In,
+            vec![Expression::slot(self.slot, Type::Int8), self.shape()],
+        );
+        let error =
+            error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet")
+                .with_detail(
+                    "A record has the fields of the assignment that precedes its use in the text.",
+                );
+        let declared = value.declared;
+        Expression::new(
+            Operation::Case,
+            vec![is_shaped, value, Expression::failure(error, declared)],
+            declared,
+        )
+    }
+}
+
+impl Variables {
+    pub fn types(&self) -> &[Type] {
+        &self.types
+    }
+
+    pub(super) fn allocate(&mut self, declared: impl Into<DeclaredType>) -> Scalar {
+        let scalar = Scalar::plain(self.types.len(), declared);
+        self.types.push(scalar.declared.base);
+        scalar
+    }
+
+    pub(super) fn allocate_record(&mut self, fields: Vec<Field>, is_fixed: bool) -> Record {
+        let slot = self.types.len();
+        self.types.resize(slot + 1 + RECORD_WIDTH, Type::Void);
+        Record { slot, fields, is_fixed }
+    }
+
+    pub(super) fn declare(&mut self, name: &str, label: Option<&str>, kind: Kind) {
+        self.entries.push(Entry { name: name.to_owned(), label: label.map(str::to_owned), kind });
+    }
+
+    /// For [`Variables::release`], at the end of a block.
+    pub(super) fn level(&self) -> (usize, usize) {
+        (self.entries.len(), self.types.len())
+    }
+
+    pub(super) fn release(&mut self, (entries, slots): (usize, usize)) {
+        self.entries.truncate(entries);
+        self.types.truncate(slots);
+    }
+
+    pub(super) fn find(&self, label: Option<&str>, name: &str) -> Option<&Kind> {
+        let mut entries = self.entries.iter().rev();
+        let entry = entries.find(|entry| {
+            entry.name == name && label.is_none_or(|_| entry.label.as_deref() == label)
+        });
+        entry.map(|entry| &entry.kind)
+    }
+
+    pub(super) fn reshape(&mut self, record: Record) {
+        for entry in &mut self.entries {
+            if matches!(&entry.kind, Kind::Record(own) if own.slot == record.slot) {
+                entry.kind = Kind::Record(record.clone());
+            }
+        }
+    }
+
+    /// The value of a variable or of a record's field, if the name means one.
+    pub fn read(&self, qualifier: Option<&str>, name: &str) -> Option<Result<Expression>> {
+        if let Some(qualifier) = qualifier
+            && let Some(Kind::Record(record)) = self.find(None, qualifier)
+        {
+            return Some(
+                record.field(qualifier, name).map(|field| record.guarded(qualifier, field.value())),
+            );
+        }
+        Some(match self.find(qualifier, name)? {
+            Kind::Scalar(scalar) => Ok(scalar.value()),
+            Kind::Record(_) => {
+                Err(conclave_value::SqlError::unsupported("a whole record as a value"))
+            }
+        })
+    }
+
+    /// For `record.*`.
+    pub fn fields(&self, name: &str) -> Option<Vec<(Expression, String)>> {
+        let Kind::Record(record) = self.find(None, name)? else { return None };
+        let values =
+            record.scalars().ok()?.into_iter().map(|field| record.guarded(name, field.value()));
+        Some(values.zip(record.fields.iter().map(|field| field.name.clone())).collect())
+    }
+}

@@ -1,0 +1,290 @@
+//! Performs one step, and deals with the statements that concern the session and not the data.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, TransactionControl, TransactionModes};
+use conclave_value::{SqlError, Type, Value};
+
+use super::script::Ending;
+use super::step::{Run, Step, result_fields};
+use crate::configuration::Configuration;
+use crate::execute::{Executor, Mark, Outcome};
+use crate::statement::Statement;
+use crate::stop::{Flow, error, fail};
+use crate::{Field, Formats, Response, Severity};
+
+const SAVEPOINTS_MAX: usize = 100_000;
+
+/// What transaction control has made of one run of a transaction.
+#[derive(Default)]
+pub(super) struct Block {
+    pub is_explicit: bool,
+    pub is_failed: bool,
+    savepoints: Vec<(String, Mark)>,
+    verdict: Option<Ending>,
+}
+
+pub(super) fn in_failed_transaction() -> SqlError {
+    error!(
+        IN_FAILED_SQL_TRANSACTION,
+        "current transaction is aborted, commands ignored until end of transaction block"
+    )
+}
+
+pub(super) fn no_such_savepoint(name: &str) -> SqlError {
+    error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist")
+}
+
+/// The columns of a statement that has no plan.
+pub(super) fn fields_of(statement: &Statement) -> Option<Vec<Field>> {
+    let Some(ast::Statement::Show(name)) = &statement.tree else { return None };
+    let names = name
+        .as_deref()
+        .map_or(vec!["name", "setting", "description"], |name| vec![Configuration::spelling(name)]);
+    Some(
+        names
+            .into_iter()
+            .map(|name| Field { name: name.to_owned(), declared: Type::Text.into() })
+            .collect(),
+    )
+}
+
+impl Block {
+    /// What becomes of the transaction, now that its steps have run.
+    pub fn ending(&self, closes: bool) -> Ending {
+        self.verdict.unwrap_or(match (self.is_explicit, self.is_failed) {
+            (false, true) => Ending::RolledBack,
+            (false, false) if closes => Ending::Committed,
+            (true, true) if self.savepoints.is_empty() => Ending::Failed,
+            _ => Ending::Stays,
+        })
+    }
+
+    pub async fn perform(&mut self, step: &mut Step, executor: &mut Executor<'_>) -> Flow<()> {
+        if self.is_failed && !step.is_way_out() {
+            return Err(in_failed_transaction().into());
+        }
+        match step {
+            Step::Run(run) => {
+                executor.work.statement += 1;
+                match run.prepared.statement.planned() {
+                    Some(ast::Statement::Vacuum(_)) if self.is_explicit => {
+                        fail!(
+                            ACTIVE_SQL_TRANSACTION,
+                            "VACUUM cannot run inside a transaction block"
+                        )
+                    }
+                    Some(_) => run_planned(run, executor).await,
+                    None => Box::pin(self.command(run, executor)).await,
+                }
+            }
+            Step::Resume { portal, limit } => {
+                executor.work.read_catalog(executor.engine).await?;
+                executor.begin_statement()?;
+                Box::pin(executor.resume_portal(*portal, *limit)).await
+            }
+            Step::Fail(error) => Err(error.clone().into()),
+            framing => {
+                if framing.to_be_planned().is_some() {
+                    Box::pin(executor.work.read_catalog(executor.engine)).await?;
+                }
+                framing
+                    .frame(executor.catalog())?
+                    .try_for_each(|response| executor.work.answers.put(&response))
+            }
+        }
+    }
+
+    async fn command(&mut self, run: &Run, executor: &mut Executor<'_>) -> Flow<()> {
+        use ast::Statement::*;
+        let statement = &run.prepared.statement;
+        let verb = match &statement.tree {
+            None => return executor.work.answers.put(&Response::EmptyQuery),
+            Some(Transaction(control)) => self.control(control, executor).await?,
+            Some(Set { name, value, local }) => {
+                if *local {
+                    self.warn_if_implicit("SET LOCAL", executor)?;
+                }
+                executor.set_parameter(name, value.as_deref(), *local).map(|()| "SET")?
+            }
+            Some(Reset(Some(name))) => {
+                executor.set_parameter(name, None, false).map(|()| "RESET")?
+            }
+            Some(DiscardAll) if self.is_explicit => {
+                fail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
+            }
+            Some(tree @ (Reset(None) | DiscardAll)) => {
+                let startup = executor.identity()?.startup.clone();
+                let mut current = Configuration::clone(&startup);
+                current.is_read_only = executor.work.configuration.is_read_only;
+                executor.work.configure(Arc::new(current), Some(startup));
+                if *tree == DiscardAll { "DISCARD ALL" } else { "RESET" }
+            }
+            Some(Show(name)) => show(name.as_deref(), run, executor).map(|()| "SHOW")?,
+            Some(Prepare { statement, parameters, .. }) => {
+                executor.work.read_catalog(executor.engine).await?;
+                let types = parameters.iter().map(|declared| declared.base).collect();
+                let statement = Statement::of((**statement).clone(), types);
+                statement.planned().map(|_| statement.plan(executor.catalog())).transpose()?;
+                "PREPARE"
+            }
+            Some(Deallocate(None)) => "DEALLOCATE ALL",
+            Some(Deallocate(Some(_))) => "DEALLOCATE",
+            Some(_) => crate::stop::unsupported!("this statement here"),
+        };
+        executor.complete(Outcome::of(verb))
+    }
+
+    async fn control(
+        &mut self,
+        control: &TransactionControl,
+        executor: &mut Executor<'_>,
+    ) -> Flow<&'static str> {
+        use TransactionControl::*;
+        if matches!(control, Savepoint(_) | Release(_) | RollbackTo(_)) && !self.is_explicit {
+            fail!(NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
+        }
+        Ok(match control {
+            Begin(modes) | Start(modes) => {
+                if std::mem::replace(&mut self.is_explicit, true) {
+                    executor.notice(
+                        Severity::Warning,
+                        error!(
+                            ACTIVE_SQL_TRANSACTION,
+                            "there is already a transaction in progress"
+                        ),
+                    )?;
+                }
+                set_modes(*modes, executor);
+                if matches!(control, Begin(_)) { "BEGIN" } else { "START TRANSACTION" }
+            }
+            Commit | Rollback => {
+                if !self.is_explicit {
+                    executor.notice(
+                        Severity::Warning,
+                        error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"),
+                    )?;
+                }
+                let commits = *control == Commit && !self.is_failed;
+                self.verdict = Some(if commits { Ending::Committed } else { Ending::RolledBack });
+                if commits { "COMMIT" } else { "ROLLBACK" }
+            }
+            Savepoint(_) if self.savepoints.len() == SAVEPOINTS_MAX => {
+                fail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction can have at most {SAVEPOINTS_MAX} savepoints"
+                )
+            }
+            Savepoint(name) => {
+                executor.work.read_catalog(executor.engine).await?;
+                self.savepoints.push((name.clone(), executor.work.mark()));
+                "SAVEPOINT"
+            }
+            Release(name) => {
+                self.savepoints.truncate(self.savepoint(name)?);
+                "RELEASE"
+            }
+            RollbackTo(name) => {
+                let position = self.savepoint(name)?;
+                self.savepoints.truncate(position + 1);
+                executor.work.roll_back_to(&self.savepoints[position].1);
+                self.is_failed = false;
+                "ROLLBACK"
+            }
+            SetModes(modes) => {
+                self.warn_if_implicit("SET TRANSACTION", executor)?;
+                set_modes(*modes, executor);
+                "SET"
+            }
+            SetDefaultModes(modes) => {
+                if let Some(read_only) = modes.read_only {
+                    executor.set_parameter(
+                        "default_transaction_read_only",
+                        Some(&read_only.to_string()),
+                        false,
+                    )?;
+                }
+                "SET"
+            }
+        })
+    }
+
+    fn savepoint(&self, name: &str) -> Flow<usize> {
+        Ok(self
+            .savepoints
+            .iter()
+            .rposition(|(own, _)| own == name)
+            .ok_or_else(|| no_such_savepoint(name))?)
+    }
+
+    fn warn_if_implicit(&self, what: &str, executor: &mut Executor) -> Flow<()> {
+        if self.is_explicit || executor.work.statement > 1 {
+            return Ok(());
+        }
+        executor.notice(
+            Severity::Warning,
+            error!(NO_ACTIVE_SQL_TRANSACTION, "{what} can only be used in transaction blocks"),
+        )
+    }
+}
+
+/// Every transaction is serializable, so the level that it asks for changes nothing.
+fn set_modes(modes: TransactionModes, executor: &mut Executor) {
+    let work = &mut *executor.work;
+    if let Some(is_read_only) =
+        modes.read_only.filter(|&wanted| wanted != work.configuration.is_read_only)
+    {
+        let lasting = work.lasting.take().unwrap_or_else(|| work.configuration.clone());
+        let mut current = Configuration::clone(&work.configuration);
+        current.is_read_only = is_read_only;
+        work.configure(Arc::new(current), Some(lasting));
+    }
+    // A report of several statements should never fail because the data has moved on.
+    work.wants_snapshot |= work.configuration.is_read_only && work.is_interactive;
+}
+
+fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {
+    let (configuration, fields) = (
+        executor.work.configuration.clone(),
+        fields_of(&run.prepared.statement).unwrap_or_default(),
+    );
+    let rows: Vec<Vec<&str>> = match name {
+        Some(name) => vec![vec![configuration.show(name)?.1]],
+        None => configuration.all().map(|(name, value)| vec![name, value, ""]).collect(),
+    };
+    if run.describes {
+        executor.work.answers.put(&Response::RowDescription(fields.clone(), Formats::default()))?;
+    }
+    let put = |row: Vec<&str>| {
+        executor.put_row(
+            &fields,
+            &run.formats,
+            &row.into_iter().map(Value::text).collect::<Vec<_>>(),
+        )
+    };
+    rows.into_iter().try_for_each(put)
+}
+
+async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
+    executor.work.read_catalog(executor.engine).await?;
+    executor.begin_statement()?;
+    let work = &mut *executor.work;
+    run.bind(&work.catalog, &work.context, work.lasting.is_none())?;
+    let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
+    executor.queues = work.is_interactive;
+    if !work.portals.is_empty() && !plan.is_plain_query() {
+        Box::pin(executor.drain_portals()).await?;
+    }
+    if let Some(fields) = run.describes.then(|| result_fields(plan)).flatten() {
+        executor.work.answers.put(&Response::RowDescription(fields, Formats::default()))?;
+    }
+    match run
+        .limit
+        .filter(|_| plan.fields.is_some() && !matches!(plan.body, crate::plan::Body::CopyOut(..)))
+    {
+        Some((portal, limit)) => {
+            Box::pin(executor.open_portal(portal, plan, arguments, &run.formats, limit)).await
+        }
+        None => executor.answer(plan, arguments, &run.formats).await,
+    }
+}

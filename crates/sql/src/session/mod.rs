@@ -1,0 +1,357 @@
+//! One client's conversation.
+//!
+//! A batch of messages is first turned into [`Step`]s, which need no names any more and can be run
+//! any number of times. The steps up to the end of a transaction, or of the batch, are then added
+//! to that transaction's [`Script`] and run together.
+
+mod cancel;
+mod command;
+mod forward;
+mod names;
+mod script;
+mod step;
+
+use std::mem::{replace, take};
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
+use conclave_transaction::Footprint;
+use conclave_value::{SqlError, timestamp_of};
+
+pub use self::cancel::Canceller;
+pub(crate) use self::forward::serve;
+use self::names::Names;
+use self::script::{Ending, Script};
+use self::step::Step;
+use crate::configuration::Configuration;
+use crate::execute::{Origin, Work};
+use crate::stop::{Stop, not_serving};
+use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
+
+/// Who a client has proved to be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct User {
+    pub name: Arc<str>,
+    /// The user named in the cluster's secrets, who may do anything. Any other is a role.
+    pub is_administrator: bool,
+}
+
+/// What a running statement may want to know of its session.
+pub(crate) struct Identity {
+    pub user: User,
+    pub database: String,
+    pub canceller: Canceller,
+    /// What `RESET` goes back to.
+    pub startup: Arc<Configuration>,
+    /// The last value drawn from each sequence by earlier transactions, the latest last.
+    pub drawn: Vec<(String, i64)>,
+}
+
+/// One client's prepared statements, settings and open transaction. It is tied to an [`Engine`]
+/// only while a transaction is open, so a connection can outlive an eviction. Dropping it rolls
+/// that transaction back.
+pub struct Session {
+    identity: Identity,
+    configuration: Arc<Configuration>,
+    /// The configuration that the client was last told of.
+    reported: Arc<Configuration>,
+    names: Names,
+    state: State,
+    /// Messages are passed over until the next `Sync`.
+    is_skipping: bool,
+
+    // Kept only to be used again.
+    steps: Vec<Step>,
+    footprint: Footprint,
+}
+
+enum State {
+    Idle,
+    Open(Engine, Box<Script>),
+    /// The transaction's engine is gone, and its client has yet to be told.
+    Orphaned {
+        is_explicit: bool,
+    },
+    /// A transaction block that only waits to be ended.
+    Failed,
+}
+
+/// What came of some steps.
+#[derive(Default)]
+struct Progress {
+    /// Which of them failed. Those after it were not run.
+    failed: Option<usize>,
+    /// Whether the client was asked for the data of a `COPY`.
+    has_copied: bool,
+}
+
+impl Session {
+    /// Starts a session for an authenticated `user`. `options` are the other startup parameters,
+    /// such as `application_name` and `options`.
+    pub fn new(user: User, database: &str, options: &[(String, String)]) -> Result<Self, SqlError> {
+        let configuration = Arc::new(Configuration::at_startup(&user, options)?);
+        let identity = Identity {
+            user,
+            database: database.to_owned(),
+            canceller: Canceller::default(),
+            startup: configuration.clone(),
+            drawn: Vec::new(),
+        };
+        Ok(Self {
+            identity,
+            reported: configuration.clone(),
+            configuration,
+            names: Names::default(),
+            state: State::Idle,
+            is_skipping: false,
+            steps: Vec::new(),
+            footprint: Footprint::default(),
+        })
+    }
+
+    /// Queues a `ParameterStatus` for every reported setting, as a connection must at its start.
+    pub fn report_parameters(&self, client: &mut dyn Client) {
+        self.reported
+            .reported()
+            .for_each(|(name, value)| client.send(Response::ParameterStatus { name, value }));
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.identity.canceller.clone()
+    }
+
+    /// Answers `requests`, and empties it. A batch ends with its only `Query` or `Sync`; or with
+    /// neither, when the client sent `Flush` or the batch grew too large. `engine` is `None` while
+    /// the instance is not serving, and every request then gets 57P03.
+    ///
+    /// The session itself passes over messages between an error and the next `Sync`, and calls
+    /// [`Client::ready`]. The caller flushes afterwards. The future must not be dropped unless
+    /// the session is dropped too. It returns promptly once `engine` is evicted.
+    pub async fn run(
+        &mut self,
+        engine: Option<&Engine>,
+        requests: &mut Vec<Request>,
+        client: &mut dyn Client,
+    ) -> Result<(), Disconnected> {
+        self.identity.canceller.reset();
+        if matches!(&self.state, State::Open(own, _) if engine.is_none_or(|engine| !engine.is(own)))
+        {
+            self.release_engine();
+        }
+        let has_sync = matches!(requests.last(), Some(Request::Sync));
+        let mut steps = take(&mut self.steps);
+        let mut query_start = None;
+        for request in requests.drain(..) {
+            if self.is_skipping || matches!(steps.last(), Some(Step::Fail(_))) {
+                break;
+            }
+            query_start = matches!(request, Request::Query(_)).then_some(steps.len());
+            self.names.resolve(request, engine, &mut steps);
+        }
+        if self.is_skipping && !has_sync {
+            return Ok(());
+        }
+        // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
+        let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
+        let closes = query_start.is_some() || (has_sync && !expects_copy);
+        let Progress { failed, has_copied } =
+            self.run_steps(engine, &mut steps, closes, client).await?;
+        self.steps = steps;
+        self.names.settle(failed, matches!(self.state, State::Idle | State::Failed));
+
+        let is_ready = match query_start {
+            Some(start) => failed.is_none_or(|failed| failed >= start),
+            None => has_sync && !has_copied,
+        };
+        self.is_skipping = !is_ready && failed.is_some();
+        if is_ready {
+            self.report_changes(client);
+            client.ready(self.status());
+        }
+        Ok(())
+    }
+
+    /// Runs the steps until one fails. If the batch `closes`, an implicit transaction commits.
+    async fn run_steps(
+        &mut self,
+        engine: Option<&Engine>,
+        steps: &mut Vec<Step>,
+        closes: bool,
+        client: &mut dyn Client,
+    ) -> Result<Progress, Disconnected> {
+        let (mut done, mut has_copied) = (0, false);
+        let mut rest = steps.drain(..);
+        while rest.len() > 0 || (closes && self.is_in_implicit_transaction()) {
+            let end = rest.as_slice().iter().position(Step::ends_transaction);
+            let length = end.map_or(rest.len(), |end| end + 1);
+            let segment = rest.by_ref().take(length);
+            let progress = match (engine, &self.state) {
+                (Some(engine), State::Idle | State::Open(..)) => {
+                    self.advance(engine, segment, closes, client).await?
+                }
+                _ => self.refuse(engine, segment.collect(), client),
+            };
+            has_copied |= progress.has_copied;
+            if let Some(failed) = progress.failed {
+                return Ok(Progress { failed: Some(done + failed), has_copied });
+            }
+            done += length;
+        }
+        Ok(Progress { failed: None, has_copied })
+    }
+
+    /// Adds steps to the open transaction, or to a new one, and runs them.
+    async fn advance(
+        &mut self,
+        engine: &Engine,
+        steps: impl Iterator<Item = Step>,
+        closes: bool,
+        client: &mut dyn Client,
+    ) -> Result<Progress, Disconnected> {
+        let mut script = match replace(&mut self.state, State::Idle) {
+            State::Open(_, script) => script,
+            _ => {
+                let (now, catalog) =
+                    (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
+                Box::new(Script::new(Work::new(
+                    engine.database().begin(),
+                    catalog,
+                    self.configuration.clone(),
+                    now,
+                )))
+            }
+        };
+        script.extend(steps, closes);
+        let origin = Origin { client, identity: &self.identity };
+        let result = script.advance(engine, origin, &mut self.footprint).await;
+        let has_copied = take(&mut script.work.has_copied);
+        let (ending, failed) = match result {
+            Ok(ended) => ended,
+            Err(Stop::Disconnected) => return Err(Disconnected),
+            Err(stop) => {
+                client.send(Response::Error(stop.into_error()));
+                (script.ending_when_lost(), Some(script.unanswered()))
+            }
+        };
+        if ending == Ending::Stays {
+            script.keep_for_replay(failed, engine, client);
+            self.state = State::Open(engine.clone(), script);
+            return Ok(Progress { failed, has_copied });
+        }
+        let work = &mut script.work;
+        work.answers.deliver(client, &work.configuration, false);
+        self.identity.drawn.retain(|(name, _)| work.drawn.iter().all(|(newer, _)| newer != name));
+        self.identity.drawn.append(&mut work.drawn);
+        match (ending, work.lasting.take()) {
+            (Ending::Committed, Some(lasting)) => self.configuration = lasting,
+            (Ending::Failed, _) => self.state = State::Failed,
+            _ => {}
+        }
+        Ok(Progress { failed, has_copied })
+    }
+
+    /// Answers steps that cannot be run, for want of an engine or of a sound transaction.
+    fn refuse(
+        &mut self,
+        engine: Option<&Engine>,
+        steps: Vec<Step>,
+        client: &mut dyn Client,
+    ) -> Progress {
+        let is_failed = matches!(self.state, State::Failed);
+        let is_in_block = is_failed || matches!(self.state, State::Orphaned { is_explicit: true });
+        // A Sync alone must not pass for the commit of an implicit transaction that was lost.
+        let mut failed = steps.is_empty().then(|| (0, not_serving()));
+        for (position, step) in steps.iter().enumerate() {
+            let refusal = match (step, step.control()) {
+                (Step::Fail(error), _) if engine.is_some() => error.clone(),
+                (Step::Fail(_), _) => not_serving(),
+                (Step::Run(_), Some(RollbackTo(name))) if is_failed => {
+                    command::no_such_savepoint(name)
+                }
+                // A commit that finds its transaction lost must say so.
+                (Step::Run(_), Some(Commit | RollbackTo(_))) if !is_failed => not_serving(),
+                _ if is_in_block && step.is_way_out() => {
+                    step.answer_without_transaction(client);
+                    continue;
+                }
+                _ if is_failed && engine.is_some() => command::in_failed_transaction(),
+                _ => not_serving(),
+            };
+            failed = Some((position, refusal));
+            break;
+        }
+        let is_reached = |position| failed.as_ref().is_none_or(|(failed, _)| position <= *failed);
+        let has_ended = steps.iter().position(Step::ends_transaction).is_some_and(is_reached);
+        self.state = match &failed {
+            _ if has_ended || !is_in_block => State::Idle,
+            Some(_) => State::Failed,
+            None => replace(&mut self.state, State::Idle),
+        };
+        let failed = failed.map(|(position, error)| {
+            client.send(Response::Error(error));
+            position
+        });
+        Progress { failed, has_copied: false }
+    }
+
+    fn is_in_implicit_transaction(&self) -> bool {
+        match &self.state {
+            State::Open(_, script) => !script.block.is_explicit,
+            State::Orphaned { is_explicit } => !is_explicit,
+            State::Idle | State::Failed => false,
+        }
+    }
+
+    fn status(&self) -> TransactionStatus {
+        match &self.state {
+            State::Idle => TransactionStatus::Idle,
+            State::Open(_, script) if script.block.is_failed => TransactionStatus::Failed,
+            State::Open(..) | State::Orphaned { .. } => TransactionStatus::Open,
+            State::Failed => TransactionStatus::Failed,
+        }
+    }
+
+    fn current_configuration(&self) -> &Arc<Configuration> {
+        if let State::Open(_, script) = &self.state {
+            &script.work.configuration
+        } else {
+            &self.configuration
+        }
+    }
+
+    fn report_changes(&mut self, client: &mut dyn Client) {
+        let current = self.current_configuration();
+        if !Arc::ptr_eq(current, &self.reported) {
+            let changed = current
+                .reported()
+                .zip(self.reported.reported())
+                .filter(|(now, before)| now != before);
+            changed.for_each(|((name, value), _)| {
+                client.send(Response::ParameterStatus { name, value })
+            });
+            self.reported = current.clone();
+        }
+    }
+
+    /// How long the client may now stay silent before the connection is closed with 25P03.
+    pub fn idle_limit(&self) -> Option<Duration> {
+        self.current_configuration().idle_timeout.filter(|_| !matches!(self.state, State::Idle))
+    }
+
+    /// Whether an open transaction keeps an engine alive.
+    pub fn holds_engine(&self) -> bool {
+        matches!(self.state, State::Open(..))
+    }
+
+    /// Lets go of an evicted engine, so that its memory is freed. The transaction that was open
+    /// fails with 57P03 at its next statement.
+    pub fn release_engine(&mut self) {
+        if let State::Open(_, script) = &self.state {
+            self.state = match script.block.is_failed {
+                true => State::Failed,
+                false => State::Orphaned { is_explicit: script.block.is_explicit },
+            };
+        }
+    }
+}

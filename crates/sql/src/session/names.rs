@@ -1,0 +1,301 @@
+//! Turns a client's messages into steps, by way of its prepared statements and portals.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_syntax::{Lifter, ast};
+use conclave_types::{HashMap, codec};
+use conclave_value::{Result, SqlError, Type, client_text};
+
+use super::step::{Arguments, Prepared, Run, Step};
+use crate::statement::{Statement, Template};
+use crate::stop::{error, fail, unsupported};
+use crate::{Bind, Engine, Formats, Request, Target};
+
+const STATEMENTS_MAX: usize = 10_000;
+const PORTALS_MAX: usize = 1_000;
+/// The shapes of simple queries that a session remembers, which spares it the shared cache's lock.
+const SHAPES_MAX: usize = 32;
+
+type Name = Box<[u8]>;
+
+#[derive(Default)]
+pub(super) struct Names {
+    statements: HashMap<Name, Arc<Prepared>>,
+    /// The changes that this batch has made to them: at which step, and what was there before.
+    undo: Vec<(usize, Name, Option<Arc<Prepared>>)>,
+    portals: Vec<(Bytes, Portal)>,
+    portal_count: u64,
+    lifter: Lifter,
+    shapes: HashMap<Name, Arc<Prepared>>,
+}
+
+struct Portal {
+    id: u64,
+    prepared: Arc<Prepared>,
+    formats: Formats,
+    /// Absent once it has been executed.
+    arguments: Option<Arguments>,
+}
+
+fn shown(name: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(name)
+}
+
+/// Keys begin with the kind of message, so that a text is never taken for a shape.
+fn look_up(
+    engine: Option<&Engine>,
+    key: &[&[u8]],
+    template: impl FnOnce() -> Template,
+) -> Result<Arc<Prepared>> {
+    Ok(Prepared::new(match engine {
+        Some(engine) => engine.statements().get(&key.concat(), template)?,
+        None => Statement::parse(template())?,
+    }))
+}
+
+impl Names {
+    /// Adds the steps for one message. If the last is a failure, no more may follow.
+    pub fn resolve(&mut self, request: Request, engine: Option<&Engine>, steps: &mut Vec<Step>) {
+        let position = steps.len();
+        let step = match request {
+            Request::Sync => return,
+            Request::Query(text) => match self.query(&text, engine, steps) {
+                Ok(()) => return,
+                Err(error) => Err(error),
+            },
+            Request::Parse { name, text, parameter_types } => {
+                self.parse(&name, &text, &parameter_types, engine, position)
+            }
+            Request::Bind(bind) => self.bind(bind),
+            Request::Describe(Target::Statement(name)) => {
+                self.statement(&name).map(|found| Step::Describe(found.clone(), None))
+            }
+            Request::Describe(Target::Portal(name)) => self.portal(&name).map(|portal| {
+                Step::Describe(portal.prepared.clone(), Some(portal.formats.clone()))
+            }),
+            Request::Execute { portal, row_limit } => self.execute(&portal, row_limit, position),
+            Request::Close(Target::Statement(name)) => {
+                self.replace(&name, None, position).map(|()| Step::Close)
+            }
+            Request::Close(Target::Portal(name)) => {
+                self.portals.retain(|(own, _)| *own != name);
+                Ok(Step::Close)
+            }
+            Request::Invalid(error) => Err(error),
+        };
+        steps.push(step.unwrap_or_else(Step::Fail));
+    }
+
+    /// Ends a batch: takes back what the steps from the one that `failed` did to the statements.
+    pub fn settle(&mut self, failed: Option<usize>, has_transaction_ended: bool) {
+        for (position, name, before) in self.undo.drain(..).rev() {
+            match before {
+                _ if failed.is_none_or(|failed| position < failed) => None,
+                Some(before) => self.statements.insert(name, before),
+                None => self.statements.remove(&name),
+            };
+        }
+        if has_transaction_ended {
+            self.portals.clear();
+        }
+    }
+
+    fn statement(&self, name: &[u8]) -> Result<&Arc<Prepared>> {
+        let missing = || {
+            error!(
+                INVALID_SQL_STATEMENT_NAME,
+                "prepared statement \"{}\" does not exist",
+                shown(name)
+            )
+        };
+        self.statements.get(name).ok_or_else(missing)
+    }
+
+    fn portal(&mut self, name: &[u8]) -> Result<&mut Portal> {
+        let found = self.portals.iter_mut().find(|(own, _)| own == name).map(|(_, portal)| portal);
+        found
+            .ok_or_else(|| error!(INVALID_CURSOR_NAME, "portal \"{}\" does not exist", shown(name)))
+    }
+
+    fn replace(
+        &mut self,
+        name: &[u8],
+        prepared: Option<Arc<Prepared>>,
+        position: usize,
+    ) -> Result<()> {
+        let before = match prepared {
+            None => self.statements.remove(name),
+            Some(_) if !name.is_empty() && self.statements.contains_key(name) => {
+                fail!(
+                    DUPLICATE_PREPARED_STATEMENT,
+                    "prepared statement \"{}\" already exists",
+                    shown(name)
+                )
+            }
+            Some(_) if !name.is_empty() && self.statements.len() >= STATEMENTS_MAX => {
+                fail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "a session can have at most {STATEMENTS_MAX} prepared statements"
+                )
+            }
+            Some(prepared) => self.statements.insert(name.into(), prepared),
+        };
+        self.undo.push((position, name.into(), before));
+        Ok(())
+    }
+
+    fn parse(
+        &mut self,
+        name: &[u8],
+        text: &[u8],
+        oids: &[u32],
+        engine: Option<&Engine>,
+        position: usize,
+    ) -> Result<Step> {
+        let of_oid = |&oid| {
+            Type::from_oid(oid).ok_or_else(|| {
+                SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
+            })
+        };
+        let (types, source): (Vec<_>, _) =
+            (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
+        let key = [b"P", &codec::encode(&types)[..], text];
+        let prepared = look_up(engine, &key, || Template { text: source.to_owned(), types })?;
+        if let Some(ast::Statement::Execute { .. }) = prepared.statement.tree {
+            unsupported!("EXECUTE as a prepared statement");
+        }
+        self.replace(name, Some(prepared.clone()), position)?;
+        Ok(Step::Parse(prepared))
+    }
+
+    fn bind(&mut self, bind: Bind) -> Result<Step> {
+        let prepared = self.statement(&bind.statement)?.clone();
+        if !bind.parameter_formats.fits(bind.parameters.len()) {
+            fail!(PROTOCOL_VIOLATION, "bind message has a wrong number of parameter formats");
+        }
+        self.portals.retain(|(name, _)| !name.is_empty() || !bind.portal.is_empty());
+        if self.portals.iter().any(|(name, _)| *name == bind.portal) {
+            fail!(DUPLICATE_CURSOR, "portal \"{}\" already exists", shown(&bind.portal));
+        }
+        if self.portals.len() >= PORTALS_MAX {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "a transaction can have at most {PORTALS_MAX} portals");
+        }
+        self.portal_count += 1;
+        let arguments = Some(Arguments::Wire(bind.parameters, bind.parameter_formats));
+        let portal = Portal {
+            id: self.portal_count,
+            prepared: prepared.clone(),
+            formats: bind.result_formats,
+            arguments,
+        };
+        self.portals.push((bind.portal, portal));
+        Ok(Step::Bind(prepared))
+    }
+
+    fn execute(&mut self, name: &[u8], limit: u32, position: usize) -> Result<Step> {
+        let portal = self.portal(name)?;
+        let Some(arguments) = portal.arguments.take() else {
+            return Ok(Step::Resume { portal: portal.id, limit });
+        };
+        let run = Run {
+            formats: portal.formats.clone(),
+            describes: false,
+            limit: (limit > 0).then_some((portal.id, limit)),
+            ..Run::simple(portal.prepared.clone(), arguments)
+        };
+        self.name_statements(run, position).map(Step::Run)
+    }
+
+    fn query(
+        &mut self,
+        text: &Bytes,
+        engine: Option<&Engine>,
+        steps: &mut Vec<Step>,
+    ) -> Result<()> {
+        let (source, first) = (client_text(text)?, steps.len());
+        if self.lifter.lift(source)
+            && self.lifted(text, engine, steps).is_ok()
+            && steps.len() > first
+        {
+            return Ok(());
+        }
+        steps.truncate(first);
+        let mut statements: Vec<_> = conclave_syntax::parse(source)?
+            .into_iter()
+            .map(|one| Statement::of(one, Vec::new()))
+            .collect();
+        if statements.is_empty() {
+            statements.push(Statement::parse(Template { text: String::new(), types: Vec::new() })?);
+        }
+        for statement in statements {
+            let run = Run::simple(Prepared::new(statement), Arguments::Values(Vec::new()));
+            let run = self.name_statements(run, steps.len())?;
+            steps.push(Step::Run(run));
+        }
+        Ok(())
+    }
+
+    fn lifted(
+        &mut self,
+        text: &Bytes,
+        engine: Option<&Engine>,
+        steps: &mut Vec<Step>,
+    ) -> Result<()> {
+        const SHAPE_LENGTH_MAX: usize = 1024;
+        for (position, lifted) in self.lifter.statements().enumerate() {
+            let prepared = match self.shapes.get(lifted.shape) {
+                Some(prepared) => prepared.clone(),
+                None => {
+                    let template = || {
+                        let (text, types) = lifted.template();
+                        Template { text, types }
+                    };
+                    let prepared = look_up(engine, &[b"Q", lifted.shape], template)?;
+                    if self.shapes.len() == SHAPES_MAX {
+                        self.shapes.clear();
+                    }
+                    self.shapes.extend(
+                        (lifted.shape.len() <= SHAPE_LENGTH_MAX)
+                            .then(|| (lifted.shape.into(), prepared.clone())),
+                    );
+                    prepared
+                }
+            };
+            let arguments = Arguments::Lifted {
+                literals: lifted.literals.to_vec(),
+                text: text.clone(),
+                position,
+            };
+            steps.push(Step::Run(Run::simple(prepared, arguments)));
+        }
+        Ok(())
+    }
+
+    /// Does what `PREPARE`, `EXECUTE`, `DEALLOCATE` and `DISCARD` have to do with names.
+    fn name_statements(&mut self, run: Run, position: usize) -> Result<Run> {
+        match &run.prepared.statement.tree {
+            Some(ast::Statement::Prepare { name, parameters, statement }) => {
+                let types = parameters.iter().map(|declared| declared.base).collect();
+                let prepared = Prepared::new(Statement::of((**statement).clone(), types));
+                self.replace(name.as_bytes(), Some(prepared), position)?;
+            }
+            Some(ast::Statement::Execute { name, arguments }) => {
+                return Ok(Run::simple(
+                    self.statement(name.as_bytes())?.clone(),
+                    Arguments::Expressions(arguments.clone()),
+                ));
+            }
+            Some(ast::Statement::Deallocate(Some(name))) => {
+                self.statement(name.as_bytes())?;
+                self.replace(name.as_bytes(), None, position)?;
+            }
+            Some(ast::Statement::Deallocate(None) | ast::Statement::DiscardAll) => {
+                let named = self.statements.extract_if(|name, _| !name.is_empty());
+                self.undo.extend(named.map(|(name, before)| (position, name, Some(before))));
+            }
+            _ => {}
+        }
+        Ok(run)
+    }
+}

@@ -1,0 +1,269 @@
+//! A transaction as the list of its steps, which is run again from its start after a conflict.
+//!
+//! One loop serves all three forms. A transaction that arrives whole has given no answers yet, so
+//! running it again is invisible. An interactive one must give again the answers that its client
+//! has seen (see [`crate::answers`]), and fails with 40001 if it does not.
+
+use conclave_syntax::ast::TransactionControl;
+use conclave_transaction::Footprint;
+
+use super::command::Block;
+use super::forward::Errand;
+use super::step::Step;
+use crate::execute::{Executor, Origin, Work};
+use crate::stop::{Flow, Stop};
+use crate::{Client, Engine, Response};
+
+pub(super) struct Script {
+    pub work: Work,
+    pub block: Block,
+    pub steps: Vec<Step>,
+    /// The steps before this one were run and answered earlier.
+    pub first: usize,
+    /// Whether an implicit transaction ends with the last step.
+    closes: bool,
+    /// The memory that the earlier steps take. Beyond a limit they are dropped.
+    bytes: usize,
+    pub is_replayable: bool,
+    /// Set if this is another instance's transaction.
+    pub errand: Option<Errand>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    Stays,
+    Committed,
+    RolledBack,
+    /// It is rolled back, but its client has yet to end the block.
+    Failed,
+}
+
+/// How the new steps left the transaction, and which of them failed.
+pub(super) type Ended = (Ending, Option<usize>);
+
+impl Script {
+    pub fn new(work: Work) -> Self {
+        let (block, steps) = Default::default();
+        Self {
+            work,
+            block,
+            steps,
+            first: 0,
+            closes: false,
+            bytes: 0,
+            is_replayable: true,
+            errand: None,
+        }
+    }
+
+    /// A transaction to be run whole, of which the origin has answered `first` steps.
+    pub fn forwarded(work: Work, steps: Vec<Step>, first: usize, errand: Errand) -> Self {
+        Self {
+            first: first.min(steps.len()),
+            steps,
+            closes: true,
+            errand: Some(errand),
+            ..Self::new(work)
+        }
+    }
+
+    /// Only the last of the steps may end the transaction.
+    pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
+        (self.first, self.closes) = (self.steps.len(), closes);
+        self.steps.extend(steps);
+        self.work.answered_steps = 0;
+    }
+
+    fn new_steps(&self) -> &[Step] {
+        &self.steps[self.first..]
+    }
+
+    /// Whether the transaction is in a block once this many of the new steps have run.
+    pub fn is_explicit_after(&self, count: usize) -> bool {
+        self.block.is_explicit || self.new_steps().iter().take(count).any(Step::begins_transaction)
+    }
+
+    /// Whether the new steps end the transaction, if none of them fails.
+    fn will_end(&self) -> bool {
+        self.new_steps().last().is_some_and(Step::ends_transaction)
+            || (self.closes && !self.is_explicit_after(usize::MAX))
+    }
+
+    /// Runs the new steps, here or on a hub. The answers are left to be delivered.
+    pub async fn advance(
+        &mut self,
+        engine: &Engine,
+        origin: Origin<'_>,
+        footprint: &mut Footprint,
+    ) -> Flow<Ended> {
+        footprint.clear();
+        self.work.is_interactive = !self.will_end();
+        let rolls_back = self
+            .steps
+            .last()
+            .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
+        let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
+        if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
+            let is_forwardable = self.foresee(footprint);
+            if is_forwardable
+                && let Some(hub) = engine.database().route(footprint)
+                && let Some(ended) = self.forward(engine, hub, footprint).await?
+            {
+                return Ok(ended);
+            }
+        }
+        self.run(engine, Some(origin), footprint).await
+    }
+
+    /// Notes the rows that the steps will touch, and says whether another instance could run them.
+    pub fn foresee(&mut self, footprint: &mut Footprint) -> bool {
+        use TransactionControl::{Begin, Commit, Start};
+        let work = &mut self.work;
+        let (mut is_forwardable, mut only_reads, mut scans) =
+            (self.is_replayable && !work.wants_snapshot, true, false);
+        for step in &mut self.steps {
+            let is_simple_control = matches!(step.control(), Some(Begin(_) | Start(_) | Commit));
+            match step {
+                Step::Run(_) if is_simple_control => {}
+                Step::Run(run)
+                    if run.prepared.statement.planned().is_some() && !work.catalog.is_private =>
+                {
+                    let takes_all_rows = run.limit.is_none();
+                    let Ok((plan, arguments)) =
+                        run.bind(&work.catalog, &work.context, work.lasting.is_none())
+                    else {
+                        return false;
+                    };
+                    plan.foresee(&work.catalog, arguments, &work.context, &mut work.key, footprint);
+                    is_forwardable &=
+                        plan.is_forwardable() && (takes_all_rows || plan.fields.is_none());
+                    (only_reads, scans) =
+                        (only_reads && plan.is_plain_query(), scans || plan.uses.scans);
+                }
+                _ if step.is_framing()
+                    && step.to_be_planned().is_none_or(|prepared| prepared.fits(&work.catalog)) => {
+                }
+                // What follows may mean something else by the time that it runs.
+                _ => return false,
+            }
+        }
+        if only_reads && scans {
+            self.expect_trees();
+        }
+        is_forwardable && self.work.tape.is_portable()
+    }
+
+    /// If the transaction comes to need a snapshot, writers of other tables will not pay for it.
+    fn expect_trees(&mut self) {
+        let plans = self
+            .steps
+            .iter()
+            .filter_map(|step| if let Step::Run(run) = step { run.bound.as_ref() } else { None });
+        let tables = plans.flat_map(|(plan, _)| &plan.uses.tables);
+        let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
+        self.work.transaction.expect_trees(&trees);
+    }
+
+    /// Runs the new steps here, and all of them again for as long as conflicts call for it.
+    pub async fn run(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<Origin<'_>>,
+        footprint: &Footprint,
+    ) -> Flow<Ended> {
+        let mut start = if self.errand.is_some() { 0 } else { self.first };
+        loop {
+            match self.attempt(engine, origin.as_mut(), start, footprint).await {
+                Err(Stop::Conflict) if self.is_replayable => {}
+                Err(Stop::TooLarge)
+                    if self.is_replayable
+                        && self.work.expects_writes
+                        && !self.work.prefers_loads =>
+                {
+                    self.work.prefers_loads = true;
+                }
+                other => return other,
+            }
+            if self.work.answers.given().is_some() {
+                engine.runtime().probe("an interactive transaction is replayed");
+            }
+            Box::pin(self.work.restart(engine)).await?;
+            (start, self.block) = (0, Block::default());
+        }
+    }
+
+    async fn attempt(
+        &mut self,
+        engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
+        start: usize,
+        footprint: &Footprint,
+    ) -> Flow<Ended> {
+        if start == 0 && !self.work.is_interactive && !self.work.wants_snapshot {
+            self.work.transaction.prefetch(footprint).await?;
+        }
+        if let Some(errand) = &self.errand {
+            self.work.read_catalog(engine).await?;
+            errand.require_version(&self.work.catalog)?;
+        }
+        let origin =
+            origin.map(|origin| Origin { client: &mut *origin.client, identity: origin.identity });
+        let (mut executor, mut failed) = (Executor::new(engine, &mut self.work, origin), None);
+        for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
+            executor.work.step = position.saturating_sub(self.first);
+            match self.block.perform(step, &mut executor).await {
+                Ok(()) => {}
+                Err(Stop::Error(error)) => {
+                    executor.work.answers.put(&Response::Error(error))?;
+                    self.block.is_failed = true;
+                    if position >= self.first {
+                        failed = Some(position - self.first);
+                        break;
+                    }
+                }
+                Err(stop) => return Err(stop),
+            }
+        }
+        self.work.answers.require_caught_up()?;
+        let ending = self.block.ending(self.closes);
+        match (ending, &mut self.errand) {
+            (Ending::Committed, Some(errand)) => errand.commit(&mut self.work).await?,
+            (Ending::Committed, None) => self.work.transaction.commit().await?,
+            _ if self.work.has_read() => self.work.transaction.confirm().await?,
+            _ => {}
+        }
+        Ok((ending, failed))
+    }
+
+    /// For a transaction that cannot go on. Its client sees an error in place of all the answers
+    /// that were held, and a block stays failed unless those steps would have ended it.
+    pub fn ending_when_lost(&mut self) -> Ending {
+        self.work.answers.abandon();
+        let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
+        let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
+        if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
+    }
+
+    /// The first of the new steps whose answer has not left.
+    pub fn unanswered(&self) -> usize {
+        self.work.answered_steps
+    }
+
+    /// Delivers the answers of a transaction that stays open, and keeps what a replay would need.
+    pub fn keep_for_replay(
+        &mut self,
+        failed: Option<usize>,
+        engine: &Engine,
+        client: &mut dyn Client,
+    ) {
+        self.work.answers.deliver(client, &self.work.configuration, true);
+        let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
+        self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
+        self.steps.extend(last);
+        self.bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
+        if self.bytes + self.work.tape.copied_bytes() > engine.settings().replay_bytes {
+            (self.steps, self.is_replayable) = (Vec::new(), false);
+            self.work.tape.forget_copies();
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! What a client asked for, in a form that can be run again.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use conclave_syntax::ast::{self, CopyDirection, TransactionControl};
+use conclave_value::{Cast, Coercion, Context, Result, SqlError, Type, Value, client_text};
+
+use crate::bind::Binder;
+use crate::catalog::Catalog;
+use crate::plan::{Body, Plan};
+use crate::statement::Statement;
+use crate::stop::{error, fail};
+use crate::{Client, Field, Format, Formats, Response};
+
+pub(super) enum Step {
+    /// Checks that a statement can be bound.
+    Parse(Arc<Prepared>),
+    /// Acknowledges a `Bind`.
+    Bind(Arc<Prepared>),
+    Close,
+    /// Describes a portal with these result formats, or else the statement itself.
+    Describe(Arc<Prepared>, Option<Formats>),
+    Run(Run),
+    /// Takes more rows from a portal.
+    Resume {
+        portal: u64,
+        limit: u32,
+    },
+    Fail(SqlError),
+}
+
+/// A statement as one session knows it.
+pub(super) struct Prepared {
+    pub statement: Arc<Statement>,
+    /// The plan whose parameters and columns the client has been told, and goes by.
+    announced: OnceLock<Arc<Plan>>,
+}
+
+pub(super) struct Run {
+    pub prepared: Arc<Prepared>,
+    pub arguments: Arguments,
+    pub formats: Formats,
+    /// The columns are described before the rows, as for a simple query.
+    pub describes: bool,
+    /// The portal that keeps the rest, if only so many rows are wanted now.
+    pub limit: Option<(u64, u32)>,
+    /// The plan last used, and the arguments as it wants them.
+    pub bound: Option<(Arc<Plan>, Vec<Value>)>,
+}
+
+pub(super) enum Arguments {
+    Wire(Vec<Option<Bytes>>, Formats),
+    /// Literals taken out of the statement that is at this position in the text.
+    Lifted {
+        literals: Vec<Value>,
+        text: Bytes,
+        position: usize,
+    },
+    /// Those of an `EXECUTE` statement.
+    Expressions(Vec<ast::Expr>),
+    /// They are of the right types already.
+    Values(Vec<Value>),
+}
+
+impl Step {
+    fn tree(&self) -> Option<&ast::Statement> {
+        match self {
+            Self::Parse(prepared) | Self::Bind(prepared) | Self::Describe(prepared, _) => {
+                prepared.statement.tree.as_ref()
+            }
+            Self::Run(run) => run.prepared.statement.tree.as_ref(),
+            Self::Close | Self::Resume { .. } | Self::Fail(_) => None,
+        }
+    }
+
+    /// The transaction control that this runs, or prepares to.
+    pub fn control(&self) -> Option<&TransactionControl> {
+        if let ast::Statement::Transaction(control) = self.tree()? { Some(control) } else { None }
+    }
+
+    pub fn runs(&self, is_meant: impl Fn(&TransactionControl) -> bool) -> bool {
+        matches!(self, Self::Run(_)) && self.control().is_some_and(is_meant)
+    }
+
+    pub fn begins_transaction(&self) -> bool {
+        self.runs(|control| {
+            matches!(control, TransactionControl::Begin(_) | TransactionControl::Start(_))
+        })
+    }
+
+    pub fn ends_transaction(&self) -> bool {
+        self.runs(|control| {
+            matches!(control, TransactionControl::Commit | TransactionControl::Rollback)
+        })
+    }
+
+    pub fn is_copy_in(&self) -> bool {
+        matches!((self, self.tree()), (Self::Run(_), Some(ast::Statement::Copy(copy))) if matches!(copy.direction, CopyDirection::In { .. }))
+    }
+
+    /// Whether it only prepares for or describes a statement, and so need not be run again.
+    pub fn is_framing(&self) -> bool {
+        matches!(self, Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Describe(..))
+    }
+
+    /// Whether a transaction that has failed accepts it.
+    pub fn is_way_out(&self) -> bool {
+        use TransactionControl::{Commit, Rollback, RollbackTo};
+        matches!(self, Self::Close | Self::Fail(_))
+            || matches!(self.control(), Some(Commit | Rollback | RollbackTo(_)))
+    }
+
+    /// The statement whose plan a framing step needs.
+    pub fn to_be_planned(&self) -> Option<&Prepared> {
+        match self {
+            Self::Parse(prepared) | Self::Describe(prepared, _) => {
+                prepared.statement.planned().map(|_| &**prepared)
+            }
+            _ => None,
+        }
+    }
+
+    /// The answers to a framing step.
+    pub fn frame(
+        &self,
+        catalog: &Catalog,
+    ) -> Result<impl Iterator<Item = Response<'static>> + use<>> {
+        let plan = self.to_be_planned().map(|prepared| prepared.plan(catalog)).transpose()?;
+        let answers = match self {
+            Self::Parse(_) => [Some(Response::ParseComplete), None],
+            Self::Bind(_) => [Some(Response::BindComplete), None],
+            Self::Describe(prepared, formats) => {
+                let statement = &prepared.statement;
+                if let (Some(plan), None) = (&plan, formats) {
+                    prepared.announced.get_or_init(|| plan.clone());
+                }
+                let types =
+                    plan.as_ref().map_or(&statement.template.types, |plan| &plan.parameters);
+                let fields = plan.as_ref().map_or_else(
+                    || super::command::fields_of(statement),
+                    |plan| result_fields(plan),
+                );
+                let columns =
+                    |fields| Response::RowDescription(fields, formats.clone().unwrap_or_default());
+                let parameters =
+                    formats.is_none().then(|| Response::ParameterDescription(types.clone()));
+                [parameters, Some(fields.map_or(Response::NoData, columns))]
+            }
+            _ => [Some(Response::CloseComplete), None],
+        };
+        Ok(answers.into_iter().flatten())
+    }
+
+    /// Answers a way out of a transaction that is already gone.
+    pub fn answer_without_transaction(&self, client: &mut dyn Client) {
+        match self {
+            Self::Run(_) => client.send(Response::Complete("ROLLBACK")),
+            _ => self
+                .frame(&Catalog::default())
+                .into_iter()
+                .flatten()
+                .for_each(|response| client.send(response)),
+        }
+    }
+
+    /// Roughly the memory that keeping it takes.
+    pub fn size(&self) -> usize {
+        let Self::Run(run) = self else { return size_of::<Self>() };
+        let is_shared =
+            Arc::strong_count(&run.prepared.statement) > 1 || Arc::strong_count(&run.prepared) > 1;
+        let statement = if is_shared { 0 } else { 64 * run.prepared.statement.template.text.len() };
+        let arguments = run.bound.iter().flat_map(|(_, values)| values).map(Value::memory_size);
+        size_of::<Self>() + statement + 3 * arguments.sum::<usize>()
+    }
+}
+
+/// The columns of the rows that a statement answers with. Those of a `COPY` come another way.
+pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
+    plan.fields.clone().filter(|_| !matches!(plan.body, Body::CopyOut(..)))
+}
+
+impl Prepared {
+    pub fn new(statement: Arc<Statement>) -> Arc<Self> {
+        Arc::new(Self { statement, announced: OnceLock::new() })
+    }
+
+    /// Whether the statement can be prepared and described by this catalog.
+    pub fn fits(&self, catalog: &Catalog) -> bool {
+        self.plan(catalog).is_ok()
+    }
+
+    fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
+        let plan = self.statement.plan(catalog)?;
+        match self.announced.get() {
+            Some(told)
+                if !Arc::ptr_eq(told, &plan)
+                    && (told.fields != plan.fields || told.parameters != plan.parameters) =>
+            {
+                fail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            }
+            _ => Ok(plan),
+        }
+    }
+}
+
+impl Run {
+    pub fn simple(prepared: Arc<Prepared>, arguments: Arguments) -> Self {
+        Self {
+            prepared,
+            arguments,
+            formats: Formats::default(),
+            describes: true,
+            limit: None,
+            bound: None,
+        }
+    }
+
+    /// Makes `bound` fit this catalog. It may be kept only if the context is as it was.
+    pub fn bind(
+        &mut self,
+        catalog: &Catalog,
+        context: &Context,
+        may_keep: bool,
+    ) -> Result<(&Arc<Plan>, &[Value])> {
+        let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
+        if !self.bound.as_ref().is_some_and(is_current) {
+            self.bound = Some(match self.bind_afresh(catalog, context) {
+                Err(_) if matches!(self.arguments, Arguments::Lifted { .. }) => {
+                    self.bind_unlifted(catalog, context)?
+                }
+                bound => bound?,
+            });
+        }
+        let (plan, arguments) = self.bound.as_ref().expect("it was just bound");
+        Ok((plan, arguments))
+    }
+
+    /// The statement as it was written is always right, and its errors have their true positions.
+    fn bind_unlifted(
+        &mut self,
+        catalog: &Catalog,
+        context: &Context,
+    ) -> Result<(Arc<Plan>, Vec<Value>)> {
+        if let Arguments::Lifted { text, position, .. } = &self.arguments {
+            let parsed = conclave_syntax::parse(client_text(text)?)?.swap_remove(*position);
+            (self.prepared, self.arguments) =
+                (Prepared::new(Statement::of(parsed, Vec::new())), Arguments::Values(Vec::new()));
+        }
+        self.bind_afresh(catalog, context)
+    }
+
+    fn bind_afresh(&self, catalog: &Catalog, context: &Context) -> Result<(Arc<Plan>, Vec<Value>)> {
+        let (plan, count) = match &self.arguments {
+            Arguments::Wire(values, _) => (self.prepared.plan(catalog)?, values.len()),
+            Arguments::Expressions(exprs) => (self.prepared.plan(catalog)?, exprs.len()),
+            Arguments::Lifted { literals: values, .. } | Arguments::Values(values) => {
+                (self.prepared.statement.plan(catalog)?, values.len())
+            }
+        };
+        let required = plan.parameters.len();
+        match &self.arguments {
+            _ if count == required => {}
+            Arguments::Wire(..) => {
+                fail!(
+                    PROTOCOL_VIOLATION,
+                    "bind message supplies {count} parameters, but prepared statement requires {required}"
+                )
+            }
+            Arguments::Expressions(_) => {
+                fail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement")
+            }
+            _ => fail!(UNDEFINED_PARAMETER, "there is no parameter ${required}"),
+        }
+        if !self.formats.fits(plan.fields.as_ref().map_or(self.formats.0.len(), Vec::len)) {
+            fail!(PROTOCOL_VIOLATION, "bind message has a wrong number of result formats");
+        }
+        let mut values = Vec::with_capacity(count);
+        for (position, &base) in plan.parameters.iter().enumerate() {
+            values.push(self.argument(position, base, catalog, context)?);
+        }
+        Ok((plan, values))
+    }
+
+    fn argument(
+        &self,
+        position: usize,
+        base: Type,
+        catalog: &Catalog,
+        context: &Context,
+    ) -> Result<Value> {
+        match &self.arguments {
+            Arguments::Wire(values, formats) => match (&values[position], formats.of(position)) {
+                (None, _) => Ok(Value::Null),
+                (Some(bytes), Format::Text) => Value::from_text(base, client_text(bytes)?, context),
+                (Some(bytes), Format::Binary) => Value::from_binary(base, bytes),
+            },
+            Arguments::Lifted { literals, .. } => match &literals[position] {
+                Value::Text(text) => Value::from_text(base, text, context),
+                other => Ok(other.clone()),
+            },
+            Arguments::Expressions(exprs) => {
+                let value = Binder::new(catalog, Vec::new()).value(&exprs[position], None)?;
+                let is_literal =
+                    matches!(exprs[position].kind, ast::ExprKind::Literal(_, Type::Unknown));
+                let found = if is_literal { Type::Unknown } else { value.base() };
+                let mismatch = || {
+                    error!(
+                        DATATYPE_MISMATCH,
+                        "parameter ${} of type {found} cannot be coerced to {base}",
+                        position + 1
+                    )
+                };
+                Cast::find(found, base, Coercion::Assignment)
+                    .ok_or_else(mismatch)?
+                    .apply(value.evaluate(&[], context)?, context)
+            }
+            Arguments::Values(values) => Ok(values[position].clone()),
+        }
+    }
+}

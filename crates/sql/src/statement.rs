@@ -1,0 +1,151 @@
+//! Parsed statements, shared by all the sessions of an instance, each with its latest plan.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast;
+use conclave_types::{HashMap, codec};
+use conclave_value::{Result, Type};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::answers::{Hash, Hasher};
+use crate::bind::bind;
+use crate::catalog::Catalog;
+use crate::plan::Plan;
+use crate::stop::fail;
+
+/// A longer statement is unlikely to come again, and its plan is large.
+const CACHED_TEXT_MAX: usize = 16 << 10;
+/// Of text. Trees and plans take some dozens of times as much.
+const CACHE_BYTES_MAX: usize = 1 << 20;
+
+/// All that it takes to make a statement, here or on another instance.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Template {
+    pub text: String,
+    /// Those of its first parameters. They may be unknown.
+    pub types: Vec<Type>,
+}
+
+pub(crate) struct Statement {
+    pub template: Template,
+    /// Names the template to other instances. It is a cryptographic hash, so that no client can
+    /// have its own statement taken for another's.
+    pub fingerprint: Hash,
+    /// Absent if the text is empty.
+    pub tree: Option<ast::Statement>,
+    plan: RwLock<Option<Arc<Plan>>>,
+}
+
+impl Template {
+    fn fingerprint(&self) -> Hash {
+        let mut hasher = Hasher::default();
+        hasher.add(&codec::encode(self));
+        hasher.finish()
+    }
+}
+
+impl Statement {
+    pub fn parse(template: Template) -> Result<Arc<Self>> {
+        let mut parsed = conclave_syntax::parse(&template.text)?;
+        if parsed.len() > 1 {
+            fail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        Ok(Self::new(template, parsed.pop().map(|statement| statement.tree)))
+    }
+
+    pub fn of(parsed: ast::Sourced<ast::Statement>, types: Vec<Type>) -> Arc<Self> {
+        Self::new(Template { text: parsed.text, types }, Some(parsed.tree))
+    }
+
+    fn new(template: Template, tree: Option<ast::Statement>) -> Arc<Self> {
+        Arc::new(Self {
+            fingerprint: template.fingerprint(),
+            template,
+            tree,
+            plan: RwLock::new(None),
+        })
+    }
+
+    /// The tree, unless the session deals with the statement itself.
+    pub fn planned(&self) -> Option<&ast::Statement> {
+        use ast::Statement::*;
+        self.tree.as_ref().filter(|tree| {
+            !matches!(
+                tree,
+                Transaction(_)
+                    | Set { .. }
+                    | Reset(_)
+                    | Show(_)
+                    | DiscardAll
+                    | Prepare { .. }
+                    | Execute { .. }
+                    | Deallocate(_)
+            )
+        })
+    }
+
+    pub fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
+        if let Some(plan) = self.plan.read().as_ref().filter(|plan| plan.is_for(catalog)) {
+            return Ok(plan.clone());
+        }
+        let tree = self.planned().expect("only such statements are planned");
+        let mut types = self.template.types.clone();
+        types.resize(
+            types.len().max(conclave_syntax::parameter_count(&self.template.text)),
+            Type::Unknown,
+        );
+        let plan = Arc::new(bind(catalog, tree, &types)?);
+        if !catalog.is_private {
+            let mut cached = self.plan.write();
+            if cached.as_ref().is_none_or(|cached| cached.version < plan.version) {
+                *cached = Some(plan.clone());
+            }
+        }
+        Ok(plan)
+    }
+}
+
+/// When full it is emptied: what is in use comes back at once, at the cost of one parse.
+#[derive(Default)]
+pub(crate) struct StatementCache(RwLock<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    by_key: HashMap<Box<[u8]>, Arc<Statement>>,
+    by_fingerprint: HashMap<Hash, Arc<Statement>>,
+    bytes: usize,
+}
+
+impl StatementCache {
+    /// `key` must be the same for two calls only if their templates are.
+    pub fn get(&self, key: &[u8], template: impl FnOnce() -> Template) -> Result<Arc<Statement>> {
+        if let Some(statement) = self.0.read().by_key.get(key) {
+            return Ok(statement.clone());
+        }
+        self.add(Some(key), template())
+    }
+
+    pub fn find(&self, fingerprint: &Hash) -> Option<Arc<Statement>> {
+        self.0.read().by_fingerprint.get(fingerprint).cloned()
+    }
+
+    pub fn add(&self, key: Option<&[u8]>, template: Template) -> Result<Arc<Statement>> {
+        const OVERHEAD: usize = 64;
+        let statement = match self.find(&template.fingerprint()) {
+            Some(statement) => statement,
+            None => Statement::parse(template)?,
+        };
+        let length = statement.template.text.len();
+        if length <= CACHED_TEXT_MAX {
+            let mut entries = self.0.write();
+            if entries.bytes > CACHE_BYTES_MAX {
+                *entries = Entries::default();
+            }
+            entries.bytes += length + OVERHEAD;
+            entries.by_key.extend(key.map(|key| (key.into(), statement.clone())));
+            entries.by_fingerprint.insert(statement.fingerprint, statement.clone());
+        }
+        Ok(statement)
+    }
+}

@@ -1,0 +1,105 @@
+//! The ways in which a statement can end early.
+
+use conclave_transaction::Error;
+use conclave_value::SqlError;
+
+use crate::Disconnected;
+
+pub(crate) type Flow<T> = Result<T, Stop>;
+
+#[derive(Debug)]
+pub(crate) enum Stop {
+    /// The statement's answer. Like any answer it may rest on reads that have gone stale.
+    Error(SqlError),
+    /// The transaction must be run again from its start.
+    Conflict,
+    /// Run again, it did not give the answers that its client has already seen.
+    Diverged,
+    /// The transaction is lost, and no handler or savepoint can bring it back.
+    Lost(SqlError),
+    /// It holds too many rows. It may still succeed if its inserts become bulk loads.
+    TooLarge,
+    /// Forwarded work needs its session or its client, or runs long: the origin must run it.
+    Declined,
+    Disconnected,
+}
+
+/// Makes a [`SqlError`] from the name of a state and a format.
+macro_rules! error {
+    ($state:ident, $($format:tt)+) => {
+        conclave_value::SqlError::new(conclave_value::SqlState::$state, format!($($format)+))
+    };
+}
+
+/// Returns the error that [`error`] makes.
+macro_rules! fail {
+    ($($error:tt)+) => {
+        return Err($crate::stop::error!($($error)+).into())
+    };
+}
+
+/// Returns 0A000 for the feature that the format names.
+macro_rules! unsupported {
+    ($($format:tt)+) => {
+        return Err(conclave_value::SqlError::unsupported(format!($($format)+)).into())
+    };
+}
+
+pub(crate) use {error, fail, unsupported};
+
+pub(crate) fn not_serving() -> SqlError {
+    error!(CANNOT_CONNECT_NOW, "{}", Error::Unavailable)
+        .with_hint("Nothing was changed. Try again, here or on another instance.")
+}
+
+pub(crate) fn not_serializable(detail: &str) -> SqlError {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .with_detail(detail)
+        .with_hint("The transaction might succeed if retried.")
+}
+
+impl Stop {
+    /// What to tell a client when nothing more can be tried.
+    pub fn into_error(self) -> SqlError {
+        match self {
+            Self::Error(error) | Self::Lost(error) => error,
+            Self::Conflict | Self::Diverged => {
+                not_serializable("Another transaction has changed what this one was shown.")
+            }
+            Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
+                .with_hint("Read or change fewer rows in each transaction that writes."),
+            Self::Declined | Self::Disconnected => not_serving(),
+        }
+    }
+}
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl From<Disconnected> for Stop {
+    fn from(_: Disconnected) -> Self {
+        Self::Disconnected
+    }
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Conflict => Self::Conflict,
+            Error::TooLarge => Self::TooLarge,
+            Error::Starved => Self::Lost(not_serializable("It met conflicts for too long.")),
+            Error::Unavailable => Self::Lost(not_serving()),
+            Error::Unknown => Self::Lost(
+                error!(TRANSACTION_RESOLUTION_UNKNOWN, "{error}")
+                    .with_hint("Look for its effects, or send it again with the same key."),
+            ),
+            Error::NoSpace => Self::Lost(error!(DISK_FULL, "{error}")),
+            Error::Corrupt(_) => Self::Lost(error!(DATA_CORRUPTED, "{error}")),
+            Error::KeyTooLong(_) => Self::Error(error!(PROGRAM_LIMIT_EXCEEDED, "{error}")),
+            Error::DuplicateKey(_) => Self::Error(error!(UNIQUE_VIOLATION, "{error}")),
+        }
+    }
+}
