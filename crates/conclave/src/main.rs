@@ -86,12 +86,19 @@ fn main() -> ExitCode {
     let Err(error) = run(&Directory::new(dir), command) else { return ExitCode::SUCCESS };
     // Whoever was reading the output has seen all that they wanted.
     if error.downcast_ref().is_none_or(|it: &io::Error| it.kind() != io::ErrorKind::BrokenPipe) {
-        eprintln!("conclave: {error:#}");
+        eprintln!("{}", explain(&error));
     }
     ExitCode::from(match error.downcast_ref() {
         Some(admin::Error::Unknown(_)) => 3,
         _ if error.is::<WrongUsage>() => 2,
         _ => 1,
+    })
+}
+
+/// The error and its causes on one line, leaving out those that it already quotes.
+fn explain(error: &anyhow::Error) -> String {
+    error.chain().map(ToString::to_string).fold("conclave".into(), |line, cause| {
+        if line.ends_with(&cause) { line } else { format!("{line}: {cause}") }
     })
 }
 
