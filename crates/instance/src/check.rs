@@ -63,6 +63,10 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         (report.trees, report.entries) = (forest.trees, forest.entries);
         forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));
     }
+    if report.sound {
+        let problems = stack.engine.check().await.map_err(unfinished("tables", repair))?;
+        problems.into_iter().for_each(|problem| report.note("tables", problem, false));
+    }
     Ok(report)
 }
 
