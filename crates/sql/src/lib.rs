@@ -43,6 +43,7 @@ mod routine;
 mod session;
 mod statement;
 mod stop;
+mod system;
 
 pub use engine::{Engine, Settings};
 pub use protocol::*;

@@ -104,13 +104,18 @@ pub fn common_type(types: &[Type], construct: &str) -> Result<Type> {
     let mut known = types.iter().copied().filter(|&next| next != Type::Unknown);
     let mut common = known.next().unwrap_or(Type::Text);
     for next in known {
+        if !is_implicit(next, common) && !is_implicit(common, next) {
+            let state = if next.category() == common.category() {
+                SqlState::CANNOT_COERCE
+            } else {
+                SqlState::DATATYPE_MISMATCH
+            };
+            return Err(SqlError::new(
+                state,
+                format!("{construct} types {common} and {next} cannot be matched"),
+            ));
+        }
         if !is_implicit(next, common) {
-            if !is_implicit(common, next) {
-                return Err(SqlError::new(
-                    SqlState::DATATYPE_MISMATCH,
-                    format!("{construct} types {common} and {next} cannot be matched"),
-                ));
-            }
             common = next;
         }
     }

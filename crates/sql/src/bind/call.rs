@@ -85,7 +85,9 @@ impl Binder<'_> {
         if super::grouping::is_window_function(name) {
             fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
-        let arguments = self.arguments(call)?;
+        let mut arguments = self.arguments(call)?;
+        // JDBC marks the place of a function's result with a parameter of this type.
+        arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
         let types = types_of(&arguments);
         let built_in =
             resolve_function(name, &types).and_then(|resolved| match call.named_arguments[..] {
@@ -156,7 +158,7 @@ impl Binder<'_> {
     fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
         let named = self.catalog.routines().filter(|routine| routine.name == call.name);
         let mut candidates: Vec<_> =
-            named.filter_map(|routine| Candidate::of(routine, call)).collect();
+            named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
         match choose_overload(&signatures.iter().map(Vec::as_slice).collect::<Vec<_>>(), types) {
             Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
@@ -251,10 +253,12 @@ impl Binder<'_> {
 }
 
 impl Candidate {
-    fn of(routine: &Arc<Routine>, call: &FunctionCall) -> Option<Self> {
-        let leading = routine.arguments().take(call.arguments.len());
+    /// `count` is that of all the arguments, the named ones included.
+    fn of(routine: &Arc<Routine>, call: &FunctionCall, count: usize) -> Option<Self> {
+        let unnamed = count.checked_sub(call.named_arguments.len())?;
+        let leading = routine.arguments().take(unnamed);
         let mut positions: Vec<_> = leading.map(|(position, _)| position).collect();
-        if positions.len() < call.arguments.len() {
+        if positions.len() < unnamed {
             return None;
         }
         for (name, _) in &call.named_arguments {

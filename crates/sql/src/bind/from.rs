@@ -16,6 +16,7 @@ use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find
 use crate::catalog::{Object, Table, View};
 use crate::plan::{Expression, JoinShape, Node, Query, Scan};
 use crate::stop::{error, fail, unsupported};
+use crate::system;
 
 /// What a level of query costs of the depth that a statement may have.
 const QUERY_DEPTH: usize = 4;
@@ -168,6 +169,11 @@ impl Binder<'_> {
         match (schema, common) {
             (None, Some(position)) => return self.common_table(position),
             (None | Some("public"), _) if self.catalog.is_name_taken(name) => {}
+            (Some("conclave"), _) => {
+                let (query, names) = system::view(self.catalog, name)?;
+                let (query, _) = self.query(&query)?;
+                return self.derived(query, names, name);
+            }
             (Some("pg_catalog" | "information_schema"), _) => {
                 unsupported!("the system catalog {name}")
             }

@@ -85,7 +85,9 @@ pub(crate) fn bind_check(
     let mut binder = Binder::new(&catalog, Vec::new());
     binder.allocate(table.width());
     binder.scopes.push(Scope::new(Names::of_check(table, columns)));
-    let condition = binder.condition(&conclave_syntax::parse_expression(text)?, "CHECK")?;
+    let expr = conclave_syntax::parse_expression(text)?;
+    let condition =
+        binder.row_by_row("check constraints", |binder| binder.condition(&expr, "CHECK"))?;
     if condition.has_task() {
         unsupported!("a subquery or a volatile function in a check constraint");
     }
@@ -118,9 +120,14 @@ impl<'a> Binder<'a> {
     pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
         let (body, fields) = self.body(statement)?;
         let mut plan = Plan::new(self.catalog, body, fields);
-        // A parameter that nothing gives a type is text, as such a literal is.
-        let settle = |base| if base == Type::Unknown { Type::Text } else { base };
-        plan.parameters = self.parameters.into_iter().map(settle).collect();
+        if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
+            fail!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${}",
+                position + 1
+            );
+        }
+        plan.parameters = self.parameters;
         (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
         Ok(plan)
     }

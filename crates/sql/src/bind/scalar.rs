@@ -128,9 +128,10 @@ impl Binder<'_> {
         }
         let is_literal = value.base() == Type::Unknown;
         let converted = Expression::new(Operation::Cast(cast), vec![value], target);
-        Ok(Some(match (cast.is_immutable().then(|| fold(&converted)).flatten(), is_literal) {
-            (Some(Ok(folded)), _) => folded,
-            (Some(Err(error)), true) => return Err(error),
+        // A bad literal is an error now, even if its value has to wait for the session's time zone.
+        Ok(Some(match fold(&converted) {
+            Some(Ok(folded)) if cast.is_immutable() => folded,
+            Some(Err(error)) if is_literal => return Err(error),
             _ => converted,
         }))
     }
@@ -232,11 +233,13 @@ impl Binder<'_> {
 
     fn null_if(&mut self, left: &Expr, right: &Expr) -> Result<Expression> {
         let (left, right) = (self.expression(left)?, self.expression(right)?);
-        let keeps_type = left.base().is_integer() && right.base().is_integer();
-        let declared = left.declared;
+        // PostgreSQL compares these across types, and so does not convert the result.
+        let is_moment = matches!(left.base(), Type::Date | Type::Timestamp);
+        let unconverted = (is_moment || (left.base().is_integer() && right.base().is_integer()))
+            .then(|| left.clone());
         let equality = self.equality(left, right)?;
-        let value = equality.operands[0].clone();
-        let declared = if keeps_type { declared } else { value.declared };
+        let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
+        let declared = value.declared;
         if size_of(&value) > COPIED_SIZE_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");
         }

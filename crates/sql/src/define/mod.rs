@@ -99,6 +99,9 @@ impl Executor<'_> {
             return Err(error.into());
         }
         error.message.push_str(", skipping");
+        if !error.message.contains("already exists") {
+            error.state = conclave_value::SqlState::SUCCESSFUL_COMPLETION;
+        }
         self.notice(Severity::Notice, error)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction, Statement};
-use conclave_value::{Result, Type, Value};
+use conclave_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::invent_name;
 use crate::bind::{Binder, bind, bind_check, bind_view};
@@ -187,8 +187,11 @@ impl Executor<'_> {
             }
             let table = self.catalog().table(&name)?.clone();
             self.authorize(&Object::Table(table.clone()), Privilege::Truncate)?;
-            for referrer in self.catalog().referrers(&table) {
-                if !cascade && !names.contains(&referrer.child.name) {
+            for referrer in self.catalog().referrers(&table).to_vec() {
+                if names.contains(&referrer.child.name) {
+                    continue;
+                }
+                if !cascade {
                     let detail =
                         format!("Table \"{}\" references \"{name}\".", referrer.child.name);
                     let error = error!(
@@ -197,6 +200,11 @@ impl Executor<'_> {
                     );
                     return Err(error.with_detail(detail).into());
                 }
+                let notice = error!(
+                    SUCCESSFUL_COMPLETION,
+                    "truncate cascades to table \"{}\"", referrer.child.name
+                );
+                self.notice(crate::Severity::Notice, notice)?;
                 names.push(referrer.child.name.clone());
             }
             self.await_access(&table).await?;
@@ -227,7 +235,10 @@ impl Executor<'_> {
 
 pub(super) fn validate_default(catalog: &Catalog, column: &Column) -> Result<()> {
     let mut binder = Binder::new(catalog, Vec::new());
-    binder.default_of(column)?;
+    binder.default_of(column).map_err(|error| match error.state {
+        SqlState::UNDEFINED_COLUMN => SqlError::unsupported("a column in a DEFAULT expression"),
+        _ => error,
+    })?;
     if binder.finish().1.has_subqueries {
         unsupported!("a subquery in a DEFAULT expression");
     }

@@ -388,6 +388,9 @@ impl Compiler<'_> {
                 let value = self.value(value, base);
                 self.push(Instruction::Emit(vec![value]));
             }
+            (Some(_), _) if self.routine.is_procedure => {
+                self.reject(error!(SYNTAX_ERROR, "RETURN cannot have a parameter in a procedure"))
+            }
             (Some(_), _) => self.reject(error!(
                 DATATYPE_MISMATCH,
                 "RETURN cannot have a parameter in this routine"

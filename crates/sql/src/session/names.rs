@@ -162,6 +162,8 @@ impl Names {
             (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
         let key = [b"P", &codec::encode(&types)[..], text];
         let prepared = look_up(engine, &key, || Template { text: source.to_owned(), types })?;
+        let prepared =
+            if name.is_empty() { prepared } else { Prepared::named(prepared.statement.clone()) };
         if let Some(ast::Statement::Execute { .. }) = prepared.statement.tree {
             unsupported!("EXECUTE as a prepared statement");
         }
@@ -214,6 +216,9 @@ impl Names {
         steps: &mut Vec<Step>,
     ) -> Result<()> {
         let (source, first) = (client_text(text)?, steps.len());
+        if let Some(translated) = crate::system::translate(source) {
+            return self.query(&translated.into(), engine, steps);
+        }
         if self.lifter.lift(source)
             && self.lifted(text, engine, steps).is_ok()
             && steps.len() > first

@@ -35,6 +35,8 @@ pub(super) struct Prepared {
     pub statement: Arc<Statement>,
     /// The plan whose parameters and columns the client has been told, and goes by.
     announced: OnceLock<Arc<Plan>>,
+    /// A client may keep the description of a named statement's first portal for all later ones.
+    is_named: bool,
 }
 
 pub(super) struct Run {
@@ -132,7 +134,9 @@ impl Step {
             Self::Bind(_) => [Some(Response::BindComplete), None],
             Self::Describe(prepared, formats) => {
                 let statement = &prepared.statement;
-                if let (Some(plan), None) = (&plan, formats) {
+                if let Some(plan) = &plan
+                    && (formats.is_none() || prepared.is_named)
+                {
                     prepared.announced.get_or_init(|| plan.clone());
                 }
                 let types =
@@ -182,7 +186,11 @@ pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
 
 impl Prepared {
     pub fn new(statement: Arc<Statement>) -> Arc<Self> {
-        Arc::new(Self { statement, announced: OnceLock::new() })
+        Arc::new(Self { statement, announced: OnceLock::new(), is_named: false })
+    }
+
+    pub fn named(statement: Arc<Statement>) -> Arc<Self> {
+        Arc::new(Self { statement, announced: OnceLock::new(), is_named: true })
     }
 
     /// Whether the statement can be prepared and described by this catalog.

@@ -248,7 +248,10 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'sta
     if candidates.is_empty() && is_postgresql_builtin(name) {
         return Err(SqlError::unsupported(format_args!("the function {name}")));
     }
-    let resolved = choose(candidates, arguments)
+    // It quotes the text of a value of any type.
+    let assumed =
+        if name == "quote_literal" && arguments.len() == 1 { &[Type::Text] } else { arguments };
+    let resolved = choose(candidates, assumed)
         .map_err(|reason| reason.explain("function", name, arguments))?;
     if let Body::Missing = resolved.function.body {
         let types = resolved

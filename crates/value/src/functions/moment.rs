@@ -45,8 +45,8 @@ static FUNCTIONS: &[Function] = overloads! {
     "isfinite"(at: Timestamp) -> Bool = time::is_finite(at);
     "isfinite"(at: TimestampTz) -> Bool = time::is_finite(at);
     "isfinite"(_span: Interval) -> Bool = true;
-    "timezone"(zone: Text, at: Timestamp) -> TimestampTz = TimeZone::find(zone)?.instant_of(at)?;
-    "timezone"(zone: Text, at: TimestampTz) -> Timestamp = UTC.instant_of(TimeZone::find(zone)?.to_local(at))?;
+    "timezone"(zone: Text, at: Timestamp) -> TimestampTz = zone_for(zone, at)?.instant_of(at)?;
+    "timezone"(zone: Text, at: TimestampTz) -> Timestamp = UTC.instant_of(zone_for(zone, at)?.to_local(at))?;
     "age"(a: Timestamp, b: Timestamp) -> Interval = time::age(a, b, &UTC)?;
     "age"(a: TimestampTz, b: TimestampTz) [context] -> Interval = time::age(a, b, &context.zone)?;
     "age"(at: Timestamp) [context] -> Interval = time::age(midnight_of(today(context))?, at, &UTC)?;
@@ -60,7 +60,7 @@ static FUNCTIONS: &[Function] = overloads! {
     "to_timestamp"(seconds: Float8) -> TimestampTz = from_unix_time(seconds)?;
     "date_trunc"(unit: Text, at: Timestamp) -> Timestamp = truncate(unit, at, &UTC)?;
     "date_trunc"(unit: Text, at: TimestampTz) [context] -> TimestampTz = truncate(unit, at, &context.zone)?;
-    "date_trunc"(unit: Text, at: TimestampTz, zone: Text) -> TimestampTz = truncate(unit, at, &TimeZone::find(zone)?)?;
+    "date_trunc"(unit: Text, at: TimestampTz, zone: Text) -> TimestampTz = truncate(unit, at, &zone_for(zone, at)?)?;
     "extract"(unit: Text, date: Date) -> Numeric = field_of_date(unit, date)?;
     "extract"(unit: Text, at: Timestamp) -> Numeric = field_of_timestamp(unit, at, None)?;
     "extract"(unit: Text, at: TimestampTz) [context] -> Numeric = field_of_timestamp(unit, at, Some(&context.zone))?;
@@ -77,6 +77,11 @@ static MISSING: &[Function] = &[
     Function::missing(&["timezone"], &[Type::Interval, Type::Timestamp]),
     Function::missing(&["timezone"], &[Type::Interval, Type::TimestampTz]),
 ];
+
+/// An infinite timestamp is the same everywhere, even in a zone that does not exist.
+fn zone_for(name: &str, at: i64) -> Result<TimeZone> {
+    if time::is_finite(at) { TimeZone::find(name) } else { Ok(TimeZone::UTC) }
+}
 
 fn today(context: &Context) -> i32 {
     time::date_of(context.zone.to_local(context.now))

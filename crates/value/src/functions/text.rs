@@ -25,7 +25,7 @@ static TEXT: &[Function] = overloads! {
     "substring" | "substr"(text: Text, from: Int4) -> Text = characters(text, span(from, None)?);
     "substring" | "substr"(text: Text, from: Int4, count: Int4) -> Text = characters(text, span(from, Some(count))?);
     "left"(text: Text, count: Int4) -> Text = characters(text, 0..split_point(text, count));
-    "right"(text: Text, count: Int4) -> Text = if count == 0 { "" } else { characters(text, split_point(text, -count)..usize::MAX) };
+    "right"(text: Text, count: Int4) -> Text = characters(text, right_start(text, count)..usize::MAX);
     "position" | "strpos"(text: Text, sought: Text) -> Int4 = text.find(sought).map_or(0, |offset| text[..offset].chars().count() + 1);
     "overlay"(text: Text, new: Text, from: Int4) -> Text = overlay(text, new, from, new.chars().count() as i64)?;
     "overlay"(text: Text, new: Text, from: Int4, count: Int4) -> Text = overlay(text, new, from, count)?;
@@ -134,6 +134,11 @@ fn split_point(text: &str, count: i64) -> usize {
     } else {
         text.chars().count().saturating_sub(count.unsigned_abs() as usize)
     }
+}
+
+/// PostgreSQL cannot negate the least integer, and then skips nothing.
+fn right_start(text: &str, count: i64) -> usize {
+    if count == 0 { usize::MAX } else { split_point(text, (count as i32).wrapping_neg().into()) }
 }
 
 fn overlay(text: &str, new: &str, from: i64, count: i64) -> Result<String> {

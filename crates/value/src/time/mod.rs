@@ -110,7 +110,7 @@ pub(crate) fn difference(later: i64, earlier: i64) -> Result<Interval> {
 /// The difference as a person would give it, in years, months and days.
 pub(crate) fn age(later: i64, earlier: i64, zone: &TimeZone) -> Result<Interval> {
     if !is_finite(later) || !is_finite(earlier) {
-        return Err(overflow("timestamp"));
+        return Err(SqlError::unsupported("the age of an infinite timestamp"));
     }
     if later < earlier {
         return age(earlier, later, zone)?.negate();

@@ -378,6 +378,7 @@ impl Fields {
                 None,
                 &[year @ (_, 0 | 3..), (month, _), (day, _)] | &[(month, _), (day, _), year],
             ) => (year, month, day),
+            (Some(_), &[(0 | 32.., 1 | 2), _]) => return Err(Fault::Unusual),
             (Some(month), &[year @ (_, 3..), (day, _)] | &[(day, _), year]) => (year, month, day),
             (None, &[(month, 1 | 2), ..]) if !(1..=12).contains(&month) => {
                 return Err(Fault::Range);
