@@ -24,3 +24,9 @@ compiler:
 test-tools:
 	@scripts/require.sh postgresql-client psql --version
 	@scripts/require.sh postgresql pgbench --version
+	@scripts/require.sh sysbench sysbench --version
+	@scripts/require.sh python3-psycopg /usr/bin/python3 -c 'import psycopg'
+	@scripts/require.sh default-jdk-headless javac -version
+	@scripts/require.sh libpostgresql-jdbc-java test -e /usr/share/java/postgresql.jar
+	@scripts/require.sh npm npm --version
+	@test -e target/node/node_modules/pg || npm install --silent --prefix target/node pg@8

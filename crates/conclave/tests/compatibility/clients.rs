@@ -1,0 +1,206 @@
+//! Real clients and drivers, unmodified. `make test-tools` installs them.
+
+use std::path::Path;
+
+use conclave_testbed::{Process, Testbed};
+
+use crate::peer::{connect, variable};
+use crate::start_cluster;
+
+const PYTHON: &str = "/usr/bin/python3";
+const JDBC_DRIVER: &str = "--class-path=/usr/share/java/postgresql.jar";
+const DRIVER_CHECKS: &str = "crates/conclave/tests/compatibility/drivers";
+
+/// Runs a client from the root of the project, and returns what it printed.
+fn run(cluster: &Testbed, instance: u16, program: &str, arguments: &[&str]) -> String {
+    let mut client = cluster.client(program, instance);
+    client
+        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))
+        .env("NODE_PATH", "target/node/node_modules");
+    let output = client
+        .args(arguments)
+        .output()
+        .unwrap_or_else(|_| panic!("{program} is missing: run `make test-tools`"));
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(
+        output.status.success(),
+        "{program} {arguments:?}\n{stdout}{stderr}(Did `make test-tools` run?)"
+    );
+    stdout.trim_end().into()
+}
+
+fn psql(cluster: &Testbed, instance: u16, command: &str) -> String {
+    run(cluster, instance, "psql", &["-XAt", "-c", command])
+}
+
+fn open_accounts(cluster: &Testbed) {
+    run(cluster, 1, "psql", &["-X", "--set=ON_ERROR_STOP=1", "--file=workload/schema.sql"]);
+    psql(
+        cluster,
+        2,
+        "insert into accounts select id, 'holder', 1000000000000 from generate_series(1, 50) id",
+    );
+}
+
+fn pgbench(cluster: &Testbed, instance: u16, arguments: &str) {
+    let arguments = format!("--client=4 --transactions=25 --random-seed=rand {arguments}");
+    let report = run(cluster, instance, "pgbench", &arguments.split(' ').collect::<Vec<_>>());
+    assert!(report.contains("actually processed: 100/100"), "{report}");
+}
+
+#[test]
+fn pgbench_runs_its_own_scripts_in_every_mode() {
+    let cluster = start_cluster(false);
+    run(&cluster, 1, "pgbench", &["--initialize", "--foreign-keys"]);
+    run(&cluster, 1, "pgbench", &["--initialize"]);
+    for mode in ["simple", "extended", "prepared"] {
+        pgbench(&cluster, 1, &format!("--protocol={mode} --no-vacuum --builtin=tpcb-like"));
+        pgbench(
+            &cluster,
+            2,
+            &format!("--protocol={mode} --no-vacuum --builtin=simple-update --builtin=select-only"),
+        );
+    }
+    assert_eq!(
+        psql(
+            &cluster,
+            2,
+            "select sum(abalance) = (select sum(delta) from pgbench_history) from pgbench_accounts"
+        ),
+        "t"
+    );
+    pgbench(&cluster, 1, "--connect");
+}
+
+#[test]
+fn the_workload_runs_unchanged_over_tls() {
+    let cluster = start_cluster(true);
+    open_accounts(&cluster);
+    let mut runs = 0;
+    for (script, modes) in
+        [("settle", 0..3), ("settle-interactive", 0..3), ("settle-pipeline", 1..3)]
+    {
+        for mode in &["simple", "extended", "prepared"][modes] {
+            runs += 1;
+            pgbench(
+                &cluster,
+                1 + runs % 2,
+                &format!(
+                    "--no-vacuum --protocol={mode} --file=workload/{script}.pgbench --define=accounts=50 --define=skewed=1"
+                ),
+            );
+        }
+    }
+    let books = "select sum(balance), sum(entries), (select count(*) from entries), (select count(*) from transfers) from accounts";
+    assert_eq!(
+        psql(&cluster, 1, books),
+        format!("50000000000000|{0}|{0}|{1}", 200 * runs, 100 * runs)
+    );
+    assert!(psql(&cluster, 1, "\\conninfo").contains("TLSv1.3"));
+
+    let [user, database, password] =
+        ["PGUSER", "PGDATABASE", "PGPASSWORD"].map(|name| variable(&cluster, name));
+    assert!(connect(&cluster, 1).start(&user, &database, &password).has("FATAL 28000"));
+}
+
+#[test]
+fn psql_describes_and_copies() {
+    let cluster = start_cluster(false);
+    open_accounts(&cluster);
+    psql(
+        &cluster,
+        1,
+        "create table cards (id serial primary key, account bigint references accounts); create user bank",
+    );
+    for (command, expected) in [
+        ("\\dt", "public|accounts|table|administrator\npublic|cards|table"),
+        ("\\dt public.*s?ers", "public|transfers|table"),
+        ("\\di", "public|entries_pkey|index|administrator|entries"),
+        ("\\d", "public|cards_id_seq|sequence"),
+        ("\\d accounts", "entries|bigint||not null|0"),
+        ("\\d cards_pkey", "id|integer|yes|id"),
+        ("\\d cards_id_seq", "1|1|2147483647"),
+        ("\\df set*", "public|settle||IN p_bank integer, IN p_reference bigint"),
+        ("\\du", "bank||"),
+        ("\\dn", "public"),
+        ("\\l", "|UTF8|"),
+        ("\\copy cards (account) from program 'seq 3'", ""),
+        ("\\copy (select account from cards order by id) to stdout csv header", "account\n1\n2\n3"),
+    ] {
+        let printed = psql(&cluster, 2, command);
+        assert!(printed.contains(expected), "{command}\n{printed}");
+    }
+    let footers = run(&cluster, 1, "psql", &["-X", "-c", "\\d accounts"]);
+    for expected in [
+        "\"accounts_pkey\" PRIMARY KEY, btree (id)",
+        "CHECK (balance >= 0)",
+        "FOREIGN KEY (account) REFERENCES accounts(id)",
+    ] {
+        assert!(footers.contains(expected), "{footers}");
+    }
+}
+
+#[test]
+fn sysbench_reads_and_writes() {
+    let cluster = start_cluster(false);
+    let settings = [
+        ("host", "PGHOST"),
+        ("port", "PGPORT"),
+        ("user", "PGUSER"),
+        ("password", "PGPASSWORD"),
+        ("db", "PGDATABASE"),
+    ];
+    let settings = settings
+        .map(|(option, name)| format!("--pgsql-{option}={}", variable(&cluster, name)))
+        .join(" ");
+    for step in ["prepare", "run", "cleanup"] {
+        let arguments = format!(
+            "oltp_read_write --db-driver=pgsql {settings} --table-size=10000 --threads=4 --events=200 --time=0 {step}"
+        );
+        run(&cluster, 1, "sysbench", &arguments.split(' ').collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn drivers_pass_their_checks() {
+    let cluster = start_cluster(false);
+    run(&cluster, 1, PYTHON, &[&format!("{DRIVER_CHECKS}/check.py")]);
+    run(&cluster, 1, "node", &[&format!("{DRIVER_CHECKS}/check.js")]);
+    run(
+        &cluster,
+        1,
+        "java",
+        &[
+            "-ea",
+            JDBC_DRIVER,
+            &format!("{DRIVER_CHECKS}/Check.java"),
+            &cluster.sql_address(2).to_string(),
+        ],
+    );
+}
+
+#[test]
+fn the_examples_fail_over_and_pay_once() {
+    let cluster = start_cluster(true);
+    open_accounts(&cluster);
+    let instances = format!("{},{}", cluster.sql_address(1), cluster.sql_address(2));
+    cluster.kill(Process::Instance(1));
+    for (bank, program, start) in [
+        ("1", PYTHON, &["examples/pay.py"][..]),
+        ("2", "java", &[JDBC_DRIVER, "examples/Pay.java"]),
+    ] {
+        let pay = |reference, cents| {
+            run(
+                &cluster,
+                2,
+                program,
+                &[start, &[&instances, bank, reference, "1", "2", cents]].concat(),
+            )
+        };
+        assert_eq!([pay("7", "100"), pay("7", "100")], ["settled", "settled"]);
+        assert_eq!(pay("7", "101"), "refused: the reference is taken");
+        assert!(pay("8", "2000000000000").contains("accounts_balance_check"));
+    }
+    assert_eq!(psql(&cluster, 2, "select count(*), sum(amount) from transfers"), "2|200");
+}

@@ -1,0 +1,69 @@
+//! A PostgreSQL server of the test's own.
+
+use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::peer::Peer;
+
+/// PostgreSQL refuses to run as root.
+const NOBODY: u32 = 65534;
+
+pub struct Oracle {
+    directory: TempDir,
+    is_root: bool,
+}
+
+fn program(name: &str) -> PathBuf {
+    PathBuf::from(std::env::var_os("POSTGRES_BIN").unwrap_or("/usr/lib/postgresql/15/bin".into()))
+        .join(name)
+}
+
+impl Oracle {
+    pub fn start() -> Self {
+        let directory = tempfile::Builder::new().prefix("oracle-").tempdir().unwrap();
+        let is_root = directory.path().metadata().unwrap().uid() == 0;
+        if is_root {
+            chown(&directory, Some(NOBODY), Some(NOBODY)).unwrap();
+        }
+        let oracle = Self { directory, is_root };
+        let settings = format!(
+            "-k {} -c listen_addresses= -c fsync=off -c timezone=UTC -c jit=off",
+            oracle.directory.path().display()
+        );
+        assert!(oracle.run(
+            "initdb",
+            &["--no-sync", "--auth=trust", "--username=oracle", "--locale=C.UTF-8"]
+        ));
+        assert!(oracle.run("pg_ctl", &["start", "--log=log", "-o", &settings]));
+        oracle
+    }
+
+    fn run(&self, name: &str, arguments: &[&str]) -> bool {
+        let mut command = Command::new(program(name));
+        command.args(arguments).current_dir(&self.directory).env_clear().env("PGDATA", "data");
+        if self.is_root {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        let output = command.output().expect("PostgreSQL 15 is installed, or POSTGRES_BIN is set");
+        eprint!("{}", String::from_utf8_lossy(&output.stderr));
+        output.status.success()
+    }
+
+    pub fn connect(&self) -> Peer {
+        let mut peer =
+            Peer::over(UnixStream::connect(self.directory.path().join(".s.PGSQL.5432")).unwrap());
+        assert!(!peer.start("oracle", "postgres", "").is_error());
+        peer
+    }
+}
+
+impl Drop for Oracle {
+    fn drop(&mut self) {
+        self.run("pg_ctl", &["stop", "--mode=immediate"]);
+    }
+}

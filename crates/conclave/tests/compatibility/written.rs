@@ -1,0 +1,50 @@
+//! The scripts in `cases/`. Each line is one message, unless it ends inside `$$`.
+
+use crate::Comparison;
+
+fn compare(script: &str) {
+    let mut comparison = Comparison::start();
+    let mut sql = String::new();
+    for line in script.lines().filter(|line| !line.is_empty() && !line.starts_with("--")) {
+        sql += line;
+        if sql.matches("$$").count() % 2 == 1 {
+            sql += "\n";
+            continue;
+        }
+        if let Some(refused) = sql.strip_prefix("refused: ") {
+            let answer = comparison.ours.query(refused);
+            comparison.differences.extend(
+                (!answer.is_refusal()).then(|| format!("{refused}\n  was not refused: {answer}")),
+            );
+        } else {
+            comparison.statement(&sql);
+        }
+        sql.clear();
+    }
+    comparison.cluster.succeed(["check"]);
+}
+
+#[test]
+fn syntax() {
+    compare(include_str!("cases/syntax.sql"));
+}
+
+#[test]
+fn tables() {
+    compare(include_str!("cases/tables.sql"));
+}
+
+#[test]
+fn reports() {
+    compare(include_str!("cases/reports.sql"));
+}
+
+#[test]
+fn routines() {
+    compare(include_str!("cases/routines.sql"));
+}
+
+#[test]
+fn transactions() {
+    compare(include_str!("cases/transactions.sql"));
+}
