@@ -1,0 +1,128 @@
+//! The main job from start to finish, driven by PostgreSQL's own clients.
+
+use std::process::{Child, Command, Stdio};
+
+use conclave_testbed::{Options, Process, Testbed};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workload");
+const ACCOUNTS: u64 = 1000;
+const OPENING_BALANCE: u64 = 1_000_000_000_000;
+
+/// Each pgbench settles this many payments.
+const PAYMENTS: u64 = 4 * 50;
+
+fn start(mut command: Command) -> Child {
+    let piped = command.current_dir(WORKLOAD).stdout(Stdio::piped()).stderr(Stdio::piped());
+    piped.spawn().expect("PostgreSQL's clients are installed")
+}
+
+fn finish(child: Child) -> Result<String, String> {
+    let output = child.wait_with_output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+fn psql(cluster: &Testbed, instance: u16, arguments: &[&str]) -> Result<String, String> {
+    let mut command = cluster.client("psql", instance);
+    command
+        .args(["--no-psqlrc", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"])
+        .args(arguments);
+    finish(start(command))
+}
+
+fn open_accounts(cluster: &Testbed) {
+    let accounts =
+        format!("SELECT n, 'holder', {OPENING_BALANCE} FROM generate_series(1, {ACCOUNTS}) n");
+    psql(
+        cluster,
+        1,
+        &["--file=schema.sql", "--command", &format!("INSERT INTO accounts {accounts}")],
+    )
+    .unwrap();
+}
+
+/// Runs each form of the payment on a different instance, all at once.
+fn settle(cluster: &Testbed) {
+    let forms = [
+        (1, "settle", "simple"),
+        (2, "settle-pipeline", "prepared"),
+        (3, "settle-interactive", "extended"),
+    ];
+    let runs = forms.map(|(instance, script, protocol)| {
+        let options = format!(
+            "--no-vacuum --file={script}.pgbench --protocol={protocol} --client=4 --transactions=50 \
+             --define=accounts={ACCOUNTS} --define=skewed=1 --random-seed=rand --max-tries=100"
+        );
+        let mut command = cluster.client("pgbench", instance);
+        command.args(options.split(' '));
+        start(command)
+    });
+    for run in runs {
+        let report = finish(run).unwrap();
+        assert!(report.contains(&format!("processed: {PAYMENTS}/{PAYMENTS}")), "{report}");
+    }
+}
+
+fn assert_books(cluster: &Testbed, instance: u16, transfers: u64) {
+    let query = |sql| psql(cluster, instance, &["--command", sql]).unwrap();
+    let (money, entries) = (ACCOUNTS * OPENING_BALANCE, 2 * transfers);
+    assert_eq!(query("SELECT count(*) FROM transfers"), transfers.to_string());
+    assert_eq!(query("SELECT count(*), sum(amount) FROM entries"), format!("{entries}|0"));
+    assert_eq!(
+        query("SELECT sum(balance), sum(entries) FROM accounts"),
+        format!("{money}|{entries}")
+    );
+    cluster.succeed(["check"]);
+}
+
+#[test]
+fn payments_survive_the_death_of_one_instance_and_of_every_process() {
+    let cluster = Testbed::start(PROGRAM, Options::default());
+    open_accounts(&cluster);
+    settle(&cluster);
+    cluster.kill(Process::Instance(1));
+    cluster.await_serving(&[2, 3]);
+    assert_books(&cluster, 2, 3 * PAYMENTS);
+
+    cluster.launch(Process::Instance(1));
+    cluster.await_all_serving();
+    settle(&cluster);
+    let everything = [cluster.disks(), cluster.instances()].concat();
+    cluster.kill_all(&everything);
+    everything.into_iter().for_each(|process| cluster.launch(process));
+    cluster.await_all_serving();
+    assert_books(&cluster, 3, 6 * PAYMENTS);
+}
+
+#[test]
+fn with_tls_clients_can_verify_the_server_and_cannot_do_without() {
+    let cluster = Testbed::start(PROGRAM, Options { tls: true, ..Options::default() });
+    open_accounts(&cluster);
+    settle(&cluster);
+    assert!(cluster.terminate(Process::Instance(2)).success());
+    cluster.await_serving(&[1, 3]);
+    assert_books(&cluster, 1, 3 * PAYMENTS);
+
+    let connect = |options: &str| psql(&cluster, 1, &["--command=SELECT 1", options]);
+    let authority = cluster.directory().join("secrets/authority.pem");
+    assert_eq!(
+        connect(&format!("sslmode=verify-full sslrootcert={}", authority.display())),
+        Ok("1".into())
+    );
+    assert!(connect("sslmode=disable").is_err());
+    assert!(connect("password=guess").unwrap_err().contains("password authentication failed"));
+}
+
+#[test]
+fn an_instance_that_is_cut_off_refuses_clients_until_it_has_rejoined() {
+    let cluster = Testbed::start(PROGRAM, Options { cuttable: true, ..Options::default() });
+    open_accounts(&cluster);
+    cluster.isolate(Process::Instance(1));
+    cluster.await_serving(&[2, 3]);
+    psql(&cluster, 2, &["--command=CALL settle(1, 1, 1, 2, 100)"]).unwrap();
+    assert!(psql(&cluster, 1, &["--command=SELECT balance FROM accounts WHERE id = 1"]).is_err());
+    cluster.heal();
+    cluster.await_all_serving();
+    assert_books(&cluster, 1, 1);
+}
