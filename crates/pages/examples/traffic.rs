@@ -94,6 +94,11 @@ impl Options {
         Setup { storage: conclave_storage::Settings::default(), pages }
     }
 
+    /// On each node that has traffic.
+    fn connections(&self) -> u64 {
+        CONNECTIONS / if self.hub { 1 } else { u64::from(self.nodes) }
+    }
+
     /// How many nodes share the traffic in this second, if `node` is one of them.
     fn workers(&self, node: u16, second: u64) -> Option<u64> {
         let is_after_kill = self.kill_at.is_some_and(|at| second >= at);
@@ -128,10 +133,9 @@ async fn transact(pages: &Pages, mut ids: SmallVec<[PageId; 8]>, fill: u8) -> Re
 async fn connection(pages: Pages, options: Options, start: Instant, done: Arc<Mutex<Vec<u32>>>) {
     let (runtime, node) = (pages.runtime(), pages.membership().me().node.0);
     let mut due = start;
-    loop {
+    while !options.hub || node <= 2 {
         let workers = options.workers(node, (due - start).as_secs());
-        let gap = 1_000_000 * CONNECTIONS / u64::from(options.nodes) * workers.unwrap_or(1)
-            / options.rate;
+        let gap = 1_000_000 * options.connections() * workers.unwrap_or(1) / options.rate;
         due += Duration::from_micros(runtime.random_in(0..2 * gap));
         runtime.sleep_until(due).await;
         if workers.is_some() {
@@ -166,7 +170,7 @@ async fn run_node(runtime: Runtime, options: Options, node: u16, is_idle: bool) 
         + Duration::from_micros(line.parse().unwrap()).saturating_sub(wall_clock(&runtime));
 
     let done = Arc::new(Mutex::new(Vec::new()));
-    for _ in 0..CONNECTIONS / u64::from(options.nodes) {
+    for _ in 0..options.connections() {
         runtime.spawn(connection(pages.clone(), options.clone(), start, done.clone()));
     }
     for second in 1.. {
