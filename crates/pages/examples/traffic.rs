@@ -47,6 +47,9 @@ struct Options {
     rate: u64,
     #[arg(long, default_value_t = 20)]
     seconds: u64,
+    /// Two of each transaction's pages come from the first this many, if it is given.
+    #[arg(long)]
+    busy_pages: Option<u64>,
     /// Run everything on node 1, and once it is killed on node 2.
     #[arg(long)]
     hub: bool,
@@ -66,6 +69,7 @@ struct Second {
     /// Transfers, page reads, page writes and disk writes so far.
     counts: [u64; 4],
     redo_bytes: u64,
+    peak_memory_kib: u64,
 }
 
 fn apply(body: &mut Body, change: &[u8]) {
@@ -139,8 +143,9 @@ async fn connection(pages: Pages, options: Options, start: Instant, done: Arc<Mu
         due += Duration::from_micros(runtime.random_in(0..2 * gap));
         runtime.sleep_until(due).await;
         if workers.is_some() {
+            let among = |index| options.busy_pages.filter(|_| index < 2).unwrap_or(options.pages);
             let ids =
-                (0..PAGES_PER_TRANSACTION).map(|_| PageId(runtime.random_in(0..options.pages)));
+                (0..PAGES_PER_TRANSACTION).map(|index| PageId(runtime.random_in(0..among(index))));
             transact(&pages, ids.collect(), runtime.random() as u8).await.unwrap();
             done.lock().push((runtime.now() - due).as_micros() as u32);
         }
@@ -178,7 +183,12 @@ async fn run_node(runtime: Runtime, options: Options, node: u16, is_idle: bool) 
         let it = pages.statistics();
         let counts = [it.transfers_in, it.pages_read, it.pages_written, it.disk_writes];
         let latencies_us = std::mem::take(&mut *done.lock());
-        let second = Second { latencies_us, counts, redo_bytes: it.redo_bytes };
+        let second = Second {
+            latencies_us,
+            counts,
+            redo_bytes: it.redo_bytes,
+            peak_memory_kib: peak_memory_kib(),
+        };
         println!("{}", serde_json::to_string(&second).unwrap());
     }
 }
@@ -196,6 +206,12 @@ async fn run_disk(runtime: Runtime, options: Options, disk: DiskId, directory: P
         conclave_disk::DiskServer::start(&runtime, &config.credentials, own, &config.settings.disk);
     let _server = server.await.unwrap();
     std::future::pending().await
+}
+
+fn peak_memory_kib() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse().unwrap()
 }
 
 fn wall_clock(runtime: &Runtime) -> Duration {
@@ -233,17 +249,19 @@ fn print_second(second: u64, nodes: &mut [Process]) {
         let one: Second = serde_json::from_str(&node.output.next().unwrap().unwrap()).unwrap();
         all.latencies_us.extend(one.latencies_us);
         all.redo_bytes += one.redo_bytes;
+        all.peak_memory_kib = all.peak_memory_kib.max(one.peak_memory_kib);
         (0..4).for_each(|index| all.counts[index] += one.counts[index] - node.counts[index]);
         node.counts = one.counts;
     }
-    let Second { mut latencies_us, counts: [moved, read, written, writes], redo_bytes } = all;
+    let Second { mut latencies_us, counts: [moved, read, written, writes], .. } = all;
     latencies_us.sort_unstable();
     let count = latencies_us.len();
     let ms = |index: usize| f64::from(latencies_us.get(index).copied().unwrap_or(0)) / 1000.0;
     let [median, p99, most] = [count / 2, count * 99 / 100, count.saturating_sub(1)].map(ms);
     println!(
-        "{second:>3} {count:>8} {median:>7.1} {p99:>7.1} {most:>7.1} {moved:>8} {read:>7} {written:>7} {writes:>7} {:>8}",
-        redo_bytes >> 20
+        "{second:>3} {count:>8} {median:>7.1} {p99:>7.1} {most:>7.1} {moved:>8} {read:>7} {written:>7} {writes:>7} {:>8} {:>8}",
+        all.redo_bytes >> 20,
+        all.peak_memory_kib >> 10
     );
 }
 
@@ -260,7 +278,9 @@ async fn direct(runtime: Runtime, options: Options) {
     let begin = (wall_clock(&runtime) + Duration::from_millis(100)).as_micros();
     nodes.iter().for_each(|it| writeln!(it.child.stdin.as_ref().unwrap(), "{begin}").unwrap());
 
-    println!("  s  commits  p50 ms  p99 ms  max ms    moved    read written  writes redo MiB");
+    println!(
+        "  s  commits  p50 ms  p99 ms  max ms    moved    read written  writes redo MiB peak MiB"
+    );
     let mut _restarted = None;
     for second in 1..=options.seconds {
         print_second(second, &mut nodes);
