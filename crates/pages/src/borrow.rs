@@ -7,8 +7,9 @@ use conclave_types::{Epoch, HashMap, Member};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::image;
 use crate::load::Job;
-use crate::message::{Loan, Message, ToDirectory, unpack_image};
+use crate::message::{Loan, Message, ToDirectory};
 use crate::page::{BLANK, Mode, PageCopy, PageId};
 use crate::{Error, Event, Instance, Pages};
 
@@ -113,7 +114,7 @@ impl Instance {
         match loan {
             Loan::Copy(version) => {
                 let mut copy = PageCopy::new(page, version, &BLANK);
-                unpack_image(image, &mut copy.body);
+                image::unpack(image, &mut copy.body);
                 // The borrower may have given up.
                 drop(borrower.send(copy));
             }

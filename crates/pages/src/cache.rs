@@ -1,7 +1,7 @@
 //! The frames that hold pages, and the way from a page's id to its frame.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use conclave_redo::LogPosition;
@@ -33,6 +33,8 @@ pub(crate) struct Frame {
     /// What latches may do. Changes only under the exclusive latch.
     access: AtomicU8,
     referenced: AtomicBool,
+    /// Changes since the page was last written, or its image was logged. Under the exclusive latch.
+    changes_unsaved: AtomicU16,
     /// The earliest round in which a change was made that no write has picked up. Changes only
     /// under the exclusive latch.
     dirty_since: AtomicU64,
@@ -67,6 +69,7 @@ impl Frame {
             page: AtomicU64::new(NO_PAGE),
             access: AtomicU8::new(0),
             referenced: AtomicBool::new(false),
+            changes_unsaved: AtomicU16::new(0),
             dirty_since: AtomicU64::new(NEVER),
             writing_since: AtomicU64::new(NEVER),
             contents: RwLock::default(),
@@ -126,6 +129,17 @@ impl Frame {
         }
     }
 
+    /// Returns how many changes a recovery would have to replay from this instance's log.
+    pub fn count_change(&self, _latched: &mut Contents) -> u16 {
+        let count = self.changes_unsaved.load(Relaxed).saturating_add(1);
+        self.changes_unsaved.store(count, Relaxed);
+        count
+    }
+
+    pub fn forget_changes(&self) {
+        self.changes_unsaved.store(0, Relaxed);
+    }
+
     /// Gives up the duty to write the page, which goes with it to another instance.
     pub fn take_dirty(&self) -> Option<Round> {
         let since = self.dirty_since();
@@ -136,6 +150,7 @@ impl Frame {
     /// Starts a write of the page as it is now, if it needs one and none is in flight.
     pub fn begin_write(&self, _latched: &mut Contents) -> bool {
         let Some(since) = self.dirty_since().filter(|_| !self.is_writing()) else { return false };
+        self.forget_changes();
         self.writing_since.store(since.0, SeqCst);
         self.dirty_since.store(NEVER, SeqCst);
         true
@@ -244,6 +259,7 @@ impl Cache {
         assert_eq!(self.table_of(page).lock().remove(&page), Some(id));
         frame.page.store(NO_PAGE, Release);
         frame.referenced.store(false, Relaxed);
+        frame.forget_changes();
         self.free.lock().push(id);
     }
 

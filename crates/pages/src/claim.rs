@@ -337,3 +337,15 @@ impl Drop for Claim {
         self.release();
     }
 }
+
+impl Instance {
+    /// Makes the requests that had to wait for earlier ones to be answered.
+    pub(crate) async fn release_throttled(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            for page in self.throttled.take().await {
+                drop(self.request_turns.acquire().await);
+                self.holder(page).unthrottle(&self, page);
+            }
+        }
+    }
+}

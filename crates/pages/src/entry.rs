@@ -1,8 +1,9 @@
 //! The format of redo. A record is a sequence of entries, with nothing between them:
 //!
 //! ```text
-//! change:  page + 1, version after the change, length, bytes
 //! note:    0, length, bytes
+//! image:   1, page + 2, version, length, the whole body as an image
+//! change:  page + 2, version after the change, length, bytes
 //! ```
 //!
 //! Numbers are LEB128. The log checksums records, so one that does not parse is a bug.
@@ -10,7 +11,11 @@
 use crate::page::{PageId, Version};
 
 /// The most that an entry takes beyond its own bytes.
-pub(crate) const OVERHEAD_MAX: usize = 10 + 10 + 5;
+pub(crate) const OVERHEAD_MAX: usize = 1 + 10 + 10 + 4;
+
+const NOTE: u64 = 0;
+const IMAGE: u64 = 1;
+const FIRST_PAGE: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Entry<'a> {
@@ -22,19 +27,26 @@ pub(crate) enum Entry<'a> {
 pub(crate) struct Change<'a> {
     pub page: PageId,
     pub version: Version,
+    /// Whether the bytes are all of the page at that version, rather than a step from the last.
+    pub is_image: bool,
     pub bytes: &'a [u8],
     /// The whole entry, for passing it on as it is.
     pub encoded: &'a [u8],
 }
 
 pub(crate) fn append_change(record: &mut Vec<u8>, page: PageId, version: Version, bytes: &[u8]) {
-    append_number(record, page.0 + 1);
+    append_number(record, FIRST_PAGE + page.0);
     append_number(record, version.0);
     append_bytes(record, bytes);
 }
 
+pub(crate) fn append_image(record: &mut Vec<u8>, page: PageId, version: Version, image: &[u8]) {
+    append_number(record, IMAGE);
+    append_change(record, page, version, image);
+}
+
 pub(crate) fn append_note(record: &mut Vec<u8>, bytes: &[u8]) {
-    append_number(record, 0);
+    append_number(record, NOTE);
     append_bytes(record, bytes);
 }
 
@@ -49,15 +61,18 @@ pub(crate) fn changes(record: &[u8]) -> impl Iterator<Item = Change<'_>> {
     })
 }
 
+#[inline]
 fn take_entry<'a>(rest: &mut &'a [u8]) -> Entry<'a> {
     let start = *rest;
-    let Some(page) = take_number(rest).checked_sub(1) else {
-        return Entry::Note(take_bytes(rest));
+    let (page, is_image) = match take_number(rest) {
+        NOTE => return Entry::Note(take_bytes(rest)),
+        IMAGE => (take_number(rest), true),
+        page => (page, false),
     };
     let version = Version(take_number(rest));
     let bytes = take_bytes(rest);
     let encoded = &start[..start.len() - rest.len()];
-    Entry::Change(Change { page: PageId(page), version, bytes, encoded })
+    Entry::Change(Change { page: PageId(page - FIRST_PAGE), version, is_image, bytes, encoded })
 }
 
 pub(crate) fn append_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
@@ -101,17 +116,14 @@ mod tests {
         append_change(&mut record, PageId(0), Version(1), b"");
         append_note(&mut record, b"note");
         let before_last = record.len();
-        append_change(&mut record, PageId(u64::MAX - 1), Version(u64::MAX), &[9; 5000]);
+        append_image(&mut record, PageId(u64::MAX - 2), Version(u64::MAX), &[9; 5000]);
         assert!(record.len() - before_last <= 5000 + OVERHEAD_MAX);
 
-        let first =
-            Change { page: PageId(0), version: Version(1), bytes: b"", encoded: &[1, 1, 0] };
-        let last = Change {
-            page: PageId(u64::MAX - 1),
-            version: Version(u64::MAX),
-            bytes: &[9; 5000],
-            encoded: &record[before_last..],
-        };
+        let (page, version, is_image) = (PageId(0), Version(1), false);
+        let first = Change { page, version, is_image, bytes: b"", encoded: &[2, 1, 0] };
+        let (page, version, is_image) = (PageId(u64::MAX - 2), Version(u64::MAX), true);
+        let last =
+            Change { page, version, is_image, bytes: &[9; 5000], encoded: &record[before_last..] };
         let expected = [Entry::Change(first), Entry::Note(b"note"), Entry::Change(last)];
         assert_eq!(entries(&record).collect::<Vec<_>>(), expected);
     }

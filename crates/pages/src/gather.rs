@@ -27,6 +27,9 @@ use crate::page::{self, PageId};
 use crate::roster::Roster;
 use crate::{Error, Event, Instance, Settings};
 
+/// Keeps a tally well within one message.
+const TALLY_SECTIONS_MAX: usize = 1 << 20;
+
 number_type! {
     /// A run of [`Settings::section_pages`] pages.
     Section(u64)
@@ -78,8 +81,8 @@ impl Instance {
             *counts.entry(Section(page.0 / section_pages)).or_default() += 1;
         }
         // Leaving out the stray pages keeps the tally small when the data far outgrows the caches.
-        let tally = counts.into_iter().filter(|&(_, count)| 64 * count >= section_pages).collect();
-        self.tell_all(roster, ToMember::Tally(tally));
+        let tally = counts.into_iter().filter(|&(_, count)| 64 * count >= section_pages);
+        self.tell_all(roster, ToMember::Tally(tally.take(TALLY_SECTIONS_MAX).collect()));
         self.await_inbox(|inbox| inbox.tallies.len() == roster.members.len()).await;
         Plan::new(&self.inbox.update(|inbox| std::mem::take(&mut inbox.tallies)), section_pages)
     }

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use conclave_redo::LogPosition;
 use conclave_types::{Epoch, HashMap};
 use tokio::sync::OwnedSemaphorePermit;
@@ -14,8 +13,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::cache::{Contents, Frame, FrameId};
 use crate::checkpoint::Round;
 use crate::claim::{Keeper, Keepers, Pins};
+use crate::image;
 use crate::load::{Job, Source};
-use crate::message::{Holding, Selection, ToDirectory, ToHolder, unpack_image};
+use crate::lost::LostRedo;
+use crate::message::{Holding, Selection, ToDirectory, ToHolder};
 use crate::page::{Age, BLANK, Body, Mode, PageId, Version};
 use crate::recall::Recall;
 use crate::roster::Roster;
@@ -47,6 +48,8 @@ struct Activity {
     is_loading: bool,
     /// Whether the evictor has been asked for a frame.
     is_starved: bool,
+    /// Whether it is in the queue for a turn to make its request.
+    is_throttled: bool,
     /// Held until the page is rebuilt, if recovery's sweep is waiting for that.
     sweep: Option<OwnedSemaphorePermit>,
 }
@@ -63,6 +66,7 @@ struct Request {
     age: Age,
     /// The request keeps its frame even if its wave is abandoned, so it keeps the right to it too.
     _pins: Option<Pins>,
+    _turn: OwnedSemaphorePermit,
 }
 
 /// A page that has been read from disk.
@@ -78,7 +82,7 @@ pub(crate) struct Holder {
     slots: HashMap<PageId, Slot>,
     /// Lost pages that are owned here, under a shared lock, but have yet to be rebuilt. With each
     /// are the entries that the logs have for it.
-    backlog: HashMap<PageId, Bytes>,
+    backlog: HashMap<PageId, LostRedo>,
 }
 
 /// One page, while its share's holder is locked.
@@ -136,6 +140,15 @@ impl<'a> Visit<'a> {
         self.held.frame.is_some()
     }
 
+    fn find_turn(&self, activity: &mut Activity) -> Option<OwnedSemaphorePermit> {
+        let turn = self.instance.request_turns.clone().try_acquire_owned().ok();
+        if turn.is_none() && !std::mem::replace(&mut activity.is_throttled, true) {
+            self.instance.runtime.probe("pages: a request waited for its turn");
+            self.instance.throttled.push(self.page);
+        }
+        turn
+    }
+
     fn begin_load(&self, activity: &mut Activity) {
         match activity.keepers.source() {
             Source::Blank => self.install(Version(0), None, |body| *body = BLANK),
@@ -146,7 +159,7 @@ impl<'a> Visit<'a> {
         }
     }
 
-    fn begin_rebuild(&mut self, activity: &mut Activity, redo: &Bytes) {
+    fn begin_rebuild(&mut self, activity: &mut Activity, redo: &LostRedo) {
         if !activity.is_loading && self.find_frame(activity) {
             activity.is_loading = true;
             self.held.lock = Some(Mode::Shared);
@@ -162,15 +175,19 @@ impl<'a> Visit<'a> {
                 request.age = age;
                 self.tell_directory(ToDirectory::Urge(age));
             }
-        } else if self.held.lock < Some(mode) && self.find_frame(activity) {
-            activity.request = Some(Request { generation, age, _pins: activity.keepers.pins() });
+        } else if self.held.lock < Some(mode)
+            && let Some(_turn) = self.find_turn(activity)
+            && self.find_frame(activity)
+        {
+            let _pins = activity.keepers.pins();
+            activity.request = Some(Request { generation, age, _pins, _turn });
             self.instance.counters.lock_requests.add(1);
             let holds = self.held.lock.is_some();
             self.tell_directory(ToDirectory::Request { mode, age, holds });
         }
     }
 
-    fn advance(&mut self, activity: &mut Activity, redo: Option<&Bytes>) {
+    fn advance(&mut self, activity: &mut Activity, redo: Option<&LostRedo>) {
         activity.keepers.update(self.access());
         let is_wanted = activity.is_under_way() || !activity.keepers.is_empty();
         if let Some(redo) = redo.filter(|_| is_wanted) {
@@ -219,7 +236,7 @@ impl<'a> Visit<'a> {
             ToHolder::Upgrade => self.begin_load(activity),
             ToHolder::Transfer { mode, version, dirty_since } => {
                 self.held.lock = Some(mode);
-                self.install(version, dirty_since, |body| unpack_image(image, body));
+                self.install(version, dirty_since, |body| image::unpack(image, body));
                 self.instance.counters.transfers_in.add(1);
                 if generation == self.roster.generation {
                     self.tell_directory(ToDirectory::Received);
@@ -332,6 +349,11 @@ impl Holder {
         self.update(instance, page, |_, activity| activity.is_starved = false);
     }
 
+    /// Tries again to make the page's request.
+    pub fn unthrottle(&mut self, instance: &Arc<Instance>, page: PageId) {
+        self.update(instance, page, |_, activity| activity.is_throttled = false);
+    }
+
     pub fn finish_load(
         &mut self,
         instance: &Arc<Instance>,
@@ -439,7 +461,7 @@ impl Holder {
     }
 
     /// Becomes the owner of a lost page, whose entries in the logs are `redo`.
-    pub fn inherit(&mut self, instance: &Arc<Instance>, page: PageId, redo: Bytes) {
+    pub fn inherit(&mut self, instance: &Arc<Instance>, page: PageId, redo: LostRedo) {
         match self.slots.get_mut(&page).map(|slot| &mut slot.held) {
             // A shared copy is current. Only the duty to write it was lost.
             Some(held @ Held { lock: Some(_), .. }) => {

@@ -10,7 +10,7 @@
 //! | `claim`, `borrow` | getting those that are not |
 //! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
 //! | `load`, `write`, `evict` | the disk |
-//! | `generation`, `recovery`, `scan` | changes of membership |
+//! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
 //! | `checkpoint`, `gather` | bounding the logs |
 //!
 //! # Invariants
@@ -53,9 +53,11 @@ mod evict;
 mod gather;
 mod generation;
 mod holder;
+mod image;
 mod inbox;
 mod latch;
 mod load;
+mod lost;
 mod message;
 mod page;
 mod queue;
@@ -135,6 +137,8 @@ struct Instance {
     gate: inbox::Gate,
     directories: Box<[Mutex<Directory>]>,
     holders: Box<[Mutex<Holder>]>,
+    request_turns: Arc<Semaphore>,
+    throttled: Queue<PageId>,
     deferred_recalls: Queue<PageId>,
     undurable_recalls: Queue<(LogPosition, PageId)>,
     tickets: borrow::Tickets,
@@ -165,6 +169,7 @@ impl Pages {
         let directory = |share| Mutex::new(Directory::new(share, me.node, nobody.clone()));
         let instance = Arc::new(Instance {
             runtime: runtime.clone(),
+            request_turns: Arc::new(Semaphore::new(settings.requests_max)),
             settings,
             me,
             membership: membership.clone(),
@@ -184,6 +189,7 @@ impl Pages {
             gate: inbox::Gate::default(),
             directories: Share::all().map(directory).collect(),
             holders: Share::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
+            throttled: Queue::default(),
             deferred_recalls: Queue::default(),
             undurable_recalls: Queue::default(),
             tickets: borrow::Tickets::default(),
@@ -248,6 +254,7 @@ impl Instance {
         self.spawn(Self::start_reads);
         self.spawn(Self::write_overdue);
         self.spawn(Self::keep_frames_free);
+        self.spawn(Self::release_throttled);
         self.spawn(Self::reconsider_recalls);
         self.spawn(Self::send_when_durable);
         Ok(())

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
 use tokio::sync::oneshot;
 
 use crate::holder::Loaded;
-use crate::page::{self, Apply, BLANK, Block, PageCopy, PageId, Version};
-use crate::{Error, Event, Instance, entry};
+use crate::lost::LostRedo;
+use crate::page::{self, BLANK, Block, PageCopy, PageId, Version};
+use crate::{Error, Event, Instance};
 
 /// The most pages in one read.
 const READ_PAGES_MAX: u64 = 32;
@@ -30,7 +30,7 @@ pub(crate) enum Job {
     /// Fill the page's frame.
     Load(Source),
     /// Fill it after applying these entries from the logs.
-    Rebuild(Bytes),
+    Rebuild(LostRedo),
     Borrow(oneshot::Sender<PageCopy>),
 }
 
@@ -110,7 +110,7 @@ impl Instance {
             Job::Load(_) => self.holder(page).finish_load(self, page, Ok(loaded)),
             Job::Rebuild(ref redo) => {
                 let mut copy = copy();
-                if replay(self.apply, &mut copy, redo) {
+                if redo.replay(self.apply, &mut copy) {
                     self.counters.rebuilt_pages.add(1);
                     // Dirty even if nothing was replayed: its owner may have died between mirrors.
                     let loaded = Loaded { version: copy.version, body: &copy.body, is_dirty: true };
@@ -162,48 +162,5 @@ impl Instance {
         }
         self.holder(page).finish_load(&self, page, Err(error));
         Ok(())
-    }
-}
-
-/// Applies the changes in `redo` that `copy` lacks. Returns false if one of them is missing.
-fn replay(apply: Apply, copy: &mut PageCopy, redo: &[u8]) -> bool {
-    let newer = entry::changes(redo).filter(|change| change.version > copy.version);
-    let mut changes: Vec<_> = newer.map(|change| (change.version, change.bytes)).collect();
-    // Each log's part is in order already, which the stable sort makes use of.
-    changes.sort_by_key(|&(version, _)| version);
-    for (version, change) in changes {
-        assert_ne!(version, copy.version, "page {} has two versions {version}", copy.page);
-        if version != copy.version.next() {
-            return false;
-        }
-        apply(&mut copy.body, change);
-        copy.version = version;
-    }
-    true
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn replayed(on_disk: u64, logged: &[u8]) -> Option<Vec<u8>> {
-        let mut redo = Vec::new();
-        for &version in logged {
-            entry::append_change(&mut redo, PageId(1), Version(version.into()), &[version]);
-        }
-        let push: Apply = |body, change| {
-            body[0] += 1;
-            body[usize::from(body[0])] = change[0];
-        };
-        let mut copy = PageCopy::new(PageId(1), Version(on_disk), &BLANK);
-        replay(push, &mut copy, &redo).then(|| copy.body[1..=usize::from(copy.body[0])].to_vec())
-    }
-
-    #[test]
-    fn logs_merge_by_version_and_a_gap_is_never_skipped() {
-        assert_eq!(replayed(2, &[5, 1, 3, 4]), Some(vec![3, 4, 5]));
-        assert_eq!(replayed(9, &[5, 1]), Some(vec![]));
-        assert_eq!(replayed(2, &[3, 5]), None);
-        assert_eq!(replayed(2, &[4]), None);
     }
 }

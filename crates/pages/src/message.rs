@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::clock::Clock;
 use crate::gather::{Section, Tally};
+use crate::image;
 use crate::page::{Age, Body, Mode, PageId, Version};
 use crate::roster::{Roster, Share};
 
@@ -174,62 +175,12 @@ impl Post {
         self.mesh.send(to, Channel::Pages, |buffer| {
             codec::encode_into(&envelope, buffer);
             if let Some(body) = image {
-                append_image(buffer, body);
+                image::append(buffer, body);
             }
         });
     }
 
     fn envelope(&self, generation: Epoch, message: Message) -> Envelope {
         Envelope { generation, clock: self.clock.now(), message }
-    }
-}
-
-const LINE_SIZE: usize = 64;
-
-/// An image is a mask of the body's lines that are not all zeros, and then those lines.
-fn append_image(buffer: &mut Vec<u8>, body: &Body) {
-    let mask_at = buffer.len();
-    let mut mask = 0u64;
-    buffer.reserve(size_of::<u64>() + body.len());
-    buffer.extend(mask.to_le_bytes());
-    for (index, line) in body.chunks(LINE_SIZE).enumerate() {
-        if line.iter().fold(0, |all, byte| all | byte) != 0 {
-            mask |= 1 << index;
-            buffer.extend_from_slice(line);
-        }
-    }
-    buffer[mask_at..][..size_of::<u64>()].copy_from_slice(&mask.to_le_bytes());
-}
-
-pub(crate) fn unpack_image(image: &[u8], body: &mut Body) {
-    let (mask, mut lines) = image.split_first_chunk().expect("an image begins with its mask");
-    let mask = u64::from_le_bytes(*mask);
-    for (index, line) in body.chunks_mut(LINE_SIZE).enumerate() {
-        if mask & (1 << index) == 0 {
-            line.fill(0);
-        } else {
-            line.copy_from_slice(lines.split_off(..line.len()).expect("an image has its lines"));
-        }
-    }
-    assert!(lines.is_empty(), "an image ends with its last line");
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::page::{BLANK, BODY_SIZE};
-
-    #[test]
-    fn an_image_leaves_out_zeros_and_loses_nothing() {
-        for offset in [0, 63, 64, 2000, BODY_SIZE - 1] {
-            let mut body = BLANK;
-            body[offset] = 1;
-            let mut image = Vec::new();
-            append_image(&mut image, &body);
-            assert!(image.len() <= 8 + LINE_SIZE);
-            let mut unpacked = [0xAA; BODY_SIZE];
-            unpack_image(&image, &mut unpacked);
-            assert_eq!(unpacked, body);
-        }
     }
 }

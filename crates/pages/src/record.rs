@@ -3,7 +3,7 @@
 use conclave_redo::{LogPosition, Reservation};
 
 use crate::latch::WriteLatch;
-use crate::{Error, Event, Instance, Pages, entry};
+use crate::{Error, Event, Instance, Pages, entry, image};
 
 /// Enough log space for a record of `entries` changes and notes, which have `bytes` bytes in all.
 pub const fn record_size(entries: usize, bytes: usize) -> usize {
@@ -84,8 +84,29 @@ impl Record<'_> {
             logged_pages += 1;
             let (page, version) = (latch.page(), latch.version());
             self.instance.observe(|| Event::Changed { page, version, position });
+            if latch.frame.count_change(&mut latch.contents)
+                >= self.instance.settings.image_after_changes
+            {
+                self.instance.try_log_image(latch);
+            }
         }
         assert_eq!(logged_pages, self.changed_pages, "a record commits with the pages it changed");
         position
+    }
+}
+
+impl Instance {
+    /// A busy page's changes can be a third of a log, and they would all go to one survivor and be
+    /// replayed by one thread. An image lets recovery pass over those before it. Nothing relies on it.
+    #[cold]
+    fn try_log_image(&self, latch: &WriteLatch<'_>) {
+        let Some(reservation) = self.redo.try_reserve(record_size(1, image::SIZE_MAX)) else {
+            return;
+        };
+        let (mut body, mut record) = (Vec::new(), Vec::new());
+        image::append(&mut body, latch.body());
+        entry::append_image(&mut record, latch.page(), latch.version(), &body);
+        self.redo.append(reservation, &record);
+        latch.frame.forget_changes();
     }
 }

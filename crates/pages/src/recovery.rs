@@ -11,14 +11,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use conclave_redo::{LogPosition, LogSpan};
-use conclave_types::{HashMap, Member};
+use conclave_types::Member;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
 use crate::entry::{self, Entry};
 use crate::generation::Census;
+use crate::lost::LostRedo;
 use crate::message::{Message, Selection, ToMember, ToShare};
 use crate::page::PageId;
 use crate::roster::{Roster, SHARE_COUNT, Share};
@@ -124,7 +124,7 @@ impl Instance {
         let start = |share| {
             let (instance, roster) = (self.clone(), roster.clone());
             let runs = found.remove(&share).unwrap_or_default();
-            self.runtime.spawn_owned(async move { instance.open_share(&roster, share, &runs) })
+            self.runtime.spawn_owned(async move { instance.open_share(&roster, share, runs) })
         };
         let tasks = stream::iter(shares).map(start).buffer_unordered(self.scan_workers());
         let total = tasks.try_fold(0, |total, count| std::future::ready(Ok(total + count)));
@@ -132,35 +132,25 @@ impl Instance {
     }
 
     /// Sorts a share's entries by page, and makes this instance the owner of the lost ones.
-    fn open_share(self: &Arc<Self>, roster: &Roster, share: Share, runs: &[Vec<u8>]) -> usize {
-        let changes = || runs.iter().flat_map(|run| entry::changes(run));
-        let mut sizes: HashMap<PageId, usize> = HashMap::default();
-        changes().for_each(|change| *sizes.entry(change.page).or_default() += change.encoded.len());
+    fn open_share(self: &Arc<Self>, roster: &Roster, share: Share, runs: Vec<Vec<u8>>) -> usize {
+        let mut redo = LostRedo::by_page(runs);
         {
             let directory = self.directory(share);
             if directory.roster().generation != roster.generation {
                 return 0;
             }
             // Those that are kept stay blocked, and so without an owner, until `Recovered`.
-            sizes.retain(|&page, _| directory.may_be_lost(page));
+            redo.retain(|&(page, _)| directory.may_be_lost(page));
         }
-        let mut redo: HashMap<PageId, Vec<u8>> =
-            sizes.into_iter().map(|(page, size)| (page, Vec::with_capacity(size))).collect();
-        for change in changes() {
-            if let Some(entries) = redo.get_mut(&change.page) {
-                entries.extend_from_slice(change.encoded);
-            }
-        }
-
         let mut holder = self.holder_of(share);
         if holder.roster().generation != roster.generation {
             return 0;
         }
-        let pages: Vec<PageId> = redo.keys().copied().collect();
+        let pages: Vec<PageId> = redo.iter().map(|&(page, _)| page).collect();
         let count = pages.len();
         // Through the channel, behind anything that this instance has said about these pages before.
         self.post.send(roster, self.me.node, Message::ToShare(share, ToShare::Recovered(pages)));
-        redo.into_iter().for_each(|(page, redo)| holder.inherit(self, page, Bytes::from(redo)));
+        redo.into_iter().for_each(|(page, redo)| holder.inherit(self, page, redo));
         count
     }
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use conclave_mesh::Channel;
 use conclave_redo::{Chunk, LogSpan, Records};
-use conclave_types::{Epoch, NodeId, codec};
+use conclave_types::{Epoch, HashMap, NodeId, codec};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::message::{Selection, ToMember};
-use crate::page::PageId;
+use crate::page::{PageId, Version};
 use crate::roster::{Roster, SHARE_COUNT, Share};
 use crate::{Error, Instance, entry};
 
@@ -88,20 +88,26 @@ impl Scan {
     async fn work(self: Arc<Self>) -> Result<(), Error> {
         let limit = self.instance.settings.scan_chunk_bytes;
         let mut findings = Findings { shares: vec![Vec::new(); SHARE_COUNT], bytes: 0 };
+        // Reading backwards finds a busy page's last image before the changes that it replaces.
+        let mut images: HashMap<PageId, Version> = HashMap::default();
         loop {
             let Some(chunk) = self.chunks.lock().pop() else { break };
             let Some(records) = self.read(chunk).await? else { continue };
             self.instance.counters.scanned_bytes.add(records.buffer().len());
-            for (_, record) in records.iter() {
-                for change in entry::changes(record) {
-                    let share = Share::of(change.page);
-                    if self.filter.wants(share, change.page) {
-                        findings.shares[share.index()].extend_from_slice(change.encoded);
-                        findings.bytes += change.encoded.len();
-                        if findings.bytes >= limit {
-                            self.deliver(&mut findings).await;
-                        }
-                    }
+            for change in records.iter().rev().flat_map(|(_, record)| entry::changes(record)) {
+                let share = Share::of(change.page);
+                if !self.filter.wants(share, change.page)
+                    || images.get(&change.page).is_some_and(|&image| image >= change.version)
+                {
+                    continue;
+                }
+                if change.is_image {
+                    images.insert(change.page, change.version);
+                }
+                findings.shares[share.index()].extend_from_slice(change.encoded);
+                findings.bytes += change.encoded.len();
+                if findings.bytes >= limit {
+                    self.deliver(&mut findings).await;
                 }
             }
         }
@@ -168,7 +174,6 @@ impl Instance {
             let mine = all.filter(|&(index, _)| reader(log, index) == self.me);
             chunks.extend(mine.map(|(_, chunk)| chunk));
         }
-        chunks.reverse();
 
         let (instance, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
         let scan = Arc::new(Scan { instance, roster: roster.clone(), pass, filter, chunks });

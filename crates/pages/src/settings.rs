@@ -21,6 +21,8 @@ pub struct Settings {
     /// How long a claim keeps pages from younger ones, while it waits for others or works. It
     /// doubles each time that it runs out.
     pub patience: Duration,
+    /// The most locks that may be asked for at once, which bounds what peers queue in answer.
+    pub requests_max: usize,
     /// How long a request may be blocked before it fails.
     pub blocked_limit: Duration,
 
@@ -41,6 +43,8 @@ pub struct Settings {
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
     pub recovery_bytes: u64,
+    /// A page that has had this many changes since it was written is logged whole.
+    pub image_after_changes: u16,
     /// How much of a log recovery reads at once.
     pub scan_chunk_bytes: usize,
     /// Lost pages that are rebuilt at once without having been asked for.
@@ -56,6 +60,7 @@ impl Default for Settings {
             redo: conclave_redo::Settings::default(),
             turn: Duration::from_millis(4),
             patience: Duration::from_millis(40),
+            requests_max: 16_384,
             blocked_limit: Duration::from_secs(10),
             redo_target_bytes: 1024 * MIB,
             checkpoint_interval: Duration::from_secs(300),
@@ -65,6 +70,7 @@ impl Default for Settings {
             write_batches: 4,
             section_pages: 256,
             recovery_bytes: 320 * MIB,
+            image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,
             growth_bytes: 256 * MIB,

@@ -54,7 +54,9 @@ pub struct Records {
 
 impl Records {
     /// Each record, in order, with the position of its end.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (LogPosition, &[u8])> {
+    pub fn iter(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (LogPosition, &[u8])> + ExactSizeIterator {
         self.index.iter().map(|(end, range)| (*end, &self.bytes[range.clone()]))
     }
 

@@ -1,0 +1,130 @@
+//! The redo of lost pages, from when it is found until they are rebuilt.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_types::HashMap;
+
+use crate::entry::{self, Change};
+use crate::image;
+use crate::page::{Apply, PageCopy, PageId};
+
+/// One share's entries, left where they arrived: touching fresh memory is a recovery's main cost.
+struct Found {
+    runs: Vec<Vec<u8>>,
+    /// The run and offset of each entry, grouped by page.
+    places: Vec<(u32, u32)>,
+}
+
+/// All the entries that were found for one page, in no order.
+#[derive(Clone)]
+pub(crate) struct LostRedo {
+    found: Arc<Found>,
+    places: Range<usize>,
+}
+
+impl LostRedo {
+    /// A counting sort of `runs` of entries.
+    pub fn by_page(runs: Vec<Vec<u8>>) -> Vec<(PageId, Self)> {
+        let narrow = |number: usize| u32::try_from(number).expect("runs are short and few");
+        let mut ranges: HashMap<PageId, Range<usize>> = HashMap::default();
+        for change in runs.iter().flat_map(|run| entry::changes(run)) {
+            ranges.entry(change.page).or_default().end += 1;
+        }
+        let mut total = 0;
+        for range in ranges.values_mut() {
+            let start = total;
+            total += range.end;
+            *range = start..start;
+        }
+        let mut places = vec![(0, 0); total];
+        for (number, run) in runs.iter().enumerate() {
+            let mut offset = 0;
+            for change in entry::changes(run) {
+                let range = ranges.get_mut(&change.page).expect("it was counted");
+                places[range.end] = (narrow(number), narrow(offset));
+                range.end += 1;
+                offset += change.encoded.len();
+            }
+        }
+        let found = Arc::new(Found { runs, places });
+        ranges
+            .into_iter()
+            .map(|(page, places)| (page, Self { found: found.clone(), places }))
+            .collect()
+    }
+
+    fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.found.places[self.places.clone()].iter().map(|&(run, offset)| {
+            let rest = &self.found.runs[run as usize][offset as usize..];
+            entry::changes(rest).next().expect("an entry begins there")
+        })
+    }
+
+    /// Brings `copy` up to date. Returns false if a change that it lacks is missing.
+    pub fn replay(&self, apply: Apply, copy: &mut PageCopy) -> bool {
+        let mut changes: Vec<_> = self.changes().filter(|it| it.version > copy.version).collect();
+        let images = changes.iter().filter(|change| change.is_image);
+        if let Some(newest) = images.max_by_key(|change| change.version) {
+            image::unpack(newest.bytes, &mut copy.body);
+            copy.version = newest.version;
+            changes.retain(|change| change.version > copy.version);
+        }
+        changes.sort_unstable_by_key(|change| change.version);
+        for Change { version, bytes, .. } in changes {
+            assert_ne!(version, copy.version, "page {} has two versions {version}", copy.page);
+            if version != copy.version.next() {
+                return false;
+            }
+            apply(&mut copy.body, bytes);
+            copy.version = version;
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::page::{BLANK, Version};
+
+    /// Each change adds its version to a list on the page. An image holds the list `[99]`.
+    fn replayed(on_disk: u64, logged: &[u8], image_at: Option<u64>) -> Option<Vec<u8>> {
+        let push: Apply = |body, change| {
+            body[0] += 1;
+            body[usize::from(body[0])] = change[0];
+        };
+        let run = |&version: &u8| {
+            let mut run = Vec::new();
+            entry::append_change(&mut run, PageId(2), Version(version.into()), &[0]);
+            entry::append_change(&mut run, PageId(1), Version(version.into()), &[version]);
+            run
+        };
+        let mut runs: Vec<_> = logged.iter().map(run).collect();
+        if let Some(version) = image_at {
+            let (mut body, mut bytes) = (BLANK, Vec::new());
+            push(&mut body, &[99]);
+            image::append(&mut bytes, &body);
+            entry::append_image(&mut runs[0], PageId(1), Version(version), &bytes);
+        }
+        let all = LostRedo::by_page(runs);
+        let (_, redo) = all.iter().find(|(page, _)| *page == PageId(1)).unwrap();
+        let mut copy = PageCopy::new(PageId(1), Version(on_disk), &BLANK);
+        redo.replay(push, &mut copy).then(|| copy.body[1..=usize::from(copy.body[0])].to_vec())
+    }
+
+    #[test]
+    fn logs_merge_by_version_and_a_gap_is_never_skipped() {
+        assert_eq!(replayed(2, &[5, 1, 3, 4], None), Some(vec![3, 4, 5]));
+        assert_eq!(replayed(9, &[5, 1], None), Some(vec![]));
+        assert_eq!(replayed(2, &[3, 5], None), None);
+        assert_eq!(replayed(2, &[4], None), None);
+    }
+
+    #[test]
+    fn an_image_replaces_all_before_it_unless_the_disk_is_newer() {
+        assert_eq!(replayed(2, &[8, 5, 7], Some(7)), Some(vec![99, 8]));
+        assert_eq!(replayed(7, &[8, 5, 7], Some(5)), Some(vec![8]));
+        assert_eq!(replayed(2, &[9], Some(7)), None);
+    }
+}
