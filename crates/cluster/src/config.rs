@@ -58,8 +58,6 @@ pub struct Settings {
     pub cut_timeout: Duration,
     /// A node refuses new work after this long without an answer from a majority of the vote disks.
     pub contact_timeout: Duration,
-    /// A confirmation goes to just a majority of the vote disks, and to the rest after this long.
-    pub confirm_patience: Duration,
     /// A node resigns when none of its ordinary tasks has run for this long.
     pub hang_timeout: Duration,
     /// A ballot is given up, and a connection made anew, after this long without an answer.
@@ -86,7 +84,6 @@ impl Default for Settings {
             closed_disk_timeout: Duration::from_millis(300),
             cut_timeout: Duration::from_secs(7),
             contact_timeout: Duration::from_secs(3),
-            confirm_patience: Duration::from_millis(2),
             hang_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(6),
             stagger: Duration::from_millis(250),

@@ -13,7 +13,6 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use super::Agent;
@@ -111,7 +110,7 @@ struct Voter {
     endpoint: Endpoint,
     client: ControlClient,
     /// It has at most one question at a time, so that a slow disk gathers no backlog.
-    asked_in: Option<u64>,
+    is_asked: bool,
     /// After a failure it is left alone for a moment.
     rests_until: Instant,
     /// The last round in which it admitted this member, and the epoch that it then held.
@@ -128,7 +127,6 @@ impl Canvass<'_> {
     async fn run(&mut self, round: u64) {
         let agent = self.agent;
         let (member, _) = agent.admission.get().expect("only a member asks");
-        let mut is_late = false;
         loop {
             let record = agent.record.get().expect("a member has a record");
             // A later epoch than we know of may have other vote disks, so it proves nothing.
@@ -139,19 +137,17 @@ impl Canvass<'_> {
             if record.holds_on_vote_majority(admits) {
                 return;
             }
-            let wanted = if is_late { usize::MAX } else { record.view.vote_majority() };
-            self.ask(&record, *member, round, wanted);
-            let patience = agent.settings().confirm_patience;
-            match agent.workers.timeout(patience, self.answers.next()).await {
+            self.ask(&record, *member, round);
+            let pause = agent.settings().hurried_period;
+            match agent.workers.timeout(pause, self.answers.next()).await {
                 Ok(Some(answer)) => self.take(answer),
-                Ok(None) => agent.workers.sleep(patience).await,
-                Err(_) => is_late = true,
+                Ok(None) => agent.workers.sleep(pause).await,
+                Err(_) => {}
             }
         }
     }
 
-    /// Asks voters until `wanted` of them have admitted this member in this round, or still may.
-    fn ask(&mut self, record: &Record, member: Member, round: u64, wanted: usize) {
+    fn ask(&mut self, record: &Record, member: Member, round: u64) {
         let (agent, now) = (self.agent, self.agent.workers.now());
         if std::mem::replace(&mut self.epoch, record.epoch()) != record.epoch() {
             let view = &record.view;
@@ -161,35 +157,25 @@ impl Canvass<'_> {
             self.voters.retain(|_, voter| is_current(voter));
         }
         for disk in record.view.vote_disks() {
-            self.voters.entry(disk).or_insert_with(|| {
+            let voter = self.voters.entry(disk).or_insert_with(|| {
                 let endpoint = agent.endpoint(disk, Some(&record.view));
                 let (credentials, settings) = (&agent.config.credentials, &agent.settings().disk);
                 let client =
                     ControlClient::new(&agent.workers, credentials, endpoint.clone(), settings);
-                Voter { endpoint, client, asked_in: None, rests_until: now, admitted: None }
+                Voter { endpoint, client, is_asked: false, rests_until: now, admitted: None }
             });
-        }
-        let takes_part = |voter: &Voter| {
-            voter.asked_in == Some(round) || voter.admitted.is_some_and(|(when, _)| when == round)
-        };
-        let missing =
-            wanted.saturating_sub(self.voters.values().filter(|it| takes_part(it)).count());
-        let is_free = |voter: &Voter| voter.asked_in.is_none() && now >= voter.rests_until;
-        let free = self.voters.iter_mut().filter(|(_, voter)| is_free(voter) && !takes_part(voter));
-        let mut free: SmallVec<[_; 5]> = free.collect();
-        // Each round starts with another disk, to spread the work.
-        let first = round as usize % free.len().max(1);
-        free.rotate_left(first);
-        for (&disk, voter) in free.into_iter().take(missing) {
-            voter.asked_in = Some(round);
-            let answer = move |it: Result<_, _>| Answer { disk, round, confirmation: it.ok() };
-            self.answers.push(voter.client.confirm(member).map(answer).boxed());
+            let has_answered = voter.admitted.is_some_and(|(when, _)| when == round);
+            if !has_answered && !voter.is_asked && now >= voter.rests_until {
+                voter.is_asked = true;
+                let answer = move |it: Result<_, _>| Answer { disk, round, confirmation: it.ok() };
+                self.answers.push(voter.client.confirm(member).map(answer).boxed());
+            }
         }
     }
 
     fn take(&mut self, answer: Answer) {
         let Some(voter) = self.voters.get_mut(&answer.disk) else { return };
-        voter.asked_in = None;
+        voter.is_asked = false;
         match answer.confirmation {
             Some(Confirmation { epoch: Some(epoch), open: true, admitted: true }) => {
                 voter.admitted = Some((answer.round, epoch));
