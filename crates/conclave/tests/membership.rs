@@ -10,10 +10,10 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use conclave_cluster::View;
+use conclave_cluster::{DiskEvent, Event, View};
 use conclave_disk::{DataClient, Durability, Priority};
 use conclave_instance::admin::Session;
-use conclave_instance::status::{InstanceState, Status};
+use conclave_instance::status::{DiskState, InstanceState, Status};
 use conclave_runtime::{Bug, Runtime};
 use conclave_testbed::{Options, Process, Testbed};
 use conclave_types::{BLOCK_SIZE, DiskId, Member, NodeId};
@@ -247,4 +247,27 @@ fn heartbeats_that_are_five_seconds_late_evict_no_healthy_instance() {
     cluster.heal();
     sleep(LATENESS);
     assert_eq!(incarnations(&cluster.await_all_serving()), before);
+}
+
+#[test]
+fn a_restart_of_everything_with_a_blank_vote_disk_fences_the_older_lives() {
+    let cluster = Testbed::start(PROGRAM, Options::default());
+    let before = cluster.status();
+    let everything = [cluster.disks(), cluster.instances()].concat();
+    cluster.kill_all(&everything);
+    let blank = before.disks.iter().find(|disk| disk.vote).unwrap().id;
+    std::fs::remove_file(cluster.disk_path(blank.0)).unwrap();
+    everything.into_iter().for_each(|process| cluster.launch(process));
+
+    cluster.await_all_serving();
+    let is_whole = |status: &Status| status.disks.iter().all(|it| it.state == DiskState::Online);
+    let history = cluster.await_status("every disk is online", is_whole).history;
+    let recognised = Event::Disk(blank, DiskEvent::RolledBack).to_string();
+    assert!(history.iter().any(|epoch| epoch.events.contains(&recognised)));
+    for old in before.instances {
+        assert!(every_disk_refuses(
+            &cluster,
+            Member { node: old.id, incarnation: old.incarnation }
+        ));
+    }
 }

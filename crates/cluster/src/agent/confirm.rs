@@ -64,8 +64,7 @@ impl Rounds {
         self.progress.iter().for_each(|progress| progress.update(|it| it.ended = true));
     }
 
-    async fn start_next(&self) -> u64 {
-        self.wanted.notified().await;
+    fn start_next(&self) -> u64 {
         let mut next = self.next.lock();
         let round = next.number;
         *next = NextRound { number: round + 1, is_wanted: false };
@@ -86,7 +85,10 @@ impl Agent {
             answers: FuturesUnordered::new(),
         };
         loop {
-            let round = self.rounds.start_next().await;
+            self.rounds.wanted.notified().await;
+            // Tasks that are ready to run may be about to ask too.
+            self.workers.yield_now().await;
+            let round = self.rounds.start_next();
             let began = self.workers.now();
             if !self.workers.planted(Bug::ConfirmWithoutAsking) {
                 canvass.run(round).await;
