@@ -10,12 +10,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use conclave_cluster::{Config, Membership};
+use conclave_cluster::{Config, DiskState, Membership};
 use conclave_disk::{DataClient, Priority};
 use conclave_runtime::{Runtime, Scope};
 use conclave_storage::{DiskGroup, File, Options, Settings};
-use conclave_testbed::Testbed;
-use conclave_types::{BLOCK_SIZE, NodeId};
+use conclave_testbed::{Process, Testbed};
+use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 use futures::future::join_all;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -24,6 +24,7 @@ const FILES: u64 = 12;
 /// The files grow in turns by this much, which makes their maps long.
 const GROWTH: u64 = 4 * GB;
 const WRITTEN: u64 = 1 << 30;
+const WRITERS: u64 = 8;
 const READS_IN_FLIGHT: usize = 24 * 16;
 const RUN: Duration = Duration::from_secs(3);
 
@@ -53,6 +54,7 @@ fn main() {
         let file = group.open_file("written").await.unwrap();
         resize_beside_io(&runtime, &group, &file).await;
         compare_reads(&runtime, &group, &file, Member::join(&runtime, &config, 3).await).await;
+        lose_a_disk(&runtime, &testbed, &member.membership, &file).await;
         take_over(control, &member, &group).await;
     })
     .unwrap();
@@ -118,19 +120,22 @@ async fn resize_beside_io(runtime: &Runtime, group: &DiskGroup, file: &File) {
 
 async fn latencies_during(runtime: &Runtime, file: &File, work: impl Future) -> Vec<Duration> {
     let stop = Arc::new(AtomicBool::new(false));
-    let probe = |_| {
+    // Each writer has blocks of its own, as the writers of a database file must.
+    let probe = |writer: u64| {
         let (own, file, stop) = (runtime.clone(), file.clone(), stop.clone());
         runtime.spawn_owned(async move {
             let mut latencies = Vec::new();
             while !stop.load(Ordering::Relaxed) {
-                let (offset, data) = (random_block(&own), Bytes::from_static(&[2; BLOCK_SIZE]));
+                let offset =
+                    (own.random_in(0..WRITTEN / BLOCK / WRITERS) * WRITERS + writer) * BLOCK;
+                let data = Bytes::from(vec![own.random() as u8; BLOCK_SIZE]);
                 let write = timed(file.write(offset, data, Priority::Redo)).await;
                 latencies.push(write + timed(file.read(offset, BLOCK_SIZE, Priority::Read)).await);
             }
             latencies
         })
     };
-    let probes = Vec::from_iter((0..8).map(probe));
+    let probes = Vec::from_iter((0..WRITERS).map(probe));
     work.await;
     stop.store(true, Ordering::Relaxed);
     join_all(probes).await.into_iter().flat_map(Result::unwrap).collect()
@@ -175,6 +180,8 @@ async fn compare_reads(runtime: &Runtime, group: &DiskGroup, file: &File, raw: M
         println!("reads a second: raw {raw:.0}, of a file {through_file:.0} ({percent:.0}%)");
     }
     membership.leave().await;
+    // A disk that is lost at the same moment as a member would have to be compared in full.
+    runtime.sleep(RUN).await;
 }
 
 async fn reads_per_second<T, F>(
@@ -200,6 +207,37 @@ where
     };
     let counts = join_all((0..READS_IN_FLIGHT).map(reader)).await;
     f64::from(counts.into_iter().map(Result::unwrap).sum::<u32>()) / start.elapsed().as_secs_f64()
+}
+
+/// Kills one disk and pauses another, each while the file is written, and brings them back.
+async fn lose_a_disk(runtime: &Runtime, testbed: &Testbed, membership: &Membership, file: &File) {
+    type Act = fn(&Testbed, Process);
+    let faults: [(&str, u16, Act, Act); 2] = [
+        ("killed", 10, Testbed::kill, Testbed::launch),
+        ("paused", 11, Testbed::pause, Testbed::resume),
+    ];
+    for (fault, disk, harm, mend) in faults {
+        let until = async |state| {
+            let (start, mut view) = (Instant::now(), membership.view());
+            while view.disks[&DiskId(disk)].state != state {
+                view = membership.view_after(view.epoch).await.unwrap();
+            }
+            start.elapsed()
+        };
+        let outage = async {
+            harm(testbed, Process::Disk(disk));
+            print!("a {fault} disk: offline after {:.0?}", until(DiskState::Offline).await);
+            runtime.sleep(RUN).await;
+            mend(testbed, Process::Disk(disk));
+            println!(", online {:.0?} after its return", until(DiskState::Online).await);
+        };
+        let latencies = latencies_during(runtime, file, outage).await;
+        println!("a write and a read, meanwhile: {}", describe(latencies));
+    }
+    for offset in (0..WRITTEN).step_by(32 << 20) {
+        let copies = file.read_copies(offset, 32 << 20, Priority::Read).await.unwrap();
+        assert!(copies.agree(), "a resync missed something");
+    }
 }
 
 async fn take_over(control: Member, successor: &Member, group: &DiskGroup) {
