@@ -44,7 +44,7 @@ struct Common {
     #[arg(long, value_name = "FILTER", env = "CONCLAVE_LOG", default_value = "info")]
     log: String,
     /// Log one JSON object a line.
-    #[arg(long, env = "CONCLAVE_LOG_JSON")]
+    #[arg(long, env = "CONCLAVE_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
     /// Exit at once when standard input closes, so as not to outlive a test.
     #[arg(long, hide = true)]
@@ -97,7 +97,7 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
 
     let _log = arguments.common.prepare();
     Runtime::run(1, async |runtime| {
-        let stop = stop_requested(&[])?;
+        let stop = stop_requested()?;
         let server = DiskServer::start(&runtime, &deployment.credentials, config, &settings).await;
         let server = server.with_context(|| format!("disk {} at {}", disk.id, path.display()))?;
         let conclave_disk::Header { capacity, epoch, .. } = server.header();
@@ -121,7 +121,7 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
 
     let _log = arguments.common.prepare();
     Runtime::run(threads, async |runtime| {
-        let stop = stop_requested(&[])?;
+        let stop = stop_requested()?;
         let instance =
             Instance::new(&runtime, &deployment, own.id, Settings::of(&deployment.config, own))?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
@@ -129,16 +129,17 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
     })?
 }
 
-/// Resolves at Ctrl-C, SIGTERM or one of `others`, however soon after this call it comes.
-pub fn stop_requested(others: &[SignalKind]) -> io::Result<impl Future<Output = ()> + use<>> {
-    let kinds = [&[SignalKind::interrupt(), SignalKind::terminate()], others].concat();
-    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
-    Ok(std::future::poll_fn(move |context| {
-        match signals.iter_mut().any(|signal| signal.poll_recv(context).is_ready()) {
-            true => std::task::Poll::Ready(()),
-            false => std::task::Poll::Pending,
+/// Resolves at Ctrl-C or SIGTERM, however soon after this call it comes.
+pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
         }
-    }))
+    })
 }
 
 /// The usual soft limit of 1,024 descriptors is too few for thousands of connections.

@@ -1,14 +1,16 @@
 //! The state of a cluster, as `conclave status` gives it. The disks' word decides who is a member;
 //! the instances only add whether they are ready.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use conclave_cluster::{EpochSummary, Event, NodeState, Observation};
-use conclave_runtime::Runtime;
+use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use serde::{Deserialize, Serialize};
 
 use crate::Deployment;
@@ -113,17 +115,11 @@ impl Status {
         deployment: &Deployment,
         settings: &conclave_cluster::Settings,
     ) -> Result<Self, conclave_cluster::Error> {
-        let (config, cluster) = (&deployment.config, deployment.cluster_config(settings));
-        let ask = async |instance| {
-            let asking = ask_for_report(runtime, deployment, instance);
-            runtime.timeout(settings.suspicion, asking).await.ok().map(Result::ok)
-        };
-        let asking = join_all(config.instances.iter().map(ask));
-        let (seen, reports) = tokio::join!(conclave_cluster::observe(runtime, &cluster), asking);
-        let seen = seen?;
-        let storage = reports.iter().flatten().flatten().find_map(|report| report.storage.as_ref());
+        let config = &deployment.config;
+        let (seen, reports) = ask_everyone(runtime, deployment, settings).await?;
+        let storage = reports.values().flatten().find_map(|report| report.storage.as_ref());
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
-        let instances = config.instances.iter().zip(&reports);
+        let instance = |it: &InstanceConfig| instance_status(it, &seen, reports.get(&it.id));
         Ok(Self {
             epoch: seen.view.as_ref().map(|view| view.epoch).unwrap_or_default(),
             control: seen
@@ -133,7 +129,7 @@ impl Status {
             formatted: seen.formatted,
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
-            instances: instances.map(|(it, report)| instance_status(it, &seen, report)).collect(),
+            instances: config.instances.iter().map(instance).collect(),
             disks: config.disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
             history: seen.history.iter().map(epoch_status).collect(),
         })
@@ -144,11 +140,46 @@ impl Status {
     }
 }
 
-/// `report` is `None` if the instance was silent, and `Some(None)` if it could not be reached.
+/// An instance that was silent is absent, and one that could not be reached has no report.
+type Reports = BTreeMap<NodeId, Option<Report>>;
+
+/// While an instance is silent the disks are asked again and again. So their word is fresh, and the
+/// wait ends as soon as they say that it has been evicted.
+async fn ask_everyone(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    settings: &conclave_cluster::Settings,
+) -> Result<(Observation, Reports), conclave_cluster::Error> {
+    let (instances, cluster) = (&deployment.config.instances, deployment.cluster_config(settings));
+    let (reports, deadline) = (Watched::new(Reports::new()), runtime.now() + settings.suspicion);
+    let ask = async |instance: &InstanceConfig| {
+        let report = ask_for_report(runtime, deployment, instance).await.ok();
+        reports.update(|reports| reports.insert(instance.id, report));
+    };
+    let observing = async {
+        loop {
+            let seen = conclave_cluster::observe(runtime, &cluster).await?;
+            let is_evicted = |id| seen.nodes[&id].state == NodeState::Evicted;
+            let complete = reports.wait_until(|reports| {
+                instances.iter().all(|it| reports.contains_key(&it.id) || is_evicted(it.id))
+            });
+            if runtime.timeout(settings.beat_period, complete).await.is_ok()
+                || runtime.now() >= deadline
+            {
+                return Ok((seen, reports.get()));
+            }
+        }
+    };
+    match select(pin!(observing), pin!(join_all(instances.iter().map(ask)))).await {
+        Either::Left((outcome, _)) => outcome,
+        Either::Right((_, observing)) => observing.await,
+    }
+}
+
 fn instance_status(
     instance: &InstanceConfig,
     seen: &Observation,
-    report: &Option<Option<Report>>,
+    report: Option<&Option<Report>>,
 ) -> InstanceStatus {
     let node = seen.nodes[&instance.id];
     let last = Member { node: instance.id, incarnation: node.incarnation };
@@ -174,7 +205,7 @@ fn instance_status(
         pid: None,
         sql: instance.sql.clone(),
         heartbeat_ms: node.heartbeat_latency.map(milliseconds),
-        activity: report.iter().flatten().find_map(|report| report.activity.clone()),
+        activity: report.and_then(|report| report.as_ref()?.activity.clone()),
     }
 }
 

@@ -13,7 +13,6 @@ use conclave_instance::status::{InstanceState, Status};
 use conclave_instance::{Deployment, Directory, Settings};
 use conclave_runtime::Runtime;
 use rustix::process::Signal;
-use tokio::signal::unix::SignalKind;
 
 pub use self::process::Process;
 use crate::init::{self, Shape};
@@ -35,7 +34,7 @@ pub async fn up(
     shape: &Shape,
     detach: bool,
 ) -> Result<()> {
-    let mut stop = pin!(stop_requested(&[SignalKind::hangup()])?);
+    let mut stop = pin!(stop_requested()?);
     if !directory.holds_a_cluster() {
         init::create(runtime, directory, shape)?;
     }
