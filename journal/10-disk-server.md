@@ -50,6 +50,12 @@ proves that the device works; each answer says instead for how long the device h
 Fences and ballots are durable, in two copies that are *both* written before the answer. Writing them in
 turn would halve the cost, but one rotten block could then take back a fence.
 
+## Do the tests notice?
+
+With the wait for writes in flight taken out of the gate, the fence tests fail in the simulator and on real
+threads, and so does the test of reconnections. The planted bugs "no fence" and "no heartbeat lane" are caught
+on every test run.
+
 ## Figures
 
 A 32-core machine running nothing else; three runs of `cargo run --release -p conclave-disk --example

@@ -7,7 +7,7 @@ Both engines were built, with direct I/O, and durable writes as one `RWF_DSYNC` 
 median of three 2 s runs of `cargo run --release -p conclave-disk --example disk_load -- --mebibytes 64
 --seconds 2`, on a 32-core virtual machine running nothing else: random 4 KiB blocks of 24 fully written
 files on one device. CPU is the servers' alone. `CONCLAVE_DISK_ENGINE=threads` chooses the pool. The last
-two columns are of the commit "let other ready tasks run before sending a batch", and the first of its parent.
+two columns are of the change in 1de124d, and the first two of its parent.
 
 | I/O a second, and µs of CPU for each | io_uring | of fio, range | io_uring, yielding | threads, yielding |
 |---|---|---|---|---|
@@ -29,7 +29,7 @@ to overlap, the round trip to the server shows in full.
 
 **Tried and removed: yielding before sending a batch.** It cut the mesh's CPU to a third, so we tried it on
 the disks' connections. At depth 6 it saved 6 to 23% of the CPU and lost 5 to 17% of the rate, both within or
-near the spread of the runs. At depth 1, which is where a log lives, it changed nothing.
+near the spread of the runs. At depth 1, which is where a log lives, the difference was within the spread.
 
 **First writes are dear.** A durable write into a hole of a sparse file must also store the file system's
 metadata: 15,000 a second over 24 disks instead of 26,000, with a median of 1.5 ms instead of 0.9. A redo log
