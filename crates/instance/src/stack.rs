@@ -42,6 +42,9 @@ impl Settings {
         if let Some(forwarding) = tuning.forwarding {
             settings.transaction.forwarding = forwarding;
         }
+        if let Some(gathering) = tuning.gathering {
+            settings.transaction.gathering = gathering;
+        }
         settings
     }
 }

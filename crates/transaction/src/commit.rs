@@ -54,6 +54,7 @@ impl Transaction {
         if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
             self.database.0.pages.confirm().await?;
         }
+        self.database.0.counters.checks.increment();
         self.attempt.unconfirmed = false;
         self.forget_conflicts();
         Ok(())
@@ -85,7 +86,7 @@ impl Transaction {
         let shared = &self.database.0;
         shared.pages.durable(logged_at).await.map_err(|_| Error::Unknown)?;
         shared.snapshots.may_answer(stamp).await;
-        shared.counters.note_commit();
+        shared.counters.commits.increment();
         if dropped_a_tree {
             shared.fresh.reclaim_soon();
         }

@@ -41,24 +41,29 @@ pub(crate) struct Shared {
     pub forwarder: Arc<Forwarder>,
     pub placement: Arc<Placement>,
     pub fresh: FreshTrees,
-    pub counters: Counters,
+    pub counters: Arc<Counters>,
     unique_keys: AtomicU64,
 }
 
 #[derive(Default)]
 pub(crate) struct Counters {
-    commits: AtomicU64,
-    conflicts: AtomicU64,
-    forwarded: AtomicU64,
+    pub commits: Counter,
+    pub checks: Counter,
+    pub conflicts: Counter,
+    forwarded: Counter,
 }
 
-impl Counters {
-    pub fn note_commit(&self) {
-        self.commits.fetch_add(1, Ordering::Relaxed);
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn increment(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
     }
 
-    pub fn note_conflict(&self) {
-        self.conflicts.fetch_add(1, Ordering::Relaxed);
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
     }
 }
 
@@ -67,12 +72,16 @@ impl Counters {
 pub struct Statistics {
     /// Transactions that wrote here, for this instance's clients or for another's.
     pub commits: u64,
+    /// Answers that were given without a commit of writes.
+    pub checks: u64,
     /// Runs that were thrown away.
     pub conflicts: u64,
     /// Transactions sent to the hub.
     pub forwarded: u64,
     pub hub: Option<Member>,
     pub busy_ranges: usize,
+    /// The part of the quiet transactions that goes to the hub too.
+    pub gathered_share: f64,
 }
 
 impl Database {
@@ -85,6 +94,7 @@ impl Database {
         settings: Settings,
     ) -> Self {
         let forwarder = Forwarder::start(runtime, membership, pages, settings.blocked_limit);
+        let counters = Arc::default();
         let database = Self(Arc::new(Shared {
             runtime: runtime.clone(),
             membership: membership.clone(),
@@ -94,10 +104,12 @@ impl Database {
             turns: Turns::new(runtime.clone(), settings.turn_limit),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
             queues: Queues::start(runtime, membership, &settings),
-            placement: Placement::start(runtime, membership, pages, &forwarder, &settings),
+            placement: Placement::start(
+                runtime, membership, forest, &counters, &forwarder, &settings,
+            ),
             forwarder,
             fresh: FreshTrees::default(),
-            counters: Counters::default(),
+            counters,
             unique_keys: AtomicU64::new(0),
             settings,
         }));
@@ -140,10 +152,15 @@ impl Database {
         self.0.placement.route(footprint)
     }
 
+    /// Like [`Self::route`], for a transaction whose quiet leaves have been fetched here already.
+    pub fn hub_of_busy_rows(&self, footprint: &Footprint) -> Option<Member> {
+        self.0.placement.hub_of_busy_rows(footprint)
+    }
+
     /// Has `hub` run `request`, and returns its handler's reply. `Conflict` means that the hub died
     /// and the request surely had no effect.
     pub async fn forward(&self, hub: Member, request: &[u8]) -> Result<Bytes> {
-        self.0.counters.forwarded.fetch_add(1, Ordering::Relaxed);
+        self.0.counters.forwarded.increment();
         self.0.forwarder.forward(hub, request).await
     }
 
@@ -162,11 +179,13 @@ impl Database {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let Counters { commits, conflicts, forwarded } = &self.0.counters;
+        let Counters { commits, checks, conflicts, forwarded } = &*self.0.counters;
         Statistics {
-            commits: commits.load(Ordering::Relaxed),
-            conflicts: conflicts.load(Ordering::Relaxed),
-            forwarded: forwarded.load(Ordering::Relaxed),
+            commits: commits.get(),
+            checks: checks.get(),
+            conflicts: conflicts.get(),
+            forwarded: forwarded.get(),
+            gathered_share: self.0.placement.gathered_share(),
             hub: self.0.placement.hub(),
             busy_ranges: self.0.placement.busy_range_count(),
         }

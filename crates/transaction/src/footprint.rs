@@ -54,6 +54,10 @@ impl Footprint {
         self.touches.push(Touch { tree, key: end_of_prefix(prefix), side: Side::Below, intent });
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.touches.is_empty()
+    }
+
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want<'_>> {
         self.touches
             .iter()

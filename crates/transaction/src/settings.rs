@@ -24,6 +24,8 @@ pub struct Settings {
     pub deadlock_wait: Duration,
     /// Whether transactions on busy rows are sent to the hub, rather than their pages fetched.
     pub forwarding: bool,
+    /// Whether the others are sent there too, while the hub has room for all their pages.
+    pub gathering: bool,
     /// How often traffic is reported to the hub, and the busy ranges announced.
     pub placement_interval: Duration,
     /// A leaf that several instances touch this often, and that is written, is busy.
@@ -45,7 +47,8 @@ impl Default for Settings {
             queue_lease: Duration::from_secs(10),
             deadlock_wait: Duration::from_secs(1),
             forwarding: true,
-            placement_interval: Duration::from_millis(400),
+            gathering: true,
+            placement_interval: Duration::from_millis(250),
             busy_touches_per_second: 25,
             reclaim_interval: Duration::from_secs(10),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use conclave_pages::{Age, Claim, Mode};
 use conclave_runtime::Instant;
 use conclave_tree::{Side, TreeId, Want};
-use conclave_types::{HashMap, NodeId};
+use conclave_types::{HashMap, Member, NodeId};
 use smallvec::SmallVec;
 
 use crate::long_value::{self, Header};
@@ -53,6 +53,7 @@ pub(crate) struct Attempt {
     pub snapshot: Option<Arc<Snapshot>>,
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
+    prefetched: bool,
     pub leaves_scanned: usize,
     /// The most pieces that each long value has been seen to have.
     pub piece_counts: HashMap<(TreeId, KeyBuffer), u32>,
@@ -89,9 +90,25 @@ impl Transaction {
         }
     }
 
+    /// Returns the instance that had better run this whole transaction, or else prefetches for it.
+    pub async fn route_or_prefetch(&mut self, footprint: &Footprint) -> Result<Option<Member>> {
+        if let Some(hub) = self.database.route(footprint) {
+            return Ok(Some(hub));
+        }
+        let placement = self.database.0.placement.clone();
+        let hub = tokio::select! {
+            biased;
+            fetched = self.prefetch(footprint) => return fetched.map(|()| None),
+            hub = placement.route_while_waiting(footprint) => hub,
+        };
+        self.attempt.prefetched = false;
+        self.claim.release();
+        Ok(Some(hub))
+    }
+
     /// Fetches the footprint's leaves in one wave, and keeps them until `confirm` or `commit`.
     pub async fn prefetch(&mut self, footprint: &Footprint) -> Result<()> {
-        if self.is_on_snapshot() {
+        if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {
             return Ok(());
         }
         let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
@@ -275,7 +292,7 @@ impl Transaction {
         let failed = std::mem::take(&mut self.attempt);
         let shared = &self.database.0;
         shared.memory.give_back(&mut self.memory);
-        shared.counters.note_conflict();
+        shared.counters.conflicts.increment();
         self.conflicts += 1;
         let long = failed.snapshot.is_some() || self.is_long(&failed);
         let wide = failed.reads.len() > WIDE_READS;

@@ -25,7 +25,7 @@ const MIN_DISK_SIZE: ByteSize = ByteSize(32 << 20);
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
-# A [tuning] table may set redo_target, checkpoint_interval_seconds and forwarding.
+# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding and gathering.
 
 ";
 
@@ -58,6 +58,8 @@ pub struct Tuning {
     pub checkpoint_interval_seconds: Option<u32>,
     /// Whether transactions on busy rows are sent to one instance, rather than their pages fetched.
     pub forwarding: Option<bool>,
+    /// Whether the other transactions are sent there too, while it has room for all their pages.
+    pub gathering: Option<bool>,
 }
 
 impl Tuning {

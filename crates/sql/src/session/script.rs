@@ -6,6 +6,7 @@
 
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::Footprint;
+use conclave_types::Member;
 
 use super::command::Block;
 use super::forward::Errand;
@@ -106,13 +107,20 @@ impl Script {
         if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
             let is_forwardable = self.foresee(footprint);
             if is_forwardable
-                && let Some(hub) = engine.database().route(footprint)
+                && let Some(hub) = self.route(engine, footprint).await?
                 && let Some(ended) = self.forward(engine, hub, footprint).await?
             {
                 return Ok(ended);
             }
         }
         self.run(engine, Some(origin), footprint).await
+    }
+
+    async fn route(&mut self, engine: &Engine, footprint: &Footprint) -> Flow<Option<Member>> {
+        if self.first > 0 {
+            return Ok(engine.database().hub_of_busy_rows(footprint));
+        }
+        Ok(self.work.transaction.route_or_prefetch(footprint).await?)
     }
 
     /// Notes the rows that the steps will touch, and says whether another instance could run them.

@@ -8,36 +8,49 @@
 //! The hub announces the key ranges of those that are busy. Ranges outlive splits; and each is
 //! judged afresh by its present leaf, so one that has grown large and quiet is let go.
 //!
+//! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
+//! leaves (`crowds`), and the hub having room for everything (`gathering`).
+//!
 //! The hub keeps its role for as long as it is a member. Instances that disagree for a moment about
 //! it, or about the ranges, only move some pages.
 
 mod busy;
+mod crowds;
+mod gathering;
 mod traffic;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{LogPosition, Pages};
+use conclave_pages::{LogPosition, Mode, PageId};
 use conclave_runtime::Runtime;
-use conclave_tree::{Latched, Want};
+use conclave_tree::{Forest, Latched, Want};
 use conclave_types::{Epoch, Member, NodeId, codec};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::busy::{BusyRanges, Census};
+use self::crowds::Crowds;
+use self::gathering::{Gathering, Load};
 use self::traffic::{LeafTraffic, Sampler};
+use crate::database::Counters;
 use crate::forward::Forwarder;
 use crate::snapshot::Stamp;
 use crate::{Footprint, Settings};
 
 /// A new member listens for this many intervals before it supposes that there is no hub.
-const INTERVALS_OF_LISTENING: u32 = 3;
+const INTERVALS_OF_LISTENING: u64 = 3;
+
+/// How long a transaction waits for its leaves before it asks again where it should run.
+const FIRST_SECOND_THOUGHT: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Report(Vec<LeafTraffic>),
-    Announcement { since: Epoch, durable: LogPosition, ranges: BusyRanges },
+    Report(Load, Vec<LeafTraffic>),
+    Announcement { since: Epoch, durable: LogPosition, ranges: BusyRanges, gathered_share: f64 },
 }
 
 /// Of two live members that both think they are the hub, the smaller of these is.
@@ -51,37 +64,51 @@ struct Hub {
 struct Routes {
     hub: Option<Hub>,
     ranges: BusyRanges,
+    /// The part of the quiet transactions that goes to the hub too.
+    gathered_share: f64,
+}
+
+/// What only the hub knows.
+#[derive(Default)]
+struct Judge {
+    census: Census,
+    loads: BTreeMap<Member, Load>,
+    gathering: Gathering,
 }
 
 pub(crate) struct Placement {
     runtime: Runtime,
     membership: Membership,
-    pages: Pages,
+    forest: Forest,
+    counters: Arc<Counters>,
     forwarder: Arc<Forwarder>,
     settings: Settings,
     sampler: Sampler,
     routes: RwLock<Routes>,
-    /// Used on the hub only.
-    census: Mutex<Census>,
+    crowds: Crowds,
+    judge: Mutex<Judge>,
 }
 
 impl Placement {
     pub fn start(
         runtime: &Runtime,
         membership: &Membership,
-        pages: &Pages,
+        forest: &Forest,
+        counters: &Arc<Counters>,
         forwarder: &Arc<Forwarder>,
         settings: &Settings,
     ) -> Arc<Self> {
         let placement = Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
-            pages: pages.clone(),
+            forest: forest.clone(),
+            counters: counters.clone(),
             forwarder: forwarder.clone(),
             settings: settings.clone(),
             sampler: Sampler::default(),
             routes: RwLock::default(),
-            census: Mutex::default(),
+            crowds: Crowds::new(),
+            judge: Mutex::default(),
         });
         let weak = Arc::downgrade(&placement);
         membership.mesh().serve(Channel::Placement, move |from, message| {
@@ -100,15 +127,57 @@ impl Placement {
         self.routes.read().hub.map(|hub| hub.member)
     }
 
+    pub fn gathered_share(&self) -> f64 {
+        self.routes.read().gathered_share
+    }
+
     pub fn busy_range_count(&self) -> usize {
         self.routes.read().ranges.len()
     }
 
-    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
+    /// The hub, if it is another instance and the footprint has a row that is known to be busy.
+    pub fn hub_of_busy_rows(&self, footprint: &Footprint) -> Option<Member> {
         let routes = self.routes.read();
-        let hub = routes.hub?.member;
-        let elsewhere = hub != self.membership.me();
-        (elsewhere && footprint.wants().any(|want| routes.ranges.contain(&want))).then_some(hub)
+        let is_busy = || footprint.wants().any(|want| routes.ranges.contain(&want));
+        self.other_hub(&routes).filter(|_| is_busy())
+    }
+
+    /// The hub, if it is another instance and had better run a whole transaction.
+    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
+        let (hub, share) = {
+            let routes = self.routes.read();
+            (self.other_hub(&routes).filter(|_| !footprint.is_empty())?, routes.gathered_share)
+        };
+        let chance = || self.runtime.random() as f64 / u64::MAX as f64;
+        let is_gathered = share >= 1.0 || (share > 0.0 && chance() < share);
+        let is_busy = || self.hub_of_busy_rows(footprint).is_some();
+        (is_gathered || is_busy() || self.crowds.any_at(self.pages_of(footprint))).then_some(hub)
+    }
+
+    /// Returns the hub once the footprint's leaves, which are being waited for, turn out to be busy.
+    pub async fn route_while_waiting(&self, footprint: &Footprint) -> Member {
+        let mut pause = FIRST_SECOND_THOUGHT;
+        let mut waiting = self.crowds.join(self.pages_of(footprint));
+        loop {
+            self.runtime.sleep(pause).await;
+            pause = (pause * 2).min(self.settings.placement_interval);
+            drop(waiting);
+            if let Some(hub) = self.route(footprint) {
+                self.runtime.probe("placement: a waiting transaction went to the hub");
+                return hub;
+            }
+            waiting = self.crowds.join(self.pages_of(footprint));
+        }
+    }
+
+    fn other_hub(&self, routes: &Routes) -> Option<Member> {
+        routes.hub.map(|hub| hub.member).filter(|&hub| hub != self.membership.me())
+    }
+
+    /// The leaves that the footprint will probably write.
+    fn pages_of(&self, footprint: &Footprint) -> impl Iterator<Item = PageId> {
+        let written = footprint.wants().filter(|want| want.mode == Mode::Exclusive);
+        written.filter_map(|want| self.forest.guess(want))
     }
 
     /// Takes note of a transaction's leaves, now and then.
@@ -120,18 +189,20 @@ impl Placement {
 
     fn receive(&self, from: Member, message: Message) {
         match message {
-            Message::Report(leaves) if self.hub() == Some(self.membership.me()) => {
-                self.census.lock().count(leaves);
+            Message::Report(load, leaves) if self.hub() == Some(self.membership.me()) => {
+                let mut judge = self.judge.lock();
+                judge.census.count(leaves);
+                judge.loads.insert(from, load);
             }
-            Message::Report(_) => {}
-            Message::Announcement { since, durable, ranges } => {
+            Message::Report(..) => {}
+            Message::Announcement { since, durable, ranges, gathered_share } => {
                 self.forwarder.note_log_position(from, durable);
                 let claimant = Hub { since, member: from };
                 let mut routes = self.routes.write();
                 let view = self.membership.view();
                 let prevails = |hub: Hub| hub.member == from || claimant < hub;
                 if view.contains(from) && routes.hub.is_none_or(prevails) {
-                    *routes = Routes { hub: Some(claimant), ranges };
+                    *routes = Routes { hub: Some(claimant), ranges, gathered_share };
                 }
             }
         }
@@ -147,49 +218,77 @@ impl Placement {
             if routes.hub.is_some_and(|hub| !view.contains(hub.member)) {
                 self.runtime.probe("placement: the hub died");
                 routes.hub = Some(successor(&view));
-                self.census.lock().inherit(routes.ranges.clone());
+                // All instances together rebuild the lost pages sooner than one would.
+                routes.gathered_share = 0.0;
+                let ranges = routes.ranges.clone();
+                drop(routes);
+                self.judge.lock().census.inherit(ranges);
             }
         }
     }
 
     async fn exchange(self: Arc<Self>) {
-        let interval = self.settings.placement_interval;
+        let mut total = self.total_load();
         for intervals in 1_u64.. {
-            self.runtime.sleep(interval).await;
+            self.runtime.sleep(self.settings.placement_interval).await;
             if self.membership.is_evicted() {
                 return;
             }
+            let earlier = std::mem::replace(&mut total, self.total_load());
+            let (load, leaves) = (total.since(earlier), self.sampler.take_report());
             let view = self.membership.view();
-            let leaves = self.sampler.take_report();
             let hub = {
                 let mut routes = self.routes.write();
-                let listened = intervals >= u64::from(INTERVALS_OF_LISTENING);
-                if routes.hub.is_none() && listened {
+                if routes.hub.is_none() && intervals >= INTERVALS_OF_LISTENING {
                     routes.hub = Some(successor(&view));
                 }
                 routes.hub
             };
             match hub {
                 Some(hub) if hub.member == self.membership.me() => {
-                    self.announce(hub, leaves, &view);
+                    self.announce(hub, load, leaves, &view);
                 }
-                Some(hub) if !leaves.is_empty() => {
-                    self.send(hub.member, &codec::encode(&Message::Report(leaves)));
-                }
-                _ => {}
+                Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(load, leaves))),
+                None => {}
             }
         }
     }
 
-    fn announce(&self, hub: Hub, own_leaves: Vec<LeafTraffic>, view: &View) {
-        let per_second = f64::from(self.settings.busy_touches_per_second);
-        let ranges = {
-            let mut census = self.census.lock();
-            census.count(own_leaves);
-            census.close_interval(per_second * self.settings.placement_interval.as_secs_f64())
+    fn total_load(&self) -> Load {
+        let pages = self.forest.pages().statistics();
+        Load {
+            commits: self.counters.commits.get(),
+            readers: self.counters.checks.get(),
+            transfers: pages.transfers_in,
+            pages_read: pages.pages_read,
+            pages_evicted: pages.evicted_pages,
+            pages_cached: pages.cached_pages,
+            cache_capacity: pages.cache_capacity,
+        }
+    }
+
+    fn announce(&self, hub: Hub, load: Load, leaves: Vec<LeafTraffic>, view: &View) {
+        let interval = self.settings.placement_interval;
+        let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
+        let announcement = {
+            let judge = &mut *self.judge.lock();
+            judge.census.count(leaves);
+            judge.loads.insert(hub.member, load);
+            judge.loads.retain(|&member, _| view.contains(member));
+            let loads: Vec<Load> = judge.loads.values().copied().collect();
+            let may_gather = self.settings.gathering && loads.len() == view.members.len();
+            let gathered_share = match may_gather {
+                true => judge.gathering.decide(load, &loads, interval),
+                false => self.routes.read().gathered_share,
+            };
+            Message::Announcement {
+                since: hub.since,
+                durable: self.forest.pages().durable_position(),
+                ranges: judge.census.close_interval(threshold),
+                gathered_share,
+            }
         };
-        let durable = self.pages.durable_position();
-        let message = codec::encode(&Message::Announcement { since: hub.since, durable, ranges });
+        let message = codec::encode(&announcement);
         view.members.iter().for_each(|&member| self.send(member, &message));
     }
 
