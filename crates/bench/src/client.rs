@@ -11,12 +11,12 @@ const SMALLEST_READ: usize = 1024;
 const LARGEST_READ: usize = 256 << 10;
 const LARGEST_MESSAGE: usize = 16 << 20;
 
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Failure {
+pub enum Failure {
     #[error("{message} (SQLSTATE {code})")]
     Server { code: String, message: String },
     /// The connection is of no more use.
@@ -55,7 +55,7 @@ impl Failure {
 }
 
 /// A statement whose parameters are all integers, and whose results come in binary.
-pub(crate) struct Statement {
+pub struct Statement {
     pub name: &'static str,
     pub sql: &'static str,
     pub parameters: &'static [Integer],
@@ -63,14 +63,14 @@ pub(crate) struct Statement {
 
 /// An SQL type, by its object id.
 #[derive(Clone, Copy)]
-pub(crate) enum Integer {
+pub enum Integer {
     Int = 23,
     Big = 20,
 }
 
 /// One row of a result.
 #[derive(Clone, Copy)]
-pub(crate) struct Row<'a>(&'a [u8]);
+pub struct Row<'a>(&'a [u8]);
 
 impl<'a> Row<'a> {
     /// The columns, up to the first that is null.
@@ -97,7 +97,7 @@ impl<'a> Row<'a> {
 }
 
 /// Messages are queued by the plain methods, and sent by the `async` ones.
-pub(crate) struct Connection {
+pub struct Connection {
     socket: Box<dyn Socket>,
     output: Vec<u8>,
     input: Vec<u8>,
@@ -231,13 +231,15 @@ impl Connection {
         }
     }
 
-    async fn flush(&mut self) -> io::Result<()> {
+    /// Sends what is queued.
+    pub async fn flush(&mut self) -> io::Result<()> {
         self.socket.write_all(&self.output).await?;
         self.output.clear();
         self.socket.flush().await
     }
 
-    async fn receive(&mut self) -> Result<(u8, &[u8]), Failure> {
+    /// The next message: its tag, and its body.
+    pub async fn receive(&mut self) -> Result<(u8, &[u8]), Failure> {
         loop {
             if let [tag, a, b, c, d, rest @ ..] = &self.input[self.consumed..] {
                 let length = (u32::from_be_bytes([*a, *b, *c, *d]) as usize).wrapping_sub(4);

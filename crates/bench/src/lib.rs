@@ -35,12 +35,11 @@ use anyhow::{Context, Result, bail, ensure};
 use conclave_runtime::Runtime;
 
 use chart::Chart;
-use client::{Connection, Failure};
+pub use client::{Connection, Failure};
 use desk::Journal;
 pub use options::{Case, Form, Options, Step};
 use report::{Report, grouped};
-use target::Dialer;
-pub use target::Target;
+pub use target::{Dialer, Target};
 use workload::Workload;
 
 /// How long to keep trying for a connection while no instance serves.

@@ -69,7 +69,11 @@ pub(crate) enum Read {
 }
 
 impl Connection {
-    pub async fn prepare_for(&mut self, form: Form, with_reads: bool) -> Result<(), Failure> {
+    pub(crate) async fn prepare_for(
+        &mut self,
+        form: Form,
+        with_reads: bool,
+    ) -> Result<(), Failure> {
         let writes: &[Statement] = match form {
             Form::Procedure => &[SETTLE],
             Form::Pipeline => &[RECORD, POST, ENTER_SELECTED],
@@ -82,7 +86,7 @@ impl Connection {
     }
 
     /// After a failure a transaction block may still be open.
-    pub async fn settle(&mut self, form: Form, transfer: &Transfer) -> Result<(), Failure> {
+    pub(crate) async fn settle(&mut self, form: Form, transfer: &Transfer) -> Result<(), Failure> {
         match form {
             Form::Procedure => {
                 self.execute(&SETTLE, &transfer.columns());
@@ -134,7 +138,7 @@ impl Connection {
     }
 
     /// Returns whether the answer could be right.
-    pub async fn read(&mut self, read: Read) -> Result<bool, Failure> {
+    pub(crate) async fn read(&mut self, read: Read) -> Result<bool, Failure> {
         let (mut rows, mut is_right) = (0, true);
         match read {
             Read::Balance(account) => self.execute(&BALANCE, &[account]),

@@ -62,7 +62,7 @@ impl Target {
 type Key = [u8; digest::SHA256_OUTPUT_LEN];
 
 /// Makes connections to a [`Target`].
-pub(crate) struct Dialer {
+pub struct Dialer {
     pub target: Target,
     tls: Option<TlsConnector>,
     /// The salt and rounds of the last login, and the password stretched with them. Stretching it

@@ -32,6 +32,7 @@ use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use conclave_instance::config::{Address, ByteSize, Config, Layout, Tuning};
@@ -93,6 +94,8 @@ pub struct Options {
     pub bugs: Vec<Bug>,
     /// Makes [`Testbed::kill_at`] work, at the price of a look at a file for each probe.
     pub traps: bool,
+    /// Makes [`Testbed::set_wall_clock`] work. It needs the Debian package `libfaketime`.
+    pub false_clocks: bool,
 }
 
 impl Default for Options {
@@ -109,6 +112,7 @@ impl Default for Options {
             cuttable: false,
             bugs: Vec::new(),
             traps: false,
+            false_clocks: false,
         }
     }
 }
@@ -122,6 +126,7 @@ pub struct Testbed {
     children: Mutex<BTreeMap<Process, Child>>,
     network: Option<Network>,
     root: TempDir,
+    keeps_logs: AtomicBool,
     _claim: TcpListener,
 }
 
@@ -161,7 +166,17 @@ impl Testbed {
         let deployment = directory.load().expect("a new directory can be read");
         let network = options.cuttable.then(|| reroute(root.path(), &deployment.config, &subnet));
         let (program, children) = (program.into(), Mutex::default());
-        Self { program, options, directory, deployment, children, network, root, _claim: claim }
+        Self {
+            program,
+            options,
+            directory,
+            deployment,
+            children,
+            network,
+            root,
+            keeps_logs: AtomicBool::new(false),
+            _claim: claim,
+        }
     }
 
     /// The cluster as seen from outside, where no link is ever cut.
@@ -200,6 +215,12 @@ impl Testbed {
         fs::read_to_string(self.log_path(process)).unwrap_or_default()
     }
 
+    /// Keeps the logs when the testbed is dropped, and says where they are.
+    pub fn keep_logs(&self) -> PathBuf {
+        self.keeps_logs.store(true, Ordering::Relaxed);
+        self.root.path().to_owned()
+    }
+
     fn log_path(&self, process: Process) -> PathBuf {
         self.root.path().join(format!("{process}.log"))
     }
@@ -217,6 +238,9 @@ impl Testbed {
         }
         if self.options.traps {
             command.env(conclave_runtime::TRAPS_VARIABLE, self.root.path());
+        }
+        if self.options.false_clocks {
+            self.preload_false_clock(process, &mut command);
         }
         command.arg("--exit-with-stdin").stdin(Stdio::piped()).stderr(log.expect("a log file"));
         self.children.lock().insert(process, command.spawn().expect("the program can be run"));
@@ -267,6 +291,41 @@ impl Testbed {
             self.kill(process);
         }
         self.launch(process);
+    }
+
+    /// Starts afresh from any state, even one in which processes have crashed or are cut off.
+    pub fn restart_everything(&self) {
+        for (process, mut child) in std::mem::take(&mut *self.children.lock()) {
+            drop((child.kill(), child.wait()));
+            self.network.iter().for_each(|network| network.set_alive(process, false));
+        }
+        self.network.iter().for_each(|_| self.heal());
+        [self.disks(), self.instances()].concat().into_iter().for_each(|it| self.launch(it));
+        self.await_all_serving();
+    }
+
+    /// Within a second, puts a process's wall clock so many seconds ahead of the true time. This
+    /// needs [`Options::false_clocks`].
+    pub fn set_wall_clock(&self, process: Process, offset_seconds: i64) {
+        let (path, draft) = (self.clock_path(process), self.root.path().join("clock.new"));
+        fs::write(&draft, format!("{offset_seconds:+}\n")).expect("a clock can be written");
+        fs::rename(draft, path).expect("a clock can be set");
+    }
+
+    fn clock_path(&self, process: Process) -> PathBuf {
+        self.root.path().join(format!("{process}.clock"))
+    }
+
+    /// The monotonic clock is left true: the kernel would not know of the lie, and oversleep.
+    fn preload_false_clock(&self, process: Process, command: &mut Command) {
+        let library =
+            format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+        assert!(Path::new(&library).exists(), "please install libfaketime");
+        if !self.clock_path(process).exists() {
+            self.set_wall_clock(process, 0);
+        }
+        command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", self.clock_path(process));
+        command.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     }
 
     pub fn pause(&self, process: Process) {
@@ -439,7 +498,7 @@ impl Drop for Testbed {
         let children = self.children.get_mut();
         children.values_mut().for_each(|child| drop(child.kill()));
         children.values_mut().for_each(|child| drop(child.wait()));
-        if std::thread::panicking() {
+        if std::thread::panicking() || *self.keeps_logs.get_mut() {
             let _ = fs::remove_dir_all(self.directory.path());
             self.root.disable_cleanup(true);
             eprintln!("the processes' logs are in {}", self.root.path().display());

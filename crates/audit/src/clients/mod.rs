@@ -1,0 +1,286 @@
+//! The clients, which work for as long as a run lasts and write down all that they see.
+//!
+//! Each keeps to one instance through thick and thin. A client that failed over would be absent
+//! just when a woken or cut-off instance had the chance to give it a wrong answer.
+
+mod books;
+mod files;
+mod lists;
+mod tables;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use conclave_bench::{Dialer, Failure, Target};
+use conclave_instance::Deployment;
+use conclave_runtime::Runtime;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use rand::random_range;
+
+pub use self::books::ACCOUNTS;
+use crate::record::{Exchange, Form, Moment, Outcome, Record, Work};
+use crate::session::{Request, Rows, Session};
+use crate::{Claim, alongside};
+
+const THREADS: usize = 4;
+
+/// Between two attempts at an instance that is not serving.
+const RETRY_PERIOD: Duration = Duration::from_millis(20);
+
+/// For setting up and reading back, on a cluster that may still be recovering.
+const CHORE_PATIENCE: Duration = Duration::from_secs(180);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// On each instance, for lists, and as many again for transfers.
+    pub clients: u32,
+    /// The average time that one of those leaves between two transactions.
+    pub thinking: Duration,
+    /// When a client gives up on an answer.
+    pub patience: Duration,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        // No fault lasts this long, so only a request that hangs outlasts it.
+        Self { clients: 8, thinking: Duration::from_millis(5), patience: Duration::from_secs(45) }
+    }
+}
+
+/// What all the clients of one run share.
+pub struct Crowd {
+    dialer: Arc<Dialer>,
+    /// Without it there is only SQL, and files are left alone.
+    deployment: Option<Deployment>,
+    load: Load,
+    origin: Instant,
+    record: Mutex<Record>,
+    is_stopping: AtomicBool,
+    next_client: AtomicU32,
+    /// Transfers acknowledged by each instance.
+    settled: Vec<AtomicU64>,
+    lists: lists::Shared,
+}
+
+impl Crowd {
+    /// Makes the tables, replacing those of an earlier run.
+    pub fn prepare(
+        target: Target,
+        deployment: Option<Deployment>,
+        load: Load,
+    ) -> Result<Arc<Self>> {
+        let instances = target.hosts.len() as u16;
+        let crowd = Arc::new(Self {
+            dialer: Arc::new(Dialer::new(target)?),
+            deployment,
+            load,
+            origin: Instant::now(),
+            record: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+            next_client: AtomicU32::new(1),
+            settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
+            lists: lists::Shared::default(),
+        });
+        crowd.as_client(1, tables::create)?;
+        Ok(crowd)
+    }
+
+    /// Has the clients work while `meanwhile` runs, and until their last requests have ended.
+    pub fn work<T>(self: &Arc<Self>, meanwhile: impl FnOnce() -> T) -> T {
+        let clients = |stop: &AtomicBool| {
+            let run = async |runtime: Runtime| {
+                let roles = self.roles(&runtime).into_iter().map(|role| runtime.spawn_owned(role));
+                let roles = Vec::from_iter(roles);
+                while !stop.load(Ordering::Relaxed) {
+                    runtime.sleep(RETRY_PERIOD).await;
+                }
+                self.is_stopping.store(true, Ordering::Relaxed);
+                join_all(roles).await;
+            };
+            Runtime::run(THREADS, run).expect("an executor");
+        };
+        alongside(clients, meanwhile)
+    }
+
+    /// Reads the whole database through the first and the last instance, and gives up the record.
+    pub fn finish(self: &Arc<Self>) -> Record {
+        let read = |instance| self.as_client(instance, tables::read_back);
+        match read(1).and_then(|first| Ok((read(self.instances())? == first, first))) {
+            Ok((agree, remains)) => {
+                if !agree {
+                    self.object(Claim::Fresh, "two instances differ about the final state");
+                }
+                self.record.lock().remains = Some(remains);
+            }
+            Err(error) => self.object(Claim::Durable, format!("cannot read the data: {error:#}")),
+        }
+        std::mem::take(&mut self.record.lock())
+    }
+
+    /// Runs `sql` once, and leaves it out of the record.
+    pub fn attempt(self: &Arc<Self>, instance: u16, sql: &str) -> (Outcome, Vec<Rows>) {
+        let request = Request::script(sql);
+        self.as_client(instance, async |client| client.attempt(&request, CHORE_PATIENCE).await)
+    }
+
+    pub fn now(&self) -> Moment {
+        self.origin.elapsed()
+    }
+
+    pub fn settled_by(&self, instance: u16) -> u64 {
+        self.settled[usize::from(instance - 1)].load(Ordering::Relaxed)
+    }
+
+    pub fn object(&self, claim: Claim, evidence: impl std::fmt::Display) {
+        self.record.lock().findings.note(claim, evidence);
+    }
+
+    fn instances(&self) -> u16 {
+        self.settled.len() as u16
+    }
+
+    fn is_working(&self) -> bool {
+        !self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn client(self: &Arc<Self>, runtime: &Runtime, instance: u16) -> Client {
+        let id = self.next_client.fetch_add(1, Ordering::Relaxed);
+        Client { crowd: self.clone(), runtime: runtime.clone(), id, instance, session: None }
+    }
+
+    fn as_client<T>(
+        self: &Arc<Self>,
+        instance: u16,
+        work: impl AsyncFnOnce(&mut Client) -> T,
+    ) -> T {
+        let run = async |runtime| work(&mut self.client(&runtime, instance)).await;
+        Runtime::run(1, run).expect("an executor")
+    }
+
+    fn roles(self: &Arc<Self>, runtime: &Runtime) -> Vec<BoxFuture<'static, ()>> {
+        let mut roles = Vec::new();
+        for home in 1..=self.instances() {
+            let client = || self.client(runtime, home);
+            for index in 0..self.load.clients {
+                let is_busy = index % 2 == 0;
+                roles.push(lists::transact(client(), is_busy).boxed());
+                roles.push(books::settle(client(), is_busy).boxed());
+            }
+            for away in 1..=self.instances() {
+                roles.push(lists::watch(client(), self.client(runtime, away)).boxed());
+            }
+            roles.push(lists::shift_schema(client()).boxed());
+            roles.push(books::report(client()).boxed());
+            roles.push(tables::change_own_row(client()).boxed());
+        }
+        let deployment = self.deployment.clone();
+        roles.extend(deployment.map(|it| files::churn(self.clone(), runtime.clone(), it).boxed()));
+        roles
+    }
+}
+
+pub struct Client {
+    crowd: Arc<Crowd>,
+    runtime: Runtime,
+    id: u32,
+    instance: u16,
+    session: Option<Session>,
+}
+
+impl Client {
+    /// Sends `request`, and records it as what `describe` makes of its results.
+    async fn ask(&mut self, request: &Request, describe: impl FnOnce(&[Rows]) -> Work) -> Outcome {
+        let sent = self.crowd.now();
+        let (outcome, work) = match self.log_in().await {
+            Ok(()) => {
+                let (outcome, results) = self.attempt(request, self.crowd.load.patience).await;
+                (outcome, describe(&results))
+            }
+            Err(outcome) => (outcome, Work::Login),
+        };
+        let (answered, form) = (self.crowd.now(), request.form);
+        // A dead instance has nothing to say, fifty times a second.
+        if !matches!((&work, &outcome), (Work::Login, Outcome::Abandoned)) {
+            let (client, instance, outcome) = (self.id, self.instance, outcome.clone());
+            let exchange = Exchange { client, instance, form, sent, answered, outcome, work };
+            self.crowd.record.lock().exchanges.push(exchange);
+        }
+        if outcome.is_inconclusive() {
+            self.runtime.sleep(RETRY_PERIOD).await;
+        }
+        outcome
+    }
+
+    /// For a request that can safely be repeated, and must succeed.
+    async fn chore(&mut self, sql: String) -> Result<Vec<Rows>> {
+        let (request, deadline) = (Request::script(sql), self.crowd.now() + CHORE_PATIENCE);
+        loop {
+            match self.attempt(&request, CHORE_PATIENCE).await {
+                (Outcome::Committed, results) => return Ok(results),
+                (outcome, _) if outcome.is_inconclusive() && self.crowd.now() < deadline => {
+                    self.runtime.sleep(RETRY_PERIOD).await;
+                }
+                (outcome, _) => bail!("instance {} answered {outcome:?}", self.instance),
+            }
+        }
+    }
+
+    async fn attempt(&mut self, request: &Request, patience: Duration) -> (Outcome, Vec<Rows>) {
+        if let Err(outcome) = self.log_in().await {
+            return (outcome, Vec::new());
+        }
+        let session = self.session.as_mut().expect("it has logged in");
+        let answer = session.ask(&self.runtime, request, patience).await;
+        self.session.take_if(|session| !session.is_usable());
+        answer
+    }
+
+    async fn log_in(&mut self) -> Result<(), Outcome> {
+        if self.session.is_none() {
+            let opening = Session::open(&self.runtime, &self.crowd.dialer, self.instance);
+            match self.runtime.timeout(self.crowd.load.patience, opening).await {
+                Ok(Ok(session)) => self.session = Some(session),
+                Ok(Err(Failure::Server { code, message })) => {
+                    return Err(Outcome::Refused { code, message });
+                }
+                Ok(Err(Failure::Lost(_))) => return Err(Outcome::Abandoned),
+                Err(_) => return Err(Outcome::Unanswered),
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for `average` or so, and says whether the run still goes on.
+    async fn rest(&mut self, average: Duration) -> bool {
+        let mut left = random_range(Duration::ZERO..=2 * average);
+        while !left.is_zero() && self.crowd.is_working() {
+            let nap = left.min(Duration::from_millis(200));
+            self.runtime.sleep(nap).await;
+            left -= nap;
+        }
+        self.crowd.is_working()
+    }
+}
+
+fn any_of<T: Copy>(choices: &[T]) -> T {
+    choices[random_range(0..choices.len())]
+}
+
+fn any_form() -> Form {
+    any_of(&[Form::Routine, Form::Pipeline, Form::Message, Form::Interactive])
+}
+
+/// A row of so many integers.
+fn numbers<const COUNT: usize>(row: &[String]) -> Option<[i64; COUNT]> {
+    let numbers: Option<Vec<i64>> = row.iter().map(|column| column.parse().ok()).collect();
+    numbers?.try_into().ok()
+}
+
+/// A result of one such row.
+fn only_row<const COUNT: usize>(rows: &Rows) -> Option<[i64; COUNT]> {
+    if let [row] = &rows[..] { numbers(row) } else { None }
+}

@@ -1,0 +1,96 @@
+//! Making the tables before a run, and reading them back after it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use super::lists::{QUIET_LISTS, first_watched, items_of, table_of};
+use super::{ACCOUNTS, Client, numbers};
+use crate::record::{Account, Entry, List, OPENING_BALANCE, Remains, Shape, Transfer, Work};
+use crate::session::{Request, Rows};
+
+const ROWS_PER_INSERT: usize = 2000;
+
+pub async fn create(client: &mut Client) -> Result<()> {
+    client.chore(include_str!("schema.sql").into()).await.context("cannot make the tables")?;
+    let (narrow, wide) = ("x".repeat(150), "x".repeat(1100));
+    let accounts = (0..ACCOUNTS).map(|id| format!("({id}, '{narrow}', {OPENING_BALANCE}, 0)"));
+    insert(client, "audit_accounts", accounts.collect()).await?;
+    let mut texts: Vec<_> =
+        (0..QUIET_LISTS).map(|list| format!("({list}, '', '{narrow}')")).collect();
+    let instances = client.crowd.instances();
+    for home in 1..=instances {
+        // Wide rows below each range of watched lists keep it on pages of its own.
+        let firsts = (1..=instances).map(|away| first_watched(home, away));
+        texts.extend(
+            firsts.flat_map(|first| first - 5..first).map(|list| format!("({list}, '', '{wide}')")),
+        );
+        let table = format!("audit_own_{home}");
+        let sql = format!(
+            "DROP TABLE IF EXISTS {table}; CREATE TABLE {table} (id int PRIMARY KEY, changes bigint); \
+             INSERT INTO {table} VALUES (1, 0)"
+        );
+        client.chore(sql).await?;
+    }
+    insert(client, "audit_texts", texts).await
+}
+
+async fn insert(client: &mut Client, table: &str, rows: Vec<String>) -> Result<()> {
+    for rows in rows.chunks(ROWS_PER_INSERT) {
+        let sql = format!("INSERT INTO {table} VALUES {} ON CONFLICT DO NOTHING", rows.join(", "));
+        client.chore(sql).await.with_context(|| format!("cannot fill {table}"))?;
+    }
+    Ok(())
+}
+
+/// Work that needs nothing of any other instance, and so should not notice when one fails.
+pub async fn change_own_row(mut client: Client) {
+    let sql =
+        format!("UPDATE audit_own_{} SET changes = changes + 1 WHERE id = 1", client.instance);
+    let request = Request::script(sql);
+    while client.rest(Duration::from_millis(10)).await {
+        client.ask(&request, |_| Work::OwnRow).await;
+    }
+}
+
+pub async fn read_back(client: &mut Client) -> Result<Remains> {
+    let mut remains = Remains::default();
+    for shape in [Shape::Text, Shape::Wide, Shape::Ranged, Shape::Indexed] {
+        let columns =
+            if matches!(shape, Shape::Text | Shape::Wide) { "items" } else { "place, item" };
+        let mut lists: BTreeMap<i64, Rows> = BTreeMap::new();
+        for mut row in select(client, &format!("list, {columns} FROM {}", table_of(shape))).await? {
+            lists.entry(row.remove(0).parse()?).or_default().push(row);
+        }
+        for (list, mut rows) in lists {
+            rows.sort_by_key(|row| numbers::<2>(row));
+            match items_of(shape, &rows) {
+                Ok(items) if items.is_empty() => {}
+                Ok(items) => drop(remains.lists.insert(List(shape, list), items)),
+                Err(claim) => client.crowd.object(claim, format!("list {list} ended as {rows:?}")),
+            }
+        }
+    }
+    for row in select(client, "id, balance, entries FROM audit_accounts").await? {
+        let [id, balance, entry_count] = numbers(&row).context("an account is garbled")?;
+        remains.accounts.insert(id, Account { balance, entry_count, entries: Vec::new() });
+    }
+    for row in select(client, "* FROM audit_transfers ORDER BY bank, reference").await? {
+        let [bank, reference, payer, payee, amount] =
+            numbers(&row).context("a transfer is garbled")?;
+        remains.transfers.push(Transfer { key: (bank, reference), payer, payee, amount });
+    }
+    for row in select(client, "* FROM audit_entries ORDER BY account, number").await? {
+        let [account, number, bank, reference, amount, balance] =
+            numbers(&row).context("an entry is garbled")?;
+        let entry = Entry { number, key: (bank, reference), amount, balance };
+        remains.accounts.entry(account).or_default().entries.push(entry);
+    }
+    Ok(remains)
+}
+
+async fn select(client: &mut Client, what: &str) -> Result<Rows> {
+    let results = client.chore(format!("SELECT {what}")).await;
+    results.with_context(|| format!("SELECT {what}"))?.pop().context("a query gave no result")
+}

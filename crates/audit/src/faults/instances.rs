@@ -1,0 +1,163 @@
+//! Instances that die, pause, or are cut off.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use conclave_testbed::Process;
+use rand::random_range;
+
+use crate::stage::{Stage, processes};
+
+/// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
+pub const LINGER: Duration = Duration::from_millis(1500);
+
+pub fn sleep_up_to(milliseconds: u64) {
+    sleep(Duration::from_millis(random_range(0..milliseconds)));
+}
+
+fn outlast(stage: &mut Stage, victims: &[u16]) {
+    if victims.len() < stage.instances().count() {
+        stage.await_eviction();
+    } else {
+        sleep(LINGER);
+    }
+    sleep(LINGER);
+    stage.repair();
+}
+
+fn relaunch(stage: &mut Stage, victims: &[u16]) {
+    outlast(stage, victims);
+    processes(victims).into_iter().for_each(|victim| stage.cluster.launch(victim));
+}
+
+fn heal(stage: &mut Stage, victims: &[u16]) {
+    outlast(stage, victims);
+    stage.cluster.heal();
+}
+
+pub fn kill(stage: &mut Stage, victims: &[u16]) {
+    stage.strike(victims, Some(2));
+    stage.cluster.kill_all(&processes(victims));
+    relaunch(stage, victims);
+}
+
+pub fn kill_everything(stage: &mut Stage, times: usize) {
+    let cluster = stage.cluster;
+    let everything = [cluster.disks(), cluster.instances()].concat();
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    for _ in 0..times {
+        cluster.kill_all(&everything);
+        stage.repair();
+        everything.iter().for_each(|&process| cluster.launch(process));
+        sleep_up_to(1200);
+    }
+}
+
+pub fn restart_at_once(stage: &mut Stage, victim: u16) {
+    stage.strike(&[victim], Some(2));
+    stage.cluster.restart(Process::Instance(victim));
+    stage.repair();
+}
+
+pub fn stop_cleanly(stage: &mut Stage, victim: u16) {
+    stage.strike(&[victim], Some(2));
+    let status = stage.cluster.terminate(Process::Instance(victim));
+    assert!(status.success(), "instance {victim} did not stop cleanly: {status}");
+    relaunch(stage, &[victim]);
+}
+
+pub fn pause(stage: &mut Stage, victims: &[u16]) {
+    stage.strike(victims, Some(4));
+    processes(victims).into_iter().for_each(|victim| stage.cluster.pause(victim));
+    outlast(stage, victims);
+    processes(victims).into_iter().for_each(|victim| stage.cluster.resume(victim));
+}
+
+/// The victim wakes just before its eviction, or in the middle of it.
+pub fn pause_briefly(stage: &mut Stage) {
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    for _ in 0..4 {
+        let victim = Process::Instance(stage.any_but(&[]));
+        stage.cluster.pause(victim);
+        sleep(Duration::from_millis(random_range(1850..2200)));
+        stage.repair();
+        stage.cluster.resume(victim);
+        sleep_up_to(1000);
+    }
+}
+
+pub fn kill_during_recovery(stage: &mut Stage, first: u16) {
+    let second = stage.any_but(&[first]);
+    let victims = [first, second, stage.any_but(&[first, second])];
+    stage.strike(&victims, None);
+    for victim in processes(&victims) {
+        stage.cluster.kill(victim);
+        sleep_up_to(150);
+    }
+    relaunch(stage, &victims);
+}
+
+pub fn kill_while_sealing(stage: &mut Stage, control: u16, hub: u16) {
+    let first = if hub == control { stage.any_but(&[control]) } else { hub };
+    stage.strike(&[first, control], None);
+    let kill_control = stage.cluster.kill_at(Process::Instance(control), "redo: sealing begins");
+    stage.cluster.kill(Process::Instance(first));
+    kill_control();
+    relaunch(stage, &[first, control]);
+}
+
+pub fn isolate(stage: &mut Stage, victim: u16) {
+    stage.strike(&[victim], Some(4));
+    stage.cluster.isolate(Process::Instance(victim));
+    heal(stage, &[victim]);
+}
+
+/// The larger side must win, and of equal sides the one with instance 1.
+pub fn split(stage: &mut Stage) {
+    let mut side = vec![1];
+    while side.len() < stage.instances().count() / 2 && rand::random_bool(0.7) {
+        side.push(stage.any_but(&side));
+    }
+    let rest = Vec::from_iter(stage.instances().filter(|id| !side.contains(id)));
+    let losers = if side.len() < rest.len() { &side } else { &rest };
+    stage.strike(losers, Some(4));
+    stage.cluster.partition(&processes(&side), &processes(&rest));
+    heal(stage, losers);
+}
+
+/// The many are left with one vote disk, and the one with all the other disks.
+pub fn split_with_disks(stage: &mut Stage, winner: u16) {
+    let losers = Vec::from_iter(stage.instances().filter(|&id| id != winner));
+    let their_disk = Process::Disk(stage.any_disk(true));
+    let losing = [processes(&losers), vec![their_disk]].concat();
+    let mut winning = [vec![Process::Instance(winner)], stage.cluster.disks()].concat();
+    winning.retain(|&process| process != their_disk);
+    stage.strike(&losers, Some(4));
+    stage.cluster.partition(&winning, &losing);
+    heal(stage, &losers);
+}
+
+/// Either end could go. The groups that remain are equal, so the lower number stays.
+pub fn cut_one_way(stage: &mut Stage, one: u16) {
+    let other = stage.any_but(&[one]);
+    let (from, to) = if rand::random() { (one, other) } else { (other, one) };
+    stage.strike(&[from.max(to)], Some(4));
+    stage.cluster.cut_one_way(Process::Instance(from), Process::Instance(to));
+    heal(stage, &[from.max(to)]);
+}
+
+pub fn cut_one_direction(stage: &mut Stage, victim: u16, is_outward: bool) {
+    let (cluster, process) = (stage.cluster, Process::Instance(victim));
+    stage.strike(&[victim], Some(4));
+    for other in [cluster.instances(), cluster.disks()].concat() {
+        let (from, to) = if is_outward { (process, other) } else { (other, process) };
+        cluster.cut_one_way(from, to);
+    }
+    heal(stage, &[victim]);
+}
+
+pub fn cut_from_vote_disks(stage: &mut Stage, victim: u16) {
+    stage.strike(&[victim], Some(10));
+    stage.cluster.partition(&[Process::Instance(victim)], &stage.cluster.vote_disks());
+    heal(stage, &[victim]);
+}

@@ -1,0 +1,134 @@
+//! Everything that the audit does to a cluster. Each fault is repaired before the next.
+
+mod disks;
+mod instances;
+mod limits;
+
+use clap::ValueEnum;
+
+use self::disks::Return;
+use crate::stage::Stage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    KillOne,
+    KillControl,
+    KillHub,
+    /// All instances but one
+    KillSeveral,
+    KillAllInstances,
+    /// Every instance and every disk server
+    KillEverything,
+    /// A new incarnation arrives before the old one has been missed
+    RestartAtOnce,
+    /// The hub is asked to stop
+    StopCleanly,
+    PauseOne,
+    PauseControl,
+    PauseHub,
+    PauseSeveral,
+    PauseAllInstances,
+    /// Pauses of about the time that it takes to be evicted
+    PauseBriefly,
+    /// The hub dies, and others at random moments of its recovery
+    KillDuringRecovery,
+    /// The hub dies, and the control node while it seals the hub's log
+    KillWhileSealing,
+    /// The hub dies, and a disk during its recovery
+    KillDiskDuringRecovery,
+    /// Everything dies, and dies again while it starts
+    KillDuringColdStart,
+    /// An instance is cut off from everything but its clients
+    IsolateOne,
+    IsolateHub,
+    /// Two sides, which both reach the disks
+    Split,
+    /// Two sides that reach different disks: the smaller has the vote majority
+    SplitWithDisks,
+    /// One instance's messages to another are lost
+    CutOneWay,
+    /// The hub sends, but hears nothing
+    Deafen,
+    /// The hub hears, but nothing that it sends arrives
+    Mute,
+    /// An instance reaches its peers, but no vote disk
+    CutFromVoteDisks,
+    KillDisk,
+    KillVoteDisk,
+    PauseDisk,
+    PauseVoteDisk,
+    /// A majority of the vote disks is paused for longer than a request may be blocked
+    PauseVoteMajority,
+    /// Both copies of some data are paused for as long
+    PauseMirrors,
+    KillAllDisks,
+    BlankDisk,
+    OldDisk,
+    /// A vote disk is rolled back while everything is down
+    OldDiskAtColdStart,
+    BlankDiskAtColdStart,
+    /// Blocks of one disk are overwritten, and then everything is read afresh
+    CorruptBlocks,
+    /// The disk group fills up, and the hub dies then
+    FullDisks,
+    /// The hub's log fills up, and it dies then
+    FullLog,
+    /// Wall clocks jump by days, either way, and the hub dies then
+    ClockJumps,
+}
+
+impl Fault {
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().to_owned()
+    }
+
+    pub(crate) fn inflict(self, stage: &mut Stage) {
+        let all = Vec::from_iter(stage.instances());
+        let (one, control, hub) = (stage.ordinary(), stage.control(), stage.hub());
+        let several = Vec::from_iter(stage.instances().filter(|&id| id != one));
+        let (plain_disk, vote_disk) = (stage.any_disk(false), stage.any_disk(true));
+        match self {
+            Self::KillOne => instances::kill(stage, &[one]),
+            Self::KillControl => instances::kill(stage, &[control]),
+            Self::KillHub => instances::kill(stage, &[hub]),
+            Self::KillSeveral => instances::kill(stage, &several),
+            Self::KillAllInstances => instances::kill(stage, &all),
+            Self::KillEverything => instances::kill_everything(stage, 1),
+            Self::RestartAtOnce => instances::restart_at_once(stage, hub),
+            Self::StopCleanly => instances::stop_cleanly(stage, hub),
+            Self::PauseOne => instances::pause(stage, &[one]),
+            Self::PauseControl => instances::pause(stage, &[control]),
+            Self::PauseHub => instances::pause(stage, &[hub]),
+            Self::PauseSeveral => instances::pause(stage, &several),
+            Self::PauseAllInstances => instances::pause(stage, &all),
+            Self::PauseBriefly => instances::pause_briefly(stage),
+            Self::KillDuringRecovery => instances::kill_during_recovery(stage, hub),
+            Self::KillWhileSealing => instances::kill_while_sealing(stage, control, hub),
+            Self::KillDiskDuringRecovery => disks::kill_during_recovery(stage, hub, vote_disk),
+            Self::KillDuringColdStart => instances::kill_everything(stage, 4),
+            Self::IsolateOne => instances::isolate(stage, one),
+            Self::IsolateHub => instances::isolate(stage, hub),
+            Self::Split => instances::split(stage),
+            Self::SplitWithDisks => instances::split_with_disks(stage, one),
+            Self::CutOneWay => instances::cut_one_way(stage, hub),
+            Self::Deafen => instances::cut_one_direction(stage, hub, false),
+            Self::Mute => instances::cut_one_direction(stage, hub, true),
+            Self::CutFromVoteDisks => instances::cut_from_vote_disks(stage, one),
+            Self::KillDisk => disks::kill(stage, plain_disk, Return::Intact),
+            Self::KillVoteDisk => disks::kill(stage, vote_disk, Return::Intact),
+            Self::PauseDisk => disks::pause(stage, plain_disk),
+            Self::PauseVoteDisk => disks::pause(stage, vote_disk),
+            Self::PauseVoteMajority => disks::pause_vote_majority(stage),
+            Self::PauseMirrors => disks::pause_mirrors(stage),
+            Self::KillAllDisks => disks::kill_all(stage),
+            Self::BlankDisk => disks::kill(stage, vote_disk, Return::Blank),
+            Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
+            Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),
+            Self::BlankDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Blank),
+            Self::CorruptBlocks => disks::corrupt(stage, vote_disk),
+            Self::FullDisks => limits::fill_disks(stage, hub),
+            Self::FullLog => limits::fill_log(stage, hub),
+            Self::ClockJumps => limits::jump_clocks(stage, hub),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Checks a record against the claims. Nothing here touches a cluster or a clock.
+
+mod books;
+#[cfg(test)]
+mod fixture;
+mod lists;
+mod order;
+mod service;
+pub mod stalls;
+
+use crate::Findings;
+use crate::record::Record;
+
+/// Who made the faults.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Faults {
+    /// The audit did, and none of them excuses a request that gets no answer.
+    Known,
+    /// Someone else did. A machine that loses power leaves its clients waiting for ever.
+    Outside,
+}
+
+pub fn judge(record: &Record, faults: Faults) -> Findings {
+    let mut findings = record.findings.clone();
+    lists::check(record, &mut findings);
+    books::check(record, &mut findings);
+    service::check(record, faults, &mut findings);
+    service::check_amount_of_work(record, &mut findings);
+    findings
+}

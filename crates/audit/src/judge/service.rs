@@ -1,0 +1,145 @@
+//! Who answered, with what, and whether there was enough of it.
+
+use std::collections::BTreeMap;
+
+use conclave_instance::admin::Error;
+
+use super::Faults;
+use crate::record::{
+    CHECK_VIOLATED, DUPLICATE_KEY, Exchange, Filing, Form, Outcome, Record, Step, Work,
+};
+use crate::{Claim, Findings};
+
+/// Commits of each kind in each form. A healthy run on two cores has many times as many.
+const COMMITS_MIN: usize = 100;
+const REPORTS_MIN: usize = 3;
+
+pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
+    for exchange in &record.exchanges {
+        let is_earned = match (&exchange.outcome, &exchange.work) {
+            (Outcome::Unanswered, _) => faults == Faults::Outside,
+            (outcome, Work::Transfer(_))
+                if matches!(outcome.code(), Some(DUPLICATE_KEY | CHECK_VIOLATED)) =>
+            {
+                true
+            }
+            (outcome, _) => exchange.is_committed() || outcome.is_inconclusive(),
+        };
+        if !is_earned {
+            findings.note(Claim::Answered, exchange);
+        }
+    }
+    for episode in &record.episodes {
+        let Some(evicted) = episode.evicted else { continue };
+        let is_shut_out = |it: &&Exchange| {
+            episode.victims.contains(&it.instance)
+                && evicted < it.sent
+                && it.answered < episode.repaired
+        };
+        for exchange in record.exchanges.iter().filter(is_shut_out).filter(|it| was_served(it)) {
+            findings.note(Claim::OneSide, format!("during {}: {exchange}", episode.name));
+        }
+    }
+    for Filing { name, before, wanted, outcome, found } in &record.filings {
+        let is_right = match outcome {
+            Ok(()) => found == wanted,
+            Err(Error::Failed(_)) => found == before,
+            Err(Error::Unknown(_)) => found == wanted || found == before,
+        };
+        if !is_right {
+            findings.note(
+                Claim::Files,
+                format!("{name}: {before:?} to {wanted:?} gave {outcome:?}, and left {found:?}"),
+            );
+        }
+    }
+}
+
+/// Whether anything that depends on the data came back.
+fn was_served(exchange: &Exchange) -> bool {
+    let has_read = |steps: &[Step]| steps.iter().any(|step| matches!(step, Step::Read(..)));
+    !exchange.outcome.is_inconclusive()
+        || matches!(&exchange.work, Work::Lists(steps) if has_read(steps))
+}
+
+pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
+    let mut counts: BTreeMap<(&str, Option<Form>), usize> = BTreeMap::new();
+    for exchange in record.exchanges.iter().filter(|exchange| exchange.is_committed()) {
+        let kind = match exchange.work {
+            Work::Lists(_) => ("transactions on lists", Some(exchange.form)),
+            Work::Transfer(_) => ("transfers", Some(exchange.form)),
+            Work::Report(_) => ("reports", None),
+            Work::OwnRow | Work::Login => continue,
+        };
+        *counts.entry(kind).or_default() += 1;
+    }
+    let forms = [Form::Routine, Form::Pipeline, Form::Message, Form::Interactive].map(Some);
+    let kinds =
+        forms.into_iter().flat_map(|form| [("transactions on lists", form), ("transfers", form)]);
+    for (kind, least) in
+        kinds.map(|kind| (kind, COMMITS_MIN)).chain([(("reports", None), REPORTS_MIN)])
+    {
+        let count = counts.get(&kind).copied().unwrap_or(0);
+        if count < least {
+            findings.note(Claim::Exercised, format!("only {count} of {kind:?} committed"));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::judge::fixture::{exchange, refused, seconds};
+    use crate::record::Episode;
+
+    fn broken(record: &Record, faults: Faults) -> Vec<Claim> {
+        let mut findings = Findings::default();
+        check(record, faults, &mut findings);
+        findings.broken()
+    }
+
+    fn of_one(sent: u64, outcome: Outcome) -> Record {
+        let (evicted, repaired) = (Some(seconds(10)), seconds(20));
+        let episodes = vec![Episode { victims: vec![1], evicted, repaired, ..Episode::default() }];
+        Record {
+            exchanges: vec![exchange(sent, sent + 2, outcome, Work::OwnRow)],
+            episodes,
+            ..Record::default()
+        }
+    }
+
+    #[test]
+    fn the_losing_side_may_only_refuse() {
+        assert_eq!(broken(&of_one(9, Outcome::Committed), Faults::Known), []);
+        assert_eq!(broken(&of_one(11, refused("57P03")), Faults::Known), []);
+        assert_eq!(broken(&of_one(11, Outcome::Committed), Faults::Known), [Claim::OneSide]);
+    }
+
+    #[test]
+    fn requests_that_hang_or_fail_strangely() {
+        assert_eq!(broken(&of_one(0, Outcome::Unanswered), Faults::Known), [Claim::Answered]);
+        assert_eq!(broken(&of_one(0, Outcome::Unanswered), Faults::Outside), []);
+        assert_eq!(broken(&of_one(0, refused("XX001")), Faults::Outside), [Claim::Answered]);
+    }
+
+    #[test]
+    fn a_file_is_as_it_was_or_as_was_asked() {
+        let judged = |outcome, found| {
+            let filing =
+                Filing { name: "a".into(), before: Some(1), wanted: Some(3), outcome, found };
+            broken(&Record { filings: vec![filing], ..Record::default() }, Faults::Known)
+        };
+        assert_eq!(judged(Err(Error::Unknown(String::new())), Some(3)), []);
+        assert_eq!(judged(Err(Error::Unknown(String::new())), Some(2)), [Claim::Files]);
+        assert_eq!(judged(Err(Error::Failed(String::new())), Some(3)), [Claim::Files]);
+        assert_eq!(judged(Ok(()), Some(1)), [Claim::Files]);
+    }
+
+    #[test]
+    fn a_run_that_does_nothing_fails() {
+        assert_eq!(
+            crate::judge::judge(&Record::default(), Faults::Known).broken(),
+            [Claim::Exercised]
+        );
+    }
+}

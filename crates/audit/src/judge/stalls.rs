@@ -1,0 +1,169 @@
+//! How long clients waited. These are measurements, which depend on the machine: a bound that is
+//! missed is marked, and fails nothing.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::record::{Episode, Exchange, Moment, NOT_SERVING, Outcome, Record, Work};
+
+const REJOIN_BOUND: Duration = Duration::from_secs(10);
+
+/// A blocked request is given up after 10 s, and its answer then has to travel.
+const ANSWER_BOUND: Duration = Duration::from_secs(11);
+
+/// A time in which one client got no conclusive answer, although it kept asking.
+struct Gap {
+    instance: u16,
+    span: Range<Moment>,
+}
+
+fn gaps(record: &Record, is_of_kind: impl Fn(&Work) -> bool) -> Vec<Gap> {
+    let mut waiting_since = BTreeMap::new();
+    let mut gaps = Vec::new();
+    for exchange in record.exchanges.iter().filter(|exchange| is_of_kind(&exchange.work)) {
+        let start = *waiting_since.entry(exchange.client).or_insert(exchange.sent);
+        if !exchange.outcome.is_inconclusive() {
+            gaps.push(Gap { instance: exchange.instance, span: start..exchange.answered });
+            waiting_since.remove(&exchange.client);
+        }
+    }
+    gaps
+}
+
+/// What clients saw of one fault.
+pub struct Stall {
+    episode: Episode,
+    /// The longest that a survivor's client waited to settle a payment that it had before the repair.
+    payments: Option<Duration>,
+    /// The same for a row that no other instance touches.
+    own_rows: Option<Duration>,
+    /// The same for a payment sent while the victims came back.
+    during_return: Option<Duration>,
+    /// The longest that a survivor took to give any answer, even an error.
+    answer: Option<Duration>,
+    /// From the fault until a victim first said that it was not serving.
+    refusal: Option<Duration>,
+    /// From the repair until every victim had committed something.
+    rejoin: Option<Duration>,
+}
+
+pub struct Stalls {
+    episodes: Vec<Stall>,
+    /// Over the whole run, the longest time in which no payment was settled anywhere.
+    standstill: Duration,
+    outcomes: BTreeMap<String, usize>,
+}
+
+impl Stalls {
+    pub fn of(record: &Record) -> Self {
+        let payments = gaps(record, |work| matches!(work, Work::Transfer(_)));
+        let own_rows = gaps(record, |work| matches!(work, Work::OwnRow));
+        let mut ends: Vec<Moment> = payments.iter().map(|gap| gap.span.end).collect();
+        ends.sort_unstable();
+        let standstill = ends.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default();
+        let mut outcomes = BTreeMap::new();
+        for Exchange { outcome, form, .. } in &record.exchanges {
+            let name = match outcome.code() {
+                Some(code @ ("40001" | "40P01")) => format!("{code} ({form:?})"),
+                Some(code) => code.to_owned(),
+                None => format!("{outcome:?}").to_lowercase(),
+            };
+            *outcomes.entry(name).or_default() += 1;
+        }
+        let stall = |episode| Stall::of(record, episode, &payments, &own_rows);
+        Self { episodes: record.episodes.iter().map(stall).collect(), standstill, outcomes }
+    }
+}
+
+impl Stall {
+    fn of(record: &Record, episode: &Episode, payments: &[Gap], own_rows: &[Gap]) -> Self {
+        let Episode { began, repaired, whole, ref victims, .. } = *episode;
+        let longest = |gaps: &[Gap], starts: Range<Moment>| {
+            let felt = gaps.iter().filter(|gap| !victims.contains(&gap.instance));
+            let felt = felt.filter(|gap| starts.contains(&gap.span.start) && gap.span.end > began);
+            felt.map(|gap| gap.span.end - gap.span.start.max(began)).max()
+        };
+        let exchanges = || record.exchanges.iter().filter(|it| it.answered > began);
+        let answers =
+            exchanges().filter(|it| !victims.contains(&it.instance) && it.sent < repaired);
+        let answers = answers.filter(|it| !matches!(it.work, Work::Report(_)));
+        let refusals =
+            exchanges().filter(|it| victims.contains(&it.instance) && it.answered < repaired);
+        let refusals = refusals.filter(|it| it.outcome.code() == Some(NOT_SERVING));
+        let back = |victim: &u16| {
+            let commits =
+                exchanges().filter(|it| it.instance == *victim && it.outcome == Outcome::Committed);
+            commits.filter_map(|it| it.answered.checked_sub(repaired)).min()
+        };
+        Self {
+            episode: episode.clone(),
+            payments: longest(payments, Moment::ZERO..repaired),
+            own_rows: longest(own_rows, Moment::ZERO..repaired),
+            during_return: longest(payments, repaired..whole),
+            answer: answers.map(|it| it.answered - it.sent).max(),
+            refusal: refusals.map(|it| it.answered - began).min(),
+            rejoin: victims.iter().filter_map(back).max(),
+        }
+    }
+}
+
+impl fmt::Display for Stalls {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let outcomes: Vec<_> =
+            self.outcomes.iter().map(|(name, count)| format!("{count} {name}")).collect();
+        writeln!(formatter, "Answers: {}.", outcomes.join(", "))?;
+        writeln!(formatter, "The longest time without any payment was {:.2?}.", self.standstill)?;
+        if self.episodes.is_empty() {
+            return Ok(());
+        }
+        let mut row = |name: &str, cells: [String; 7]| {
+            writeln!(formatter, "  {name:<28}{}", cells.map(|cell| format!("{cell:>10}")).concat())
+        };
+        let titles =
+            ["bound ", "stall ", "own rows ", "answer ", "refusal ", "rejoin ", "meanwhile "];
+        row("seconds (! is over bound)", titles.map(String::from))?;
+        for stall in &self.episodes {
+            let bound = stall.episode.stall_bound;
+            let cells = [
+                (bound, None),
+                (stall.payments, bound),
+                (stall.own_rows, bound),
+                (stall.answer, Some(ANSWER_BOUND)),
+                (stall.refusal, bound),
+                (stall.rejoin, Some(REJOIN_BOUND)),
+                (stall.during_return, None),
+            ];
+            row(&stall.episode.name, cells.map(|(time, bound)| cell(time, bound)))?;
+        }
+        Ok(())
+    }
+}
+
+fn cell(time: Option<Duration>, bound: Option<Duration>) -> String {
+    let Some(time) = time else { return "- ".into() };
+    let mark = if bound.is_some_and(|bound| time > bound) { '!' } else { ' ' };
+    format!("{:.2}{mark}", time.as_secs_f64())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::judge::fixture::{exchange, refused, seconds};
+    use crate::record::Transfer;
+
+    #[test]
+    fn a_quick_refusal_does_not_end_a_stall() {
+        let payment = || Work::Transfer(Transfer { key: (1, 1), payer: 0, payee: 1, amount: 1 });
+        let exchanges = vec![
+            exchange(9, 11, refused(NOT_SERVING), payment()),
+            exchange(11, 12, Outcome::Unknown, payment()),
+            exchange(12, 13, Outcome::Committed, payment()),
+        ];
+        let episode = Episode { began: seconds(10), repaired: seconds(20), ..Episode::default() };
+        let stalls =
+            Stalls::of(&Record { exchanges, episodes: vec![episode], ..Record::default() });
+        assert_eq!(stalls.episodes[0].payments, Some(seconds(3)));
+    }
+}

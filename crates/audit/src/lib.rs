@@ -1,0 +1,190 @@
+//! The audit: clients write down all that they send and get back while real processes fail under
+//! load, and a judge checks that record against each [`Claim`]. It was written from the promises
+//! alone, by someone who wrote none of the system, and it sees the data only as any client does.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `claims` | what is promised |
+//! | `clients`, `session`, `record` | the work, and what is written down about it |
+//! | `faults`, `stage`, [`scenarios`] | what is done to the cluster meanwhile |
+//! | `judge` | what the record proves |
+//!
+//! # Invariants
+//!
+//! 1. **A finding is a proof.** A request's recorded span covers its real one, on a single clock, and
+//!    one of unknown outcome may or may not have taken effect. So a slow machine cannot make an
+//!    answer look wrong. Only giving up, after 45 s for an answer or 90 s for a recovery, is timed.
+//! 2. **Every write can be told from every other,** even from another attempt at the same payment.
+//!    What is in the database at the end therefore shows exactly which requests took effect.
+//! 3. **Doing nothing does not pass.** Every instance must settle payments before and after each
+//!    fault, the survivors during it, and every kind of transaction must commit in every form.
+
+#![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
+
+mod claims;
+mod clients;
+mod faults;
+mod judge;
+mod record;
+pub mod scenarios;
+mod session;
+mod stage;
+
+use std::fmt;
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use conclave_bench::Target;
+use conclave_instance::admin::Session;
+use conclave_instance::config::{ByteSize, Tuning};
+use conclave_instance::{Deployment, Directory};
+use conclave_runtime::{Bug, Runtime};
+use conclave_testbed::Options;
+
+pub use self::claims::{Claim, Findings};
+use self::clients::Crowd;
+pub use self::clients::Load;
+pub use self::faults::Fault;
+use self::judge::Faults;
+use self::judge::stalls::Stalls;
+use self::record::Record;
+
+const MIB: u64 = 1 << 20;
+
+/// Some faults, one after another, on a new cluster of this machine.
+#[derive(Clone, Debug)]
+pub struct Round {
+    pub faults: Vec<Fault>,
+    /// At least four.
+    pub instances: u16,
+    pub load: Load,
+    /// For showing that the audit can fail. The program must have been built with them.
+    pub bugs: Vec<Bug>,
+}
+
+impl Round {
+    pub fn new(faults: &[Fault]) -> Self {
+        Self { faults: faults.to_vec(), instances: 4, load: Load::default(), bugs: Vec::new() }
+    }
+
+    pub fn run(&self, program: &Path) -> Verdict {
+        stage::perform(program, self.cluster(), self.load, |stage| {
+            for fault in &self.faults {
+                stage.episode(&fault.name(), |stage| fault.inflict(stage));
+            }
+        })
+    }
+
+    /// Caches are smaller than the data and checkpoints are frequent, so that faults find pages on
+    /// their way to and from the disks, and logs being cut.
+    fn cluster(&self) -> Options {
+        let has = |fault| self.faults.contains(&fault);
+        Options {
+            instances: self.instances,
+            cache: 24 * MIB,
+            redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
+            tuning: Tuning { redo_target: Some(ByteSize(48 * MIB)), ..Tuning::default() },
+            threads: Some(3),
+            cuttable: true,
+            traps: has(Fault::KillWhileSealing) || has(Fault::FullLog),
+            false_clocks: has(Fault::ClockJumps),
+            bugs: self.bugs.clone(),
+            ..Options::default()
+        }
+    }
+}
+
+/// Drives a cluster that is already running, while someone else makes the faults, and judges it.
+/// It replaces the tables whose names begin with `audit_`. The record of a failure goes to `evidence`.
+pub fn observe(
+    (target, deployment): (Target, Option<Deployment>),
+    load: Load,
+    duration: Duration,
+    evidence: &Path,
+) -> Result<Verdict> {
+    let instances = 1..=target.hosts.len() as u16;
+    let crowd = Crowd::prepare(target, deployment.clone(), load)?;
+    let end = crowd.now() + duration;
+    eprintln!("The clients are at work. Payments settled so far, by each instance:");
+    crowd.work(|| {
+        while let Some(left) = end.checked_sub(crowd.now()) {
+            std::thread::sleep(left.min(Duration::from_secs(5)));
+            let settled = Vec::from_iter(instances.clone().map(|id| crowd.settled_by(id)));
+            eprintln!("{:7.1} s  {settled:?}", crowd.now().as_secs_f64());
+        }
+    });
+    let mut record = crowd.finish();
+    if let Some(deployment) = &deployment {
+        let check = async |runtime: Runtime| {
+            Session::attach(&runtime, deployment, None).await?.check(false).await
+        };
+        match Runtime::run(1, check)? {
+            Ok(report) if report.sound => {}
+            other => record.findings.note(Claim::Sound, format!("{other:?}")),
+        }
+    }
+    let mut verdict = Verdict::on(&record, Faults::Outside, Vec::new());
+    if !verdict.findings.is_empty() {
+        verdict.keep(&record, evidence);
+    }
+    Ok(verdict)
+}
+
+/// How to reach the cluster that `directory` describes.
+pub fn reach(directory: &Directory) -> Result<(Target, Deployment)> {
+    let deployment = directory.load()?;
+    let config = &deployment.config;
+    let target = Target {
+        hosts: config.instances.iter().map(|instance| instance.sql.to_string()).collect(),
+        user: config.user.clone(),
+        password: deployment.password.clone(),
+        database: config.database.clone(),
+        authority: config.tls.then(|| directory.authority_path()),
+    };
+    Ok((target, deployment))
+}
+
+pub struct Verdict {
+    pub findings: Findings,
+    stalls: Stalls,
+    remarks: Vec<String>,
+}
+
+impl Verdict {
+    fn on(record: &Record, faults: Faults, remarks: Vec<String>) -> Self {
+        Self { findings: judge::judge(record, faults), stalls: Stalls::of(record), remarks }
+    }
+
+    fn keep(&mut self, record: &Record, path: &Path) {
+        self.remarks.push(match File::create(path).and_then(|file| record.write_to(file)) {
+            Ok(()) => format!("The record is in {}.", path.display()),
+            Err(error) => format!("The record cannot be kept in {}: {error}.", path.display()),
+        });
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", self.stalls, self.findings)?;
+        self.remarks.iter().try_for_each(|remark| writeln!(formatter, "{remark}"))
+    }
+}
+
+/// Runs `background` on a thread, and tells it to stop when `foreground` has returned or panicked.
+fn alongside<T>(background: impl FnOnce(&AtomicBool) + Send, foreground: impl FnOnce() -> T) -> T {
+    struct StopOnDrop<'a>(&'a AtomicBool);
+    impl Drop for StopOnDrop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let stop = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(stop);
+        scope.spawn(move || background(stop));
+        foreground()
+    })
+}

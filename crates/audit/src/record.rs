@@ -1,0 +1,247 @@
+//! All that a run leaves for the judge: what was sent and answered, what was done to the cluster
+//! meanwhile, and what the database held at the end.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use crate::Findings;
+
+/// The time since the run began, on the one clock that all its clients share.
+pub type Moment = Duration;
+
+/// What is appended to a list. Each is sent once only, so it names the request that sent it.
+pub type Item = u32;
+
+pub const OPENING_BALANCE: i64 = 1_000_000_000_000;
+
+pub const NOT_SERVING: &str = "57P03";
+pub const DUPLICATE_KEY: &str = "23505";
+pub const CHECK_VIOLATED: &str = "23514";
+pub const DISKS_FULL: &str = "53100";
+
+#[derive(Debug, Default)]
+pub struct Record {
+    pub exchanges: Vec<Exchange>,
+    pub episodes: Vec<Episode>,
+    pub filings: Vec<Filing>,
+    /// Absent if the database could not be read at the end.
+    pub remains: Option<Remains>,
+    /// What was wrong on its face, and needed no judge.
+    pub findings: Findings,
+}
+
+/// One attempt at one transaction.
+#[derive(Clone, Debug)]
+pub struct Exchange {
+    pub client: u32,
+    pub instance: u16,
+    pub form: Form,
+    /// Taken before the first byte was sent.
+    pub sent: Moment,
+    /// Taken after the last was received.
+    pub answered: Moment,
+    pub outcome: Outcome,
+    pub work: Work,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Form {
+    /// One call of a procedure or function.
+    Routine,
+    /// Prepared statements before one Sync.
+    Pipeline,
+    /// Statements with literals, in one message.
+    Message,
+    /// `BEGIN` to `COMMIT`, with a round trip for each statement.
+    Interactive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Committed,
+    Refused {
+        code: String,
+        message: String,
+    },
+    /// The client ended it before any `COMMIT`, by `ROLLBACK` or by losing its connection.
+    Abandoned,
+    /// 08007, or the connection was lost.
+    Unknown,
+    /// The client gave up waiting.
+    Unanswered,
+}
+
+#[derive(Clone, Debug)]
+pub enum Work {
+    /// The appends that were asked for, and the reads that were answered, in their order.
+    Lists(Vec<Step>),
+    Transfer(Transfer),
+    Report(Option<Totals>),
+    /// A change to a row that only this instance ever touches.
+    OwnRow,
+    Login,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Append(List, Item),
+    Read(List, Vec<Item>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct List(pub Shape, pub i64);
+
+/// How a list is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Shape {
+    /// In one row.
+    Text,
+    /// In one row, which outgrows a page.
+    Wide,
+    /// A row for each item, read by a range of the primary key.
+    Ranged,
+    /// A row for each item, read through a secondary index.
+    Indexed,
+}
+
+/// A bank, and its reference.
+pub type TransferKey = (i64, i64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transfer {
+    pub key: TransferKey,
+    pub payer: i64,
+    pub payee: i64,
+    /// It differs between attempts with one key, so the books show which of them took effect.
+    pub amount: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Totals {
+    pub accounts: i64,
+    pub money: i64,
+    pub entries: i64,
+    pub transfers: i64,
+}
+
+/// The whole database, read after the last fault.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Remains {
+    pub lists: BTreeMap<List, Vec<Item>>,
+    pub transfers: Vec<Transfer>,
+    /// Each with its entries, in the order of their numbers.
+    pub accounts: BTreeMap<i64, Account>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Account {
+    pub balance: i64,
+    pub entry_count: i64,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub number: i64,
+    pub key: TransferKey,
+    pub amount: i64,
+    pub balance: i64,
+}
+
+/// One change to a file, and the size that another instance then gave. `None` is no file.
+#[derive(Clone, Debug)]
+pub struct Filing {
+    pub name: String,
+    pub before: Option<u64>,
+    pub wanted: Option<u64>,
+    pub outcome: Result<(), conclave_instance::admin::Error>,
+    pub found: Option<u64>,
+}
+
+/// One fault, from its start until the cluster was whole again.
+#[derive(Clone, Debug, Default)]
+pub struct Episode {
+    pub name: String,
+    /// The cluster had been whole and at work for a while at this moment.
+    pub began: Moment,
+    pub repaired: Moment,
+    pub whole: Moment,
+    /// The instances that could not be expected to serve.
+    pub victims: Vec<u16>,
+    /// From when the victims were known to be evicted, if that was before the repair.
+    pub evicted: Option<Moment>,
+    /// The longest that the others' clients should have waited.
+    pub stall_bound: Option<Duration>,
+}
+
+impl Outcome {
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Refused { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
+    pub fn had_no_effect(&self) -> bool {
+        matches!(self, Self::Refused { .. } | Self::Abandoned)
+    }
+
+    /// Whether a client would have to send the request again to learn its answer.
+    pub fn is_inconclusive(&self) -> bool {
+        match self {
+            Self::Committed => false,
+            Self::Refused { code, .. } => {
+                ["40001", "40P01", NOT_SERVING, DISKS_FULL].contains(&code.as_str())
+            }
+            Self::Abandoned | Self::Unknown | Self::Unanswered => true,
+        }
+    }
+}
+
+impl Exchange {
+    pub fn is_committed(&self) -> bool {
+        self.outcome == Outcome::Committed
+    }
+}
+
+impl fmt::Display for Exchange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { client, instance, form, outcome, work, .. } = self;
+        let (sent, answered) = (self.sent.as_secs_f64(), self.answered.as_secs_f64());
+        write!(
+            formatter,
+            "{sent:.6}..{answered:.6} client {client} at instance {instance}, {form:?}, \
+             {outcome:?}: {work:?}"
+        )
+    }
+}
+
+impl Record {
+    /// The latest that `exchange` can have taken effect. One of unknown outcome may linger, but not
+    /// through a time when the cluster was whole: that would be a commit back from the dead.
+    pub fn deadline(&self, exchange: &Exchange) -> Moment {
+        match exchange.outcome {
+            Outcome::Unanswered => Moment::MAX,
+            Outcome::Unknown => {
+                let mut pairs = self.episodes.iter().zip(self.episodes.iter().skip(1));
+                let calm = pairs.find(|(episode, _)| exchange.answered <= episode.whole);
+                calm.map_or(Moment::MAX, |(_, next)| next.began)
+            }
+            _ => exchange.answered,
+        }
+    }
+
+    /// For a person to search.
+    pub fn write_to(&self, file: impl Write) -> io::Result<()> {
+        let mut file = io::BufWriter::new(file);
+        self.episodes.iter().try_for_each(|episode| writeln!(file, "{episode:?}"))?;
+        self.filings.iter().try_for_each(|filing| writeln!(file, "{filing:?}"))?;
+        self.exchanges.iter().try_for_each(|exchange| writeln!(file, "{exchange}"))?;
+        for (list, items) in self.remains.iter().flat_map(|remains| &remains.lists) {
+            writeln!(file, "at the end {list:?} held {items:?}")?;
+        }
+        file.flush()
+    }
+}

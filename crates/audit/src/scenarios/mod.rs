@@ -1,0 +1,86 @@
+//! The customer's three scenarios. In each, `conclave bench` settles payments on 8 instances and 24
+//! disks and verifies its books, while the audit's own clients work beside it at a gentle pace.
+
+mod long_pause;
+pub mod quarantine;
+mod saturation;
+
+use std::path::Path;
+use std::time::Duration;
+
+use conclave_testbed::Options;
+use humantime::parse_duration;
+
+use crate::stage::{Stage, perform};
+use crate::{Claim, Load, MIB, Verdict};
+
+const INSTANCES: u16 = 8;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Scenario {
+    /// 1: saturated disks evict nobody. 2: a 200 GB file is extended and truncated under its
+    /// writers. 3: the hub pauses for 20 s, with 30% of the locks and 2 GB of redo
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=3))]
+    number: u8,
+    /// Payments offered each second
+    #[arg(long, default_value_t = 10_000)]
+    rate: u32,
+    #[arg(long, default_value_t = 1_000_000)]
+    accounts: u32,
+    /// How long scenario 1 lasts
+    #[arg(long, default_value = "30m", value_parser = parse_duration)]
+    duration: Duration,
+}
+
+impl Scenario {
+    pub fn run(&self, program: &Path) -> Verdict {
+        let cluster = Options {
+            instances: INSTANCES,
+            disks: 24,
+            cache: 512 * MIB,
+            redo: 256 * MIB,
+            threads: None,
+            ..Options::default()
+        };
+        let (cluster, play): (_, fn(&mut Stage, &Self)) = match self.number {
+            1 => (cluster, saturation::play),
+            2 => (quarantine::cluster(cluster), quarantine::play),
+            _ => (long_pause::cluster(cluster), long_pause::play),
+        };
+        let load = Load { clients: 4, thinking: Duration::from_millis(50), ..Load::default() };
+        perform(program, cluster, load, |stage| {
+            stage.cluster.succeed([
+                "bench",
+                "--steps",
+                "load",
+                "--accounts",
+                &self.accounts.to_string(),
+            ]);
+            play(stage, self);
+        })
+    }
+
+    /// Runs `play` once the bench is under way. The bench goes on for `duration` in all.
+    fn under_load(&self, stage: &mut Stage, duration: Duration, play: impl FnOnce(&mut Stage)) {
+        let line = format!(
+            "bench --steps run,verify --quiet --rate {} --duration {}s",
+            self.rate,
+            duration.as_secs()
+        );
+        let (cluster, began) = (stage.cluster, stage.crowd.now());
+        let output = std::thread::scope(|scope| {
+            let bench = scope.spawn(|| cluster.run(line.split(' '), &[]));
+            std::thread::sleep(Duration::from_secs(8));
+            play(stage);
+            if stage.crowd.now() > began + duration {
+                stage.crowd.object(Claim::Exercised, "the scenario outlasted its load");
+            }
+            bench.join().expect("the bench can be run")
+        });
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        if !output.status.success() {
+            stage.crowd.object(Claim::Books, "the bench failed: see below");
+        }
+        stage.remarks.push(text);
+    }
+}

@@ -1,0 +1,248 @@
+//! Sends a transaction in any of its forms, and says only what the answer proves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_bench::{Connection, Dialer, Failure};
+use conclave_runtime::Runtime;
+
+use crate::record::{Form, NOT_SERVING, Outcome};
+
+/// A result, as text.
+pub type Rows = Vec<Vec<String>>;
+
+/// SQL with parameters `$1` to `$9`, and their values as literals would give them.
+#[derive(Clone, Debug)]
+pub struct Statement {
+    sql: String,
+    values: Vec<Value>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Value {
+    Number(i64),
+    /// It holds no quote.
+    Text(String),
+}
+
+impl Statement {
+    pub fn new(sql: impl Into<String>, numbers: &[i64]) -> Self {
+        Self { sql: sql.into(), values: numbers.iter().copied().map(Value::Number).collect() }
+    }
+
+    pub fn and_text(mut self, text: String) -> Self {
+        self.values.push(Value::Text(text));
+        self
+    }
+
+    fn with_literals(&self) -> String {
+        self.values.iter().zip(1..).fold(self.sql.clone(), |sql, (value, number)| {
+            let literal = match value {
+                Value::Number(number) => number.to_string(),
+                Value::Text(text) => format!("'{text}'"),
+            };
+            sql.replace(&format!("${number}"), &literal)
+        })
+    }
+}
+
+pub struct Request {
+    pub form: Form,
+    pub statements: Vec<Statement>,
+    /// Whether an interactive transaction ends with `ROLLBACK`.
+    pub rolls_back: bool,
+}
+
+impl Request {
+    pub fn new(form: Form, statements: Vec<Statement>) -> Self {
+        Self { form, statements, rolls_back: false }
+    }
+
+    pub fn script(sql: impl Into<String>) -> Self {
+        Self::new(Form::Message, vec![Statement::new(sql, &[])])
+    }
+}
+
+/// Why a round trip ended badly.
+enum Mishap {
+    Error { code: String, message: String },
+    Lost,
+}
+
+pub struct Session {
+    connection: Connection,
+    /// The index of each is its name.
+    prepared: Vec<String>,
+    /// The result of each statement of the last request that ran to its end.
+    results: Vec<Rows>,
+    /// Whether the server has been asked for anything that it could commit.
+    may_commit: bool,
+    in_block: bool,
+    is_lost: bool,
+}
+
+impl Session {
+    pub async fn open(
+        runtime: &Runtime,
+        dialer: &Arc<Dialer>,
+        instance: u16,
+    ) -> Result<Self, Failure> {
+        let connection = dialer.connect(runtime, usize::from(instance - 1)).await?;
+        let (prepared, results) = (Vec::new(), Vec::new());
+        Ok(Self {
+            connection,
+            prepared,
+            results,
+            may_commit: false,
+            in_block: false,
+            is_lost: false,
+        })
+    }
+
+    pub fn is_usable(&self) -> bool {
+        !self.is_lost && !self.in_block
+    }
+
+    /// Returns the outcome, and the result of each statement that got as far as giving one.
+    pub async fn ask(
+        &mut self,
+        runtime: &Runtime,
+        request: &Request,
+        patience: Duration,
+    ) -> (Outcome, Vec<Rows>) {
+        self.may_commit = false;
+        let outcome = match runtime.timeout(patience, self.send(request)).await {
+            Ok(Ok(())) if request.rolls_back => Outcome::Abandoned,
+            Ok(Ok(())) => Outcome::Committed,
+            Ok(Err(Mishap::Error { code, .. })) if code == "08007" => Outcome::Unknown,
+            Ok(Err(Mishap::Error { code, message })) => Outcome::Refused { code, message },
+            Ok(Err(Mishap::Lost)) if self.may_commit => Outcome::Unknown,
+            Ok(Err(Mishap::Lost)) => Outcome::Abandoned,
+            Err(_) => {
+                self.is_lost = true;
+                Outcome::Unanswered
+            }
+        };
+        let results = std::mem::take(&mut self.results);
+        if self.in_block && !self.is_lost {
+            let _ = runtime.timeout(patience, self.control("ROLLBACK")).await;
+            self.results.clear();
+        }
+        (outcome, results)
+    }
+
+    async fn send(&mut self, request: &Request) -> Result<(), Mishap> {
+        let statements = &request.statements;
+        match request.form {
+            Form::Routine | Form::Pipeline => {
+                for statement in statements {
+                    self.prepare(&statement.sql).await?;
+                }
+                statements.iter().for_each(|statement| self.bind_and_execute(statement));
+                self.connection.send(Some(b'S'), |_| ());
+                self.may_commit = true;
+                self.round_trip().await
+            }
+            Form::Message => {
+                let texts: Vec<_> = statements.iter().map(Statement::with_literals).collect();
+                self.may_commit = true;
+                self.query(&texts.join("; ")).await
+            }
+            Form::Interactive => {
+                self.control("BEGIN").await?;
+                for statement in statements {
+                    self.query(&statement.with_literals()).await?;
+                }
+                self.may_commit = !request.rolls_back;
+                self.control(if request.rolls_back { "ROLLBACK" } else { "COMMIT" }).await
+            }
+        }
+    }
+
+    async fn query(&mut self, sql: &str) -> Result<(), Mishap> {
+        self.connection.query(|body| body.extend(sql.bytes()));
+        self.round_trip().await
+    }
+
+    /// A statement whose result is not one of the request's.
+    async fn control(&mut self, sql: &str) -> Result<(), Mishap> {
+        let count = self.results.len();
+        let outcome = self.query(sql).await;
+        self.results.truncate(count);
+        outcome
+    }
+
+    async fn prepare(&mut self, sql: &str) -> Result<(), Mishap> {
+        if !self.prepared.iter().any(|known| known == sql) {
+            let message = format!("s{}\0{sql}\0\0\0", self.prepared.len());
+            self.connection.send(Some(b'P'), |body| body.extend(message.bytes()));
+            self.connection.send(Some(b'S'), |_| ());
+            // After a failure it is not known whether the name is taken.
+            self.round_trip().await.inspect_err(|_| self.is_lost = true)?;
+            self.prepared.push(sql.to_owned());
+        }
+        Ok(())
+    }
+
+    fn bind_and_execute(&mut self, statement: &Statement) {
+        let name = self.prepared.iter().position(|known| *known == statement.sql);
+        let name = name.expect("it has been prepared");
+        self.connection.send(Some(b'B'), |body| {
+            body.extend(format!("\0s{name}\0\0\0").bytes());
+            body.extend((statement.values.len() as i16).to_be_bytes());
+            for value in &statement.values {
+                let text = match value {
+                    Value::Number(number) => &number.to_string(),
+                    Value::Text(text) => text,
+                };
+                body.extend((text.len() as i32).to_be_bytes());
+                body.extend(text.bytes());
+            }
+            body.extend([0; 2]);
+        });
+        self.connection.send(Some(b'E'), |body| body.extend([0; 5]));
+    }
+
+    async fn round_trip(&mut self) -> Result<(), Mishap> {
+        let (mut rows, mut outcome) = (Rows::new(), Ok(()));
+        if self.connection.flush().await.is_ok() {
+            while let Ok((tag, body)) = self.connection.receive().await {
+                match tag {
+                    b'D' => rows.push(columns(body)),
+                    b'C' => self.results.push(std::mem::take(&mut rows)),
+                    b'E' => outcome = outcome.and(Err(mishap(body))),
+                    b'Z' => {
+                        self.in_block = body != b"I";
+                        return outcome;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.is_lost = true;
+        outcome.and(Err(Mishap::Lost))
+    }
+}
+
+/// A null comes out as an empty string.
+fn columns(row: &[u8]) -> Vec<String> {
+    let mut rest = row.get(2..).unwrap_or_default();
+    let next = || {
+        let length = i32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
+        Some(String::from_utf8_lossy(rest.split_off(..length.max(0) as usize)?).into_owned())
+    };
+    std::iter::from_fn(next).collect()
+}
+
+fn mishap(fields: &[u8]) -> Mishap {
+    let field = |tag| {
+        let found = fields.split(|&byte| byte == 0).find(|field| field.first() == Some(&tag));
+        String::from_utf8_lossy(found.map_or(&[], |field| &field[1..])).into_owned()
+    };
+    let code = field(b'C');
+    // A server that hangs up is not speaking of the request, unless it says that it is not serving.
+    if field(b'S') != "ERROR" && code != NOT_SERVING {
+        return Mishap::Lost;
+    }
+    Mishap::Error { code, message: field(b'M') }
+}

@@ -1,0 +1,236 @@
+//! A cluster with clients at work on it, and the notes of what is done to it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use conclave_instance::Directory;
+use conclave_instance::admin::Session;
+use conclave_instance::status::{DiskState, InstanceState, Status};
+use conclave_runtime::Runtime;
+use conclave_storage::FileMap;
+use conclave_testbed::{Options, Process, Testbed};
+use rand::seq::IndexedRandom;
+
+use crate::clients::{Crowd, Load};
+use crate::judge::Faults;
+use crate::record::{Episode, Moment, Outcome};
+use crate::{Claim, Verdict};
+
+/// Between two faults: long enough for the busy rows to be found again, and for anything left over
+/// from the last fault to have ended.
+const CALM: Duration = Duration::from_secs(2);
+
+/// Before a fault, each instance must settle so many payments.
+const PAYMENTS_MIN: u64 = 50;
+
+pub const BALLAST_ROW_BYTES: usize = 1000;
+pub const BALLAST_ROWS_AT_ONCE: u64 = 500;
+
+pub struct Stage<'a> {
+    pub cluster: &'a Testbed,
+    pub crowd: Arc<Crowd>,
+    episodes: Vec<Episode>,
+    has_forwarded: bool,
+    /// Measurements for the verdict.
+    pub remarks: Vec<String>,
+}
+
+/// Starts a cluster and its clients, runs `play`, and judges the record. A panic in `play`, which
+/// is how the testbed reports a crash or a wait in vain, is one more finding.
+pub fn perform(
+    program: &Path,
+    options: Options,
+    load: Load,
+    play: impl FnOnce(&mut Stage),
+) -> Verdict {
+    let cluster = &Testbed::start(program, options);
+    let (target, deployment) =
+        crate::reach(&Directory::new(cluster.directory())).expect("a directory");
+    let crowd = Crowd::prepare(target, Some(deployment), load).expect("the tables can be made");
+    let mut stage = Stage {
+        cluster,
+        crowd: crowd.clone(),
+        episodes: Vec::new(),
+        has_forwarded: false,
+        remarks: Vec::new(),
+    };
+    let guarded = |claim, work: &mut dyn FnMut()| {
+        let panic = catch_unwind(AssertUnwindSafe(work)).err();
+        let text =
+            panic.as_ref().map(|it| it.downcast_ref::<String>().map_or("a panic", String::as_str));
+        text.inspect(|text| crowd.object(claim, text)).is_none()
+    };
+    let mut play = Some(play);
+    let is_whole = crowd.work(|| {
+        guarded(Claim::Recovers, &mut || {
+            stage.await_calm();
+            play.take().expect("it is played once")(&mut stage);
+            stage.await_calm();
+        })
+    });
+    if !is_whole {
+        // What was acknowledged must be there all the same.
+        guarded(Claim::Recovers, &mut || cluster.restart_everything());
+    }
+    if !stage.has_forwarded {
+        crowd.object(Claim::Exercised, "no transaction was forwarded to a hub");
+    }
+    guarded(Claim::Sound, &mut || drop(cluster.succeed(["check"])));
+    let mut record = crowd.finish();
+    record.episodes = stage.episodes;
+    let mut verdict = Verdict::on(&record, Faults::Known, stage.remarks);
+    if !verdict.findings.is_empty() {
+        verdict.keep(&record, &cluster.keep_logs().join("record.txt"));
+    }
+    verdict
+}
+
+/// The course of an episode.
+impl Stage<'_> {
+    /// Runs `fault`, which calls [`Stage::strike`] and [`Stage::repair`], and waits for the recovery.
+    pub fn episode(&mut self, name: &str, fault: impl FnOnce(&mut Self)) {
+        eprintln!("{:7.1} s  {name}", self.crowd.now().as_secs_f64());
+        self.episodes.push(Episode { name: name.into(), ..Episode::default() });
+        self.strike(&[], None);
+        fault(self);
+        self.await_whole();
+        self.current().whole = self.crowd.now();
+        self.await_calm();
+    }
+
+    /// Notes that the fault comes now.
+    pub fn strike(&mut self, victims: &[u16], stall_bound_seconds: Option<u64>) {
+        let (now, episode) = (self.crowd.now(), self.current());
+        (episode.began, episode.repaired, episode.whole) = (now, Duration::MAX, Duration::MAX);
+        episode.victims = victims.to_vec();
+        episode.stall_bound = stall_bound_seconds.map(Duration::from_secs);
+    }
+
+    /// Waits until the victims are out and the others settle payments without them.
+    pub fn await_eviction(&mut self) {
+        let victims = self.current().victims.clone();
+        let survivors: Vec<u16> = self.instances().filter(|id| !victims.contains(id)).collect();
+        let status = self.cluster.await_status("someone is evicted", |status| {
+            status.settled
+                && status.instances.iter().filter(|it| !it.member).count() >= victims.len()
+        });
+        if let Some(spared) =
+            status.instances.iter().find(|it| it.member && victims.contains(&it.id.0))
+        {
+            let evidence =
+                format!("instance {} should have lost: {:?}", spared.id, status.history.last());
+            return self.crowd.object(Claim::OneSide, evidence);
+        }
+        self.current().evicted = Some(self.crowd.now());
+        self.await_payments(&survivors);
+    }
+
+    /// Notes that the repair comes now.
+    pub fn repair(&mut self) {
+        self.repair_at(self.crowd.now());
+    }
+
+    pub fn repair_at(&mut self, moment: Moment) {
+        self.current().repaired = moment;
+    }
+
+    pub fn await_payments(&self, instances: &[u16]) {
+        let settled = |&instance: &u16| self.crowd.settled_by(instance);
+        let before: Vec<u64> = instances.iter().map(settled).collect();
+        self.cluster.await_until(&format!("the instances {instances:?} settle payments"), || {
+            let mut counts = instances.iter().map(settled).zip(&before);
+            counts.all(|(now, before)| now >= before + PAYMENTS_MIN).then_some(())
+        });
+    }
+
+    pub fn await_service(&self) {
+        self.await_payments(&Vec::from_iter(self.instances()));
+    }
+
+    pub fn await_whole(&self) {
+        self.cluster.await_status("every instance serves and every disk is online", |status| {
+            status.settled
+                && status.instances.iter().all(|it| it.member && it.state == InstanceState::Serving)
+                && status.disks.iter().all(|disk| disk.state == DiskState::Online)
+        });
+        self.await_service();
+    }
+
+    fn await_calm(&mut self) {
+        sleep(CALM);
+        self.await_whole();
+        let mut activities =
+            self.cluster.status().instances.into_iter().filter_map(|it| it.activity);
+        self.has_forwarded |= activities.any(|activity| activity.transactions.forwarded > 0);
+    }
+
+    fn current(&mut self) -> &mut Episode {
+        self.episodes.last_mut().expect("an episode has begun")
+    }
+}
+
+/// Finding victims, and other chores.
+impl Stage<'_> {
+    pub fn instances(&self) -> impl Iterator<Item = u16> + use<> {
+        1..=self.cluster.instances().len() as u16
+    }
+
+    pub fn control(&self) -> u16 {
+        self.cluster.await_until("there is a control node", || self.cluster.status().control).0
+    }
+
+    pub fn hub(&self) -> u16 {
+        let hub = |status: Status| {
+            status.instances.into_iter().find_map(|it| it.activity?.transactions.hub)
+        };
+        self.cluster.await_until("there is a hub", || hub(self.cluster.status())).node.0
+    }
+
+    /// Neither the control node nor the hub.
+    pub fn ordinary(&self) -> u16 {
+        self.any_but(&[self.control(), self.hub()])
+    }
+
+    pub fn any_but(&self, others: &[u16]) -> u16 {
+        any(&Vec::from_iter(self.instances().filter(|id| !others.contains(id))))
+    }
+
+    pub fn any_disk(&self, votes: bool) -> u16 {
+        let disks = self.cluster.deployment().config.disks.iter().filter(|disk| disk.vote == votes);
+        any(&Vec::from_iter(disks.map(|disk| disk.id.0)))
+    }
+
+    /// Rewrites one batch of wide rows entirely.
+    pub fn write_ballast(&self, instance: u16, batch: u64, version: u64) -> Outcome {
+        let (first, letter) =
+            (batch * BALLAST_ROWS_AT_ONCE, char::from(b'a' + (version % 26) as u8));
+        let rows = (first..first + BALLAST_ROWS_AT_ONCE)
+            .map(|id| format!("({id}, {version}, repeat('{letter}', {BALLAST_ROW_BYTES}))"));
+        let sql = format!(
+            "INSERT INTO audit_ballast VALUES {} ON CONFLICT (id) \
+             DO UPDATE SET version = excluded.version, padding = excluded.padding",
+            Vec::from_iter(rows).join(", ")
+        );
+        let (outcome, _) = self.crowd.attempt(instance, &sql);
+        assert!(outcome == Outcome::Committed || outcome.is_inconclusive(), "ballast: {outcome:?}");
+        outcome
+    }
+}
+
+pub fn processes(instances: &[u16]) -> Vec<Process> {
+    instances.iter().copied().map(Process::Instance).collect()
+}
+
+pub fn any<T: Copy>(choices: &[T]) -> T {
+    *choices.choose(&mut rand::rng()).expect("there is a choice")
+}
+
+pub fn list_files(cluster: &Testbed) -> Vec<Arc<FileMap>> {
+    let list = async |runtime: Runtime| {
+        Session::attach(&runtime, cluster.deployment(), None).await?.list().await
+    };
+    cluster.await_until("the files are listed", || Runtime::run(1, list).ok()?.ok())
+}
