@@ -8,165 +8,18 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::sync::atomic::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::sync::OwnedSemaphorePermit;
 
+use crate::keeper::{Claimant, Keeper, Keepers, Pins, Removal, Wave};
 use crate::load::Source;
 use crate::page::{Age, Mode, PageId};
 use crate::roster::NODE_MAX;
 use crate::{Error, Instance, Pages};
-
-/// A wave's right to pin as many frames as it has pages.
-pub(crate) type Pins = Arc<OwnedSemaphorePermit>;
-
-/// What a claim shares with its keepers.
-struct Claimant {
-    age: Age,
-    source: Source,
-    wave: Mutex<Wave>,
-}
-
-#[derive(Default)]
-struct Wave {
-    /// Rises when a wave ends, so the keepers of earlier waves can tell.
-    number: u32,
-    /// Pages of this wave that are not here.
-    missing: usize,
-    is_stalled: bool,
-    patience: Duration,
-    pins: Option<Pins>,
-    failure: Option<Error>,
-    waker: Option<Waker>,
-}
-
-impl Wave {
-    fn count_arrival(&mut self) {
-        self.missing -= 1;
-        if self.missing == 0 {
-            self.wake();
-        }
-    }
-
-    fn wake(&mut self) {
-        self.waker.take().into_iter().for_each(Waker::wake);
-    }
-
-    fn end(&mut self) {
-        self.number += 1;
-        self.missing = 0;
-        self.pins = None;
-    }
-}
-
-/// One claim's interest in one page.
-pub(crate) struct Keeper {
-    claimant: Arc<Claimant>,
-    wave: u32,
-    mode: Mode,
-    /// Whether the page is here in that mode.
-    is_satisfied: bool,
-    /// Whether it came before the recall. Later ones get no turn, or the page might never leave.
-    has_turn: bool,
-}
-
-impl Keeper {
-    /// Notes what latches may now do with the page. Returns whether the interest goes on.
-    fn update(&mut self, access: Option<Mode>) -> bool {
-        let is_satisfied = access >= Some(self.mode);
-        if is_satisfied == std::mem::replace(&mut self.is_satisfied, is_satisfied) {
-            return true;
-        }
-        let mut wave = self.claimant.wave.lock();
-        match (wave.number == self.wave, is_satisfied) {
-            (false, _) => false,
-            (true, true) => {
-                wave.count_arrival();
-                !wave.is_stalled
-            }
-            (true, false) if wave.is_stalled => false,
-            (true, false) => {
-                wave.missing += 1;
-                true
-            }
-        }
-    }
-}
-
-/// The claims that are interested in one page.
-#[derive(Default)]
-pub(crate) struct Keepers {
-    keepers: SmallVec<[Keeper; 2]>,
-}
-
-impl Keepers {
-    pub fn is_empty(&self) -> bool {
-        self.keepers.is_empty()
-    }
-
-    pub fn insert(&mut self, keeper: Keeper) {
-        self.remove(&keeper.claimant, |_| true);
-        self.keepers.push(keeper);
-    }
-
-    fn remove(&mut self, claimant: &Arc<Claimant>, condition: impl Fn(&Keeper) -> bool) {
-        let found = self.keepers.iter().position(|it| Arc::ptr_eq(&it.claimant, claimant));
-        if let Some(index) = found.filter(|&index| condition(&self.keepers[index])) {
-            self.keepers.remove(index);
-        }
-    }
-
-    pub fn update(&mut self, access: Option<Mode>) {
-        self.keepers.retain(|keeper| keeper.update(access));
-    }
-
-    /// The strongest lock that is being waited for, and the oldest claim that is waiting.
-    pub fn want(&self) -> Option<(Mode, Age)> {
-        let waiting = self.keepers.iter().filter(|keeper| !keeper.is_satisfied);
-        waiting.map(|it| (it.mode, it.claimant.age)).reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
-    }
-
-    pub fn source(&self) -> Source {
-        self.keepers.iter().map(|keeper| keeper.claimant.source).max().unwrap_or(Source::AnyCopy)
-    }
-
-    pub fn grant_turns(&mut self) {
-        self.keepers.iter_mut().for_each(|keeper| keeper.has_turn = true);
-    }
-
-    /// For how long a recall of this age may be put off, if at all.
-    pub fn grace(&self, age: Age, stays_readable: bool, turn: Duration) -> Option<Duration> {
-        let would_lose = |keeper: &&Keeper| !stays_readable || keeper.mode == Mode::Exclusive;
-        let grace = |keeper: &Keeper| {
-            let wave = keeper.claimant.wave.lock();
-            let has_turn = keeper.has_turn && wave.missing == 0;
-            if keeper.claimant.age < age { Some(wave.patience) } else { has_turn.then_some(turn) }
-        };
-        let satisfied = self.keepers.iter().filter(|keeper| keeper.is_satisfied);
-        satisfied.filter(would_lose).filter_map(grace).max()
-    }
-
-    /// The pins of a wave that is still under way, and so needs the page to stay in the cache.
-    pub fn pins(&self) -> Option<Pins> {
-        self.keepers.iter().find_map(|keeper| {
-            let wave = keeper.claimant.wave.lock();
-            wave.pins.clone().filter(|_| wave.number == keeper.wave)
-        })
-    }
-
-    pub fn fail(&mut self, error: &Error) {
-        for keeper in self.keepers.drain(..) {
-            let mut wave = keeper.claimant.wave.lock();
-            if wave.number == keeper.wave {
-                wave.failure = Some(error.clone());
-                wave.wake();
-            }
-        }
-    }
-}
 
 /// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
 /// `acquire`, and then the page must be acquired again. Never use or drop a claim under a latch.
@@ -235,7 +88,7 @@ impl Claim {
     pub fn release(&mut self) {
         let Some(claimant) = &self.claimant else { return };
         claimant.wave.lock().end();
-        self.remove_keepers(claimant, |_| true);
+        self.remove_keepers(claimant, Removal::All);
         self.kept.clear();
     }
 
@@ -257,7 +110,7 @@ impl Claim {
             }
             runtime.probe("pages: a wave outlasted its patience");
             claimant.wave.lock().is_stalled = true;
-            self.remove_keepers(&claimant, |keeper| keeper.is_satisfied);
+            self.remove_keepers(&claimant, Removal::Satisfied);
             let stragglers = runtime.timeout_at(deadline, claimant.end_of_wave()).await;
             stragglers.ok().filter(|_| runtime.now() < deadline).ok_or(Error::Unavailable)??;
             claimant.wave.lock().patience = 2 * patience;
@@ -266,7 +119,8 @@ impl Claim {
 
     fn new_claimant(&self, source: Source) -> Arc<Claimant> {
         let wave = Wave { patience: self.instance.settings.patience, ..Wave::default() };
-        Arc::new(Claimant { age: self.age, source, wave: Mutex::new(wave) })
+        let rank = (self.age, self.instance.claimant_count.fetch_add(1, Ordering::Relaxed));
+        Arc::new(Claimant { rank, source, wave: Mutex::new(wave) })
     }
 
     fn note_kept(&mut self, wanted: &[(PageId, Mode)]) {
@@ -292,17 +146,16 @@ impl Claim {
             (wave.number, wave.patience)
         };
         for &(page, mode) in wanted {
-            let claimant = claimant.clone();
-            let keeper = Keeper { claimant, wave, mode, is_satisfied: false, has_turn: false };
-            self.instance.holder(page).keep(&self.instance, page, keeper);
+            let keeper = Keeper { claimant: claimant.clone(), wave };
+            self.instance.holder(page).keep(&self.instance, page, mode, keeper);
         }
         // An eviction closes the pins and then fails all keepers, so one or the other is noticed.
         if self.instance.pins.is_closed() { Err(Error::Evicted) } else { Ok(patience) }
     }
 
-    fn remove_keepers(&self, claimant: &Arc<Claimant>, condition: impl Fn(&Keeper) -> bool) {
+    fn remove_keepers(&self, claimant: &Claimant, removal: Removal) {
         for &page in &self.kept {
-            let remove = |keepers: &mut Keepers| keepers.remove(claimant, &condition);
+            let remove = |keepers: &mut Keepers| keepers.remove(claimant.rank, removal);
             self.instance.holder(page).with_keepers(&self.instance, page, remove);
         }
     }

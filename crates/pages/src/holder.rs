@@ -12,8 +12,8 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::cache::{Contents, Frame, FrameId};
 use crate::checkpoint::Round;
-use crate::claim::{Keeper, Keepers, Pins};
 use crate::image;
+use crate::keeper::{Keeper, Keepers, Pins};
 use crate::load::{Job, Source};
 use crate::lost::LostRedo;
 use crate::message::{Holding, Selection, ToDirectory, ToHolder};
@@ -194,7 +194,7 @@ impl<'a> Visit<'a> {
             return self.begin_rebuild(activity, redo);
         }
         if let Some(recall) = activity.recall.as_mut().filter(|_| !activity.is_loading) {
-            if recall.serve(self, &activity.keepers) {
+            if recall.serve(self, &mut activity.keepers) {
                 activity.recall = None;
             }
             activity.keepers.update(self.access());
@@ -321,8 +321,8 @@ impl Holder {
         }
     }
 
-    pub fn keep(&mut self, instance: &Arc<Instance>, page: PageId, keeper: Keeper) {
-        self.update(instance, page, |_, activity| activity.keepers.insert(keeper));
+    pub fn keep(&mut self, instance: &Arc<Instance>, page: PageId, mode: Mode, keeper: Keeper) {
+        self.update(instance, page, |_, activity| activity.keepers.insert(mode, keeper));
     }
 
     /// Changes the page's keepers, if it has any.

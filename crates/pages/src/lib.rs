@@ -7,7 +7,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `cache`, `latch`, `record` | using and changing the pages that are here |
-//! | `claim`, `borrow` | getting those that are not |
+//! | `claim`, `keeper`, `borrow` | getting those that are not |
 //! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
 //! | `load`, `write`, `evict` | the disk |
 //! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
@@ -55,6 +55,7 @@ mod generation;
 mod holder;
 mod image;
 mod inbox;
+mod keeper;
 mod latch;
 mod load;
 mod lost;
@@ -73,6 +74,7 @@ pub mod testing;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
@@ -137,6 +139,7 @@ struct Instance {
     gate: inbox::Gate,
     directories: Box<[Mutex<Directory>]>,
     holders: Box<[Mutex<Holder>]>,
+    claimant_count: AtomicU64,
     request_turns: Arc<Semaphore>,
     throttled: Queue<PageId>,
     deferred_recalls: Queue<PageId>,
@@ -189,6 +192,7 @@ impl Pages {
             gate: inbox::Gate::default(),
             directories: Share::all().map(directory).collect(),
             holders: Share::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
+            claimant_count: AtomicU64::new(0),
             throttled: Queue::default(),
             deferred_recalls: Queue::default(),
             undurable_recalls: Queue::default(),

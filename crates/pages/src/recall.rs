@@ -7,8 +7,8 @@ use conclave_redo::LogPosition;
 use conclave_runtime::{Bug, Instant};
 use conclave_types::NodeId;
 
-use crate::claim::Keepers;
 use crate::holder::Visit;
+use crate::keeper::Keepers;
 use crate::message::{Demand, Message, ToDirectory, ToHolder};
 use crate::page::{Age, Mode};
 use crate::{Error, Event, Instance};
@@ -45,7 +45,7 @@ impl Recall {
     }
 
     /// Returns whether the recall has been answered. If not, something will advance the page later.
-    pub fn serve(&mut self, visit: &mut Visit<'_>, keepers: &Keepers) -> bool {
+    pub fn serve(&mut self, visit: &mut Visit<'_>, keepers: &mut Keepers) -> bool {
         if visit.held.lock.is_none() {
             visit.instance.runtime.probe("pages: a recall crossed an eviction");
             visit.tell_directory(ToDirectory::Dropped);
@@ -66,10 +66,10 @@ impl Recall {
         }
     }
 
-    fn is_put_off(&mut self, visit: &Visit<'_>, keepers: &Keepers) -> bool {
+    fn is_put_off(&mut self, visit: &Visit<'_>, keepers: &mut Keepers) -> bool {
         let instance = visit.instance;
         let stays_readable = matches!(self.demand, Demand::Send(_, Mode::Shared));
-        let Some(limit) = keepers.grace(self.age, stays_readable, instance.settings.turn) else {
+        let Some(limit) = keepers.grace(self.age, stays_readable, &instance.settings) else {
             return false;
         };
         let now = instance.runtime.now();

@@ -118,11 +118,8 @@ fn recovery_can_be_interrupted_anywhere() {
 
 #[test]
 fn pages_in_transit_survive_deaths_and_joins() {
-    simulate(0..16, storm).assert_reached(&[
-        "pages: a page arrived from an earlier generation",
-        "pages: a request was repeated",
-        "pages: a section was gathered",
-    ]);
+    simulate(0..16, storm)
+        .assert_reached(&["pages: a request was repeated", "pages: a section was gathered"]);
 }
 
 #[test]

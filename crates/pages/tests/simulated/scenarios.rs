@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape, watch_memory};
 use conclave_pages::{Error, Mode, PageId, Version, record_size};
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{LinkQuality, World, simulate};
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::common::Workload;
@@ -104,6 +105,34 @@ fn a_join_reads_no_log() {
     });
 }
 
+#[test]
+fn dirty_pages_that_are_in_transit_at_a_join_arrive_and_are_not_recovered() {
+    simulate(0..4, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        rig.cluster.node(3).kill();
+        rig.cluster.members([1, 2]).await;
+        change_all(&rig, 1).await;
+        change(&rig, 2, PageId(1)).await.unwrap();
+        let scanned = || [1, 2].map(|node| rig.life(node).layers.statistics().scanned_bytes);
+        let before = scanned();
+
+        let slow =
+            LinkQuality { delay: SECOND / 2..SECOND / 2 + Duration::from_millis(1), loss: 0.0 };
+        world.set_link_quality(&rig.cluster.node(1), &rig.cluster.node(2), slow);
+        let pages = (0..rig.workload.page_count).map(|index| rig.workload.page(index));
+        let join = async {
+            world.sleep(Duration::from_millis(20)).await;
+            rig.cluster.node(3).restart();
+        };
+        let (results, ()) =
+            tokio::join!(biased; join_all(pages.map(|it| change(&rig, 2, it))), join);
+        assert!(results.iter().all(Result::is_ok));
+        assert!(world.probe_count("pages: a page arrived from an earlier generation") > 0);
+        assert_eq!(scanned(), before);
+        rig.verify_on(1).await;
+    });
+}
+
 /// Each page goes back and forth between nodes 1 and 2, while node 3 pauses, is evicted and rejoins.
 #[test]
 fn work_that_needs_nothing_of_a_paused_node_goes_on_throughout() {
@@ -128,7 +157,7 @@ fn work_that_needs_nothing_of_a_paused_node_goes_on_throughout() {
             world.sleep(5 * SECOND).await;
             rig.cluster.node(3).resume();
         };
-        tokio::join!(biased; futures::future::join_all(shuttles), resume);
+        tokio::join!(biased; join_all(shuttles), resume);
 
         let (free, blocked): (Vec<_>, Vec<_>) =
             waits.into_inner().into_iter().partition(|times| times[0] < SECOND / 2);
