@@ -76,7 +76,7 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    pub(super) fn from_list(
+    pub(super) fn relations(
         &mut self,
         items: &[FromItem],
         locking: Option<&ast::Locking>,
@@ -87,7 +87,7 @@ impl Binder<'_> {
         let mut joined: Option<(Node, Names)> = None;
         for item in items {
             joined = Some(match joined {
-                None => self.from_item(item, locking)?,
+                None => self.relation_of(item, locking)?,
                 Some((left, mut names)) => {
                     let (right, right_names, is_lateral) = self.beside(&names, item, locking)?;
                     names.add(right_names)?;
@@ -122,12 +122,12 @@ impl Binder<'_> {
         let first_reference = self.references.len();
         let visible = if may_be_lateral(item) { left.clone() } else { Names::default() };
         let (node, names) =
-            self.within(Scope::new(visible), "FROM", |b| b.from_item(item, locking))?;
+            self.within(Scope::new(visible), "FROM", |b| b.relation_of(item, locking))?;
         let mut read = self.references[first_reference..].iter();
         Ok((node, names, read.any(|&slot| left.owner_of(slot).is_some())))
     }
 
-    fn from_item(
+    fn relation_of(
         &mut self,
         item: &FromItem,
         locking: Option<&ast::Locking>,
@@ -311,7 +311,7 @@ impl Binder<'_> {
     }
 
     fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
-        let (left, left_names) = self.from_item(&join.left, locking)?;
+        let (left, left_names) = self.relation_of(&join.left, locking)?;
         let (right, right_names, is_lateral) = self.beside(&left_names, &join.right, locking)?;
         let mut names = left_names.clone();
         names.add(right_names.clone())?;

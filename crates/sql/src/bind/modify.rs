@@ -299,7 +299,7 @@ impl Binder<'_> {
         let new =
             if change.assignments.is_some() { self.allocate(table.width()) } else { old.clone() };
 
-        let (others, other_names) = self.from_list(change.from, None)?;
+        let (others, other_names) = self.relations(change.from, None)?;
         let mut names_after = Names::of_table(&table, alias, new.start);
         names_after.add(other_names.clone())?;
         names.add(other_names)?;

@@ -52,7 +52,7 @@ impl Binder<'_> {
     }
 
     fn select(&mut self, select: &ast::Select, query: &ast::Query) -> Result<Selection> {
-        let (node, names) = self.from_list(&select.from, query.locking.as_ref())?;
+        let (node, names) = self.relations(&select.from, query.locking.as_ref())?;
         self.scopes.push(Scope { named_windows: select.windows.clone(), ..Scope::new(names) });
         let node = node.filtered(self.filter(select.filter.as_ref())?);
         let (outputs, names) = self.select_list(&select.items)?;

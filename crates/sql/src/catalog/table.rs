@@ -136,6 +136,17 @@ impl Table {
         })
     }
 
+    pub fn refuse_taken(&self, name: &str) -> Result<()> {
+        if self.find_column(name).is_some() {
+            fail!(
+                DUPLICATE_COLUMN,
+                "column \"{name}\" of relation \"{}\" already exists",
+                self.name
+            );
+        }
+        Ok(())
+    }
+
     /// The positions of the columns named, each of which may be named once.
     pub fn distinct_columns(&self, names: &[String]) -> Result<Vec<usize>> {
         let mut positions = Vec::new();

@@ -39,12 +39,8 @@ impl Executor<'_> {
         let mut new = Table::clone(old);
         match action {
             AlterAction::AddColumn { column, if_not_exists: true, .. }
-                if old.find_column(&column.name).is_some() =>
+                if let Err(error) = old.refuse_taken(&column.name) =>
             {
-                let error = error!(
-                    DUPLICATE_COLUMN,
-                    "column \"{}\" of relation \"{}\" already exists", column.name, old.name
-                );
                 self.excuse(error, true)
             }
             AlterAction::AddColumn { column, constraints, .. } => {
@@ -93,13 +89,7 @@ impl Executor<'_> {
                 }
             }
             AlterAction::RenameColumn { from, to } => {
-                if old.find_column(to).is_some() {
-                    fail!(
-                        DUPLICATE_COLUMN,
-                        "column \"{to}\" of relation \"{}\" already exists",
-                        old.name
-                    );
-                }
+                old.refuse_taken(to)?;
                 new.columns[old.column(from)?].name.clone_from(to);
                 self.put_table(new).await
             }

@@ -104,13 +104,7 @@ impl Executor<'_> {
         definition: &ast::ColumnDefinition,
     ) -> Flow<()> {
         let ast::ColumnDefinition { name, declared, not_null, default } = definition.clone();
-        if table.find_column(&name).is_some() {
-            fail!(
-                DUPLICATE_COLUMN,
-                "column \"{name}\" of relation \"{}\" already exists",
-                table.name
-            );
-        }
+        table.refuse_taken(&name)?;
         if table.columns.len() == COLUMNS_MAX {
             fail!(TOO_MANY_COLUMNS, "tables can have at most {COLUMNS_MAX} columns");
         }

@@ -31,8 +31,15 @@ struct Group {
 
 struct CallState {
     accumulator: Accumulator,
-    /// For `DISTINCT`, the arguments met. For `ORDER BY`, the keys and the arguments put off.
-    extra: Option<Box<(HashSet<Vec<Value>>, Vec<Vec<Value>>)>>,
+    extra: Option<Box<Extra>>,
+}
+
+#[derive(Default)]
+struct Extra {
+    /// For `DISTINCT`, the arguments met.
+    seen: HashSet<Vec<Value>>,
+    /// For `ORDER BY`, the keys and the arguments, which are put off until all are known.
+    rows: Vec<Vec<Value>>,
 }
 
 impl Group {
@@ -49,7 +56,7 @@ impl Group {
         frame.restore(grouping.carried.iter().copied(), &self.carried);
         frame.restore(grouping.keys.iter().map(|(slot, _)| *slot), &self.key);
         for (call, mut state) in grouping.calls.iter().zip(self.states) {
-            let mut rows = state.extra.map_or(Vec::new(), |extra| extra.1);
+            let mut rows = state.extra.map_or(Vec::new(), |extra| extra.rows);
             // PostgreSQL finds distinct values by sorting them, and that shows in `string_agg`.
             rows.sort_by(
                 |a, b| if call.order.is_empty() { a.cmp(b) } else { compare(&call.order, a, b) },
@@ -168,7 +175,7 @@ impl Executor<'_> {
                 row.push(self.value(argument, frame).await?);
             }
             if call.is_distinct || !call.order.is_empty() {
-                let (seen, rows) = &mut **state.extra.get_or_insert_default();
+                let Extra { seen, rows } = &mut **state.extra.get_or_insert_default();
                 if call.is_distinct && !seen.insert(row[call.order.len()..].to_vec()) {
                     continue;
                 }

@@ -116,7 +116,7 @@ impl Executor<'_> {
     async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
         self.identity()?;
         let (engine, runtime) = (self.engine, self.engine.runtime());
-        runtime.probe("a writer waits for a held table");
+        runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
         // Of two holders that wait for each other, the one with the greater token gives way.
         let may_deadlock =
@@ -124,7 +124,7 @@ impl Executor<'_> {
         let (started, deadline) = (runtime.now(), self.lock_deadline());
         while engine.current_catalog().await?.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
-                runtime.probe("the hold of a dead instance is removed");
+                runtime.probe("sql: removed the hold of a dead instance");
                 change_holds(engine, |catalog| {
                     removal(catalog, |other| other.member == hold.member)
                 })

@@ -164,7 +164,7 @@ impl Executor<'_> {
         cursor: &mut Cursor,
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
-        self.engine.runtime().probe("an insert becomes a bulk load");
+        self.engine.runtime().probe("sql: turned an insert into a bulk load");
         let table = &modify.table;
         let mut loader = Loader::new(self, table, &table.paths().collect::<Vec<_>>());
         let mut reader = TableReader::whole(table);
@@ -210,7 +210,7 @@ impl Executor<'_> {
         };
         let load =
             self.work.tape.loads.iter().find(is_same).filter(|_| self.may_keep_load(inputs))?;
-        self.engine.runtime().probe("a bulk load is taken over by a later run");
+        self.engine.runtime().probe("sql: kept a bulk load for a later run");
         Some(load.clone())
     }
 

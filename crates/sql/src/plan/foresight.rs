@@ -6,7 +6,7 @@
 //! to evaluate and encode a few keys. The result is only a hint, so loops are walked once, and what
 //! is not understood is left out.
 
-use conclave_transaction::{Direction, Footprint, Intent, TreeId};
+use conclave_transaction::{Direction, Footprint, Intent, MAX_KEY_LENGTH, TreeId};
 use conclave_value::{Context, Value, key};
 
 use super::*;
@@ -51,9 +51,14 @@ impl Plan {
             |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
         for touch in touches.iter().filter(|touch| touch.guards.iter().all(holds)) {
             buffer.clear();
-            let mut parts =
-                touch.key.iter().map(|part| Some(key::encode(&evaluate(part)?, buffer)));
-            match (parts.all(|encoded| encoded.is_some()), touch.is_at_end) {
+            let mut parts = touch
+                .key
+                .iter()
+                .map(|part| evaluate(part).map(|value| key::encode(&value, buffer)));
+            match (
+                parts.all(|encoded| encoded.is_some()) && buffer.len() <= MAX_KEY_LENGTH,
+                touch.is_at_end,
+            ) {
                 (true, true) => footprint.add_prefix(touch.tree, buffer, touch.intent),
                 (true, false) => footprint.add_key(touch.tree, buffer, touch.intent),
                 (false, _) => {}

@@ -132,13 +132,17 @@ impl Script {
             };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
                 Reply::Answered { answers, drawn } => {
+                    engine.runtime().probe(match self.first {
+                        0 => "sql: forwarded a whole transaction",
+                        _ => "sql: forwarded the replay of a transaction",
+                    });
                     self.work.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
                 Reply::Lost(error) => return Err(Stop::Lost(error)),
                 Reply::Unacquainted if !with_texts => with_texts = true,
                 Reply::Unacquainted | Reply::Declined => {
-                    engine.runtime().probe("a hub declines a transaction");
+                    engine.runtime().probe("sql: a hub declined a transaction");
                     return Ok(None);
                 }
             }

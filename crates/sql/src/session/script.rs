@@ -193,7 +193,7 @@ impl Script {
                 other => return other,
             }
             if self.work.answers.given().is_some() {
-                engine.runtime().probe("an interactive transaction is replayed");
+                engine.runtime().probe("sql: replayed an interactive transaction");
             }
             Box::pin(self.work.restart(engine)).await?;
             (start, self.block) = (0, Block::default());

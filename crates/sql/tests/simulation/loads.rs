@@ -1,0 +1,149 @@
+//! Bulk loads and index builds, and the holds that keep writers out meanwhile.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+use futures::future::{join, join_all};
+
+use crate::connection::Connection;
+use crate::{assert_sound, connect, pair, start};
+
+async fn copy(connection: &mut Connection, table: &str, ids: Range<i32>) -> Result<String, String> {
+    connection.supply(ids.map(|id| format!("{id}\tname {id}")), true);
+    connection
+        .query(&format!("COPY {table} (id, name) FROM STDIN"))
+        .await
+        .map(|_| connection.inbox.tags.concat())
+}
+
+fn table(name: &str) -> String {
+    format!("CREATE TABLE {name} (id int PRIMARY KEY, name text UNIQUE, number serial UNIQUE);")
+}
+
+#[test]
+fn loads_at_the_same_time_all_succeed_and_lose_no_writer() {
+    let coverage = simulate(0..4, |world| async move {
+        let cluster = start(&world, 3).await;
+        connect(&cluster, 1).await.run(&(table("a") + &table("b"))).await;
+        let loads = [(1, "a", 0), (2, "a", 1000), (3, "b", 0), (1, "b", 1000)].map(
+            async |(node, table, first)| {
+                let tag =
+                    copy(&mut connect(&cluster, node).await, table, first..first + 1000).await;
+                assert_eq!(tag.unwrap(), "COPY 1000");
+            },
+        );
+        let write = async {
+            let mut connection = connect(&cluster, 2).await;
+            for id in 1..=30 {
+                connection
+                    .run(&format!("INSERT INTO a VALUES (-{id}); INSERT INTO b VALUES (-{id})"))
+                    .await;
+            }
+        };
+        join(join_all(loads), write).await;
+        let counts = "SELECT count(*) FROM a UNION ALL SELECT count(DISTINCT number) FROM b";
+        assert_eq!(connect(&cluster, 3).await.run(counts).await, "2030 2030");
+        assert_sound(&cluster, 1).await;
+    });
+    coverage
+        .assert_reached(&["sql: kept a bulk load for a later run", "sql: waited for a held table"]);
+}
+
+#[test]
+fn a_load_that_fails_or_is_rolled_back_changes_nothing() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&(table("t") + "INSERT INTO t VALUES (999, 'x')")).await;
+        assert_eq!(copy(&mut a, "t", 0..1000).await.unwrap_err(), "23505");
+        a.run("BEGIN; INSERT INTO t VALUES (5000); SAVEPOINT s").await;
+        copy(&mut a, "t", 1000..2000).await.unwrap();
+        assert_eq!(a.run("SELECT count(*) FROM t").await, "1002");
+        assert_eq!(b.run("SELECT count(*) FROM t").await, "1");
+        a.run("ROLLBACK TO s; COMMIT").await;
+        b.run("INSERT INTO t VALUES (1)").await;
+        assert_eq!(b.run("SELECT id FROM t").await, "1 999 5000");
+        assert_sound(&cluster, 1).await;
+    });
+}
+
+#[test]
+fn a_table_is_emptied_loaded_changed_and_keyed_in_one_transaction() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (id int, name text); INSERT INTO t VALUES (1, 'old')").await;
+        a.run("BEGIN; TRUNCATE t").await;
+        copy(&mut a, "t", 0..1000).await.unwrap();
+        b.run("INSERT INTO t VALUES (2, 'old'); CREATE TABLE unrelated ()").await;
+        a.run("CREATE INDEX ON t (name); DELETE FROM t WHERE name = 'name 7'").await;
+        a.run("ALTER TABLE t ADD PRIMARY KEY (id); INSERT INTO t SELECT id + 1000, name FROM t")
+            .await;
+        assert_eq!(b.run("SELECT name FROM t").await, "old old");
+        a.run("COMMIT").await;
+        assert_eq!(b.run("SELECT count(*), max(id) FROM t").await, "1998|1999");
+        assert_eq!(b.run("SELECT id FROM t WHERE name IN ('name 7', 'name 8')").await, "8 1008");
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_hold_stops_writers_but_not_readers_and_dies_with_its_instance() {
+    let coverage = simulate(0..3, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&table("t")).await;
+        a.supply((0..1000).map(|id| format!("{id}\t{id}")), false);
+        let life = cluster.next_life(1).await;
+        life.runtime.spawn(async move { drop(a.query("COPY t (id, name) FROM STDIN").await) });
+        world.sleep(Duration::from_secs(2)).await;
+        assert_eq!(b.run("SELECT count(*) FROM t").await, "0");
+        assert_eq!(b.refusal("SET lock_timeout = '1s'; INSERT INTO t VALUES (1)").await, "55P03");
+        cluster.node(1).kill();
+        cluster.members([2]).await;
+        assert_eq!(b.run("INSERT INTO t VALUES (1); SELECT id FROM t").await, "1");
+        assert_sound(&cluster, 2).await;
+    });
+    coverage.assert_reached(&["sql: removed the hold of a dead instance"]);
+}
+
+#[test]
+fn two_holders_that_want_each_others_tables_do_not_wait_for_ever() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&(table("a") + &table("b"))).await;
+        for (connection, table) in [(&mut a, "a"), (&mut b, "b")] {
+            connection.run("BEGIN").await;
+            copy(connection, table, 0..1000).await.unwrap();
+        }
+        let (first, second) = join(
+            a.query("INSERT INTO b VALUES (-1); COMMIT"),
+            b.query("INSERT INTO a VALUES (-1); COMMIT"),
+        )
+        .await;
+        let states: Vec<_> = [first, second].into_iter().filter_map(Result::err).collect();
+        assert_eq!(states, ["40P01"]);
+    });
+}
+
+#[test]
+fn a_constraint_that_is_added_holds_for_rows_written_meanwhile() {
+    simulate(0..6, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        let mut c = connect(&cluster, 2).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT g, g FROM generate_series(1, 500) g").await;
+        let write = async {
+            world.sleep(Duration::from_micros(world.random_in(0..30_000))).await;
+            b.query("INSERT INTO t VALUES (-1, 1)").await
+        };
+        let adding = join(
+            a.query("ALTER TABLE t ADD UNIQUE (n)"),
+            c.query("ALTER TABLE t ADD CHECK (id > 0)"),
+        );
+        let ((unique, check), written) = join(adding, write).await;
+        assert_eq!(
+            written.is_ok(),
+            unique.is_err() && check.is_err(),
+            "{written:?} {unique:?} {check:?}"
+        );
+        assert_sound(&cluster, 1).await;
+    });
+}

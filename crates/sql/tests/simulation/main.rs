@@ -1,0 +1,51 @@
+//! Sessions on whole clusters in the simulator. What single statements answer is compared with
+//! PostgreSQL elsewhere; these tests are about time, concurrency and failure.
+
+mod connection;
+mod ledger;
+mod limits;
+mod loads;
+mod plans;
+mod privileges;
+mod schema;
+mod transactions;
+
+use conclave_simulator::World;
+use conclave_sql::{Engine, Settings};
+use conclave_transaction::testing::{self, Cluster};
+
+use crate::connection::Connection;
+
+/// Makes bulk loads, holds and streaming happen with little data.
+fn small_settings() -> Settings {
+    Settings {
+        load_threshold_bytes: 16 << 10,
+        small_table_rows: 50,
+        stream_chunk_bytes: 1 << 10,
+        held_answer_bytes: 4 << 10,
+        operator_memory_bytes: 1 << 20,
+        ..Settings::default()
+    }
+}
+
+async fn start(world: &World, nodes: u16) -> Cluster<Engine> {
+    let open = async |runtime, database| Engine::start(runtime, database, small_settings());
+    let cluster = testing::start(world, nodes, conclave_transaction::Settings::small(), open).await;
+    cluster.whole().await;
+    cluster
+}
+
+async fn connect(cluster: &Cluster<Engine>, node: u16) -> Connection {
+    Connection::new(cluster.next_life(node).await.layers, "conclave", true)
+}
+
+/// Two connections, to different instances.
+async fn pair(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+    let cluster = start(world, 2).await;
+    let (first, second) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+    (cluster, first, second)
+}
+
+async fn assert_sound(cluster: &Cluster<Engine>, node: u16) {
+    assert_eq!(cluster.next_life(node).await.layers.check().await, Ok(Vec::new()));
+}

@@ -1,0 +1,107 @@
+//! Changes of schema, and sequences, as several instances see them.
+
+use std::collections::BTreeSet;
+
+use conclave_simulator::simulate;
+use futures::future::join_all;
+
+use crate::{assert_sound, connect, pair, start};
+
+#[test]
+fn a_change_is_seen_everywhere_once_committed_and_nowhere_before() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("BEGIN; CREATE TABLE t (x int); INSERT INTO t VALUES (1)").await;
+        assert_eq!(b.refusal("SELECT * FROM t").await, "42P01");
+        a.run("COMMIT").await;
+        assert_eq!(b.run("SELECT * FROM t").await, "1");
+        a.run("DROP TABLE t; CREATE TABLE t (y text, z int); INSERT INTO t VALUES ('a', 2)").await;
+        assert_eq!(b.run("SELECT * FROM t").await, "a|2");
+    });
+}
+
+#[test]
+fn a_plan_made_for_a_change_that_was_rolled_back_is_not_used_again() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (x int); INSERT INTO t VALUES (1)").await;
+        a.run("BEGIN; ALTER TABLE t ADD COLUMN y int DEFAULT 2").await;
+        assert_eq!(a.run("SELECT * FROM t").await, "1|2");
+        a.run("ROLLBACK").await;
+        // This change takes the version number that the other had.
+        b.run("ALTER TABLE t ADD COLUMN y int DEFAULT 3").await;
+        assert_eq!(a.run("SELECT * FROM t").await, "1|3");
+    });
+}
+
+#[test]
+fn an_open_transaction_keeps_the_index_that_was_added_meanwhile() {
+    simulate(0..3, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+        a.run("BEGIN; INSERT INTO t VALUES (1, 7)").await;
+        b.run("CREATE INDEX ON t (n)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.run("SELECT id FROM t WHERE n = 7").await, "1");
+        assert_sound(&cluster, 1).await;
+    });
+}
+
+#[test]
+fn a_routine_goes_on_with_the_schema_that_it_has_made() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        let block = "DO $$ DECLARE r record; total int := 0; BEGIN
+            CREATE TABLE t (id int PRIMARY KEY);
+            FOR round IN 1..3 LOOP
+                TRUNCATE t;
+                INSERT INTO t SELECT generate_series(1, 1000 * round);
+                BEGIN DROP TABLE t; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN INSERT INTO t VALUES (-round); END;
+            END LOOP;
+            FOR r IN SELECT id FROM t WHERE id < 3 LOOP total := total + r.id; END LOOP;
+            INSERT INTO t VALUES (total);
+        END $$";
+        a.run(block).await;
+        assert_eq!(b.run("SELECT count(*), min(id) FROM t WHERE id <= 0").await, "2|-3");
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_sequence_never_repeats_and_setval_reaches_every_instance() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world, 3).await;
+        connect(&cluster, 1).await.run("CREATE SEQUENCE s").await;
+        let draw = async |node| {
+            connect(&cluster, node)
+                .await
+                .query("SELECT nextval('s') FROM generate_series(1, 100)")
+                .await
+        };
+        let mut values = BTreeSet::new();
+        for _ in 0..2 {
+            values.extend(
+                join_all([1, 2, 3, 1, 2, 3].map(&draw)).await.into_iter().flat_map(Result::unwrap),
+            );
+            cluster.node(3).kill();
+            cluster.node(3).restart();
+            cluster.whole().await;
+        }
+        assert_eq!(values.len(), 1200);
+        connect(&cluster, 1).await.run("SELECT setval('s', 1000000)").await;
+        assert_eq!(connect(&cluster, 2).await.run("SELECT nextval('s')").await, "1000001");
+    });
+}
+
+#[test]
+fn a_parent_and_its_child_cannot_be_deleted_and_inserted_past_each_other() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)").await;
+        a.run("INSERT INTO parent VALUES (1)").await;
+        a.run("BEGIN; DELETE FROM parent").await;
+        b.run("BEGIN; INSERT INTO child VALUES (1)").await;
+        b.run("COMMIT").await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+    });
+}
