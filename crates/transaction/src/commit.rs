@@ -1,6 +1,6 @@
 //! The instant at which a transaction happens, and the wait before anyone is told of it.
 
-use conclave_pages::{LogPosition, Mode};
+use conclave_pages::{LogPosition, Mode, PageId};
 use conclave_runtime::Bug;
 use conclave_tree::{Latched, Needs, Side, Supplies, Want, Write};
 use smallvec::SmallVec;
@@ -13,6 +13,9 @@ use crate::turns::Blocker;
 use crate::{Error, KeyBuffer, Result, Transaction};
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
+
+/// Where the last fetch found each wanted leaf, which the hints may not know. Empty until then.
+type Located = Vec<Option<PageId>>;
 
 /// Whether the buffered writes are to be applied, and with what note in their redo record.
 #[derive(Clone, Copy)]
@@ -101,8 +104,9 @@ impl Transaction {
     async fn happen(&mut self, goal: Goal<'_>) -> Result<Happened> {
         let mut supplies = Supplies::default();
         let mut patience = self.database.patience();
+        let mut located = Located::new();
         loop {
-            match self.try_to_happen(goal, &mut supplies) {
+            match self.try_to_happen(goal, &located, &mut supplies) {
                 Ok(happened) => {
                     self.let_go();
                     return Ok(happened);
@@ -110,7 +114,7 @@ impl Transaction {
                 Err(Obstacle::Changed) => return Err(Error::Conflict),
                 Err(obstacle) => {
                     patience.check(&self.database.0.runtime)?;
-                    Box::pin(self.overcome(obstacle, goal, &mut supplies)).await?;
+                    Box::pin(self.overcome(obstacle, goal, &mut located, &mut supplies)).await?;
                 }
             }
         }
@@ -120,17 +124,21 @@ impl Transaction {
         &mut self,
         obstacle: Obstacle,
         goal: Goal<'_>,
+        located: &mut Located,
         supplies: &mut Supplies,
     ) -> Result<()> {
         let shared = &self.database.0;
         match obstacle {
             Obstacle::Changed => return Err(Error::Conflict),
             Obstacle::MissingLeaves => {
-                shared.forest.acquire(&mut self.claim, &mut wants(&self.attempt, goal)).await?;
+                let mut wants = wants(&self.attempt, goal, located);
+                shared.forest.acquire(&mut self.claim, &mut wants).await?;
+                *located = wants.iter().map(|want| want.near).collect();
             }
             Obstacle::Split(cuts) => {
                 shared.runtime.probe("transaction: a scanned leaf was split");
                 self.attempt.reads.cut_segments(cuts);
+                located.clear();
             }
             Obstacle::Turn(blocker) => shared.turns.wait_for(blocker).await,
             Obstacle::Supplies(needs) => {
@@ -143,9 +151,14 @@ impl Transaction {
     }
 
     /// Everything that is done under latches.
-    fn try_to_happen(&self, goal: Goal, supplies: &mut Supplies) -> Result<Happened, Obstacle> {
+    fn try_to_happen(
+        &self,
+        goal: Goal,
+        located: &Located,
+        supplies: &mut Supplies,
+    ) -> Result<Happened, Obstacle> {
         let shared = &self.database.0;
-        let wants = wants(&self.attempt, goal);
+        let wants = wants(&self.attempt, goal, located);
         let latched = shared.forest.latch(&wants).ok_or(Obstacle::MissingLeaves)?;
         let seen_at = match self.attempt.reads.check(&latched) {
             Verdict::Stand(logged_at) => logged_at,
@@ -189,12 +202,13 @@ impl Transaction {
 }
 
 /// The leaves of the reads, and after them those of the writes.
-fn wants<'a>(attempt: &'a Attempt, goal: Goal) -> Wants<'a> {
+fn wants<'a>(attempt: &'a Attempt, goal: Goal, located: &Located) -> Wants<'a> {
     let mut wants: Wants = attempt.reads.wants().collect();
     if let Goal::Apply { .. } = goal {
         wants.extend(attempt.writes.iter().map(|write| {
             Want::new(write.tree, write.key, Side::At, Mode::Exclusive).near(write.near)
         }));
     }
+    wants.iter_mut().zip(located).for_each(|(want, &page)| want.near = page);
     wants
 }

@@ -1,6 +1,6 @@
 //! Scans: leaf by leaf with a record of what was read, or in large batches on a snapshot.
 
-use conclave_pages::Mode;
+use conclave_pages::{Mode, PageId};
 use conclave_tree::{Forest, Leaf, TreeId};
 
 use crate::long_value::Header;
@@ -97,12 +97,13 @@ impl Transaction {
         let before = cursor.rest.clone();
         let mut rows = Rows::default();
         let mut patience = self.database.patience();
+        let mut near = None;
         let source = loop {
-            if let Some(source) = self.take_from_leaf_at_hand(cursor, limit, &mut rows) {
+            if let Some(source) = self.take_from_leaf_at_hand(cursor, near, limit, &mut rows) {
                 break source;
             }
             patience.check(&self.database.0.runtime)?;
-            self.fetch_leaves(cursor).await?;
+            near = self.fetch_leaves(cursor).await?;
         };
         let (tree, direction) = (cursor.tree, cursor.direction);
         let range = cursor.covered_since(before);
@@ -118,6 +119,7 @@ impl Transaction {
     fn take_from_leaf_at_hand(
         &self,
         cursor: &mut Cursor,
+        near: Option<PageId>,
         limit: usize,
         rows: &mut Rows,
     ) -> Option<Source> {
@@ -133,16 +135,19 @@ impl Transaction {
             }
         }
         let here = Cursor::over(cursor.tree, cursor.rest.clone(), cursor.direction, cursor.intent);
-        self.database.0.forest.read(here.want(Mode::Shared), |leaf| take(cursor, leaf))
+        self.database.0.forest.read(here.want(Mode::Shared).near(near), |leaf| take(cursor, leaf))
     }
 
-    async fn fetch_leaves(&mut self, cursor: &mut Cursor) -> Result<()> {
+    /// Returns the next leaf's page, if it was brought into the cache.
+    async fn fetch_leaves(&mut self, cursor: &mut Cursor) -> Result<Option<PageId>> {
         let forest = &self.database.0.forest;
         if cursor.read_ahead > LEAVES_FETCHED_SINGLY {
-            return borrow_leaves(forest, cursor).await;
+            return borrow_leaves(forest, cursor).await.map(|()| None);
         }
         cursor.read_ahead += 1;
-        Ok(forest.acquire(&mut self.claim, &mut [cursor.want(cursor.intent.mode())]).await?)
+        let mut wants = [cursor.want(cursor.intent.mode())];
+        forest.acquire(&mut self.claim, &mut wants).await?;
+        Ok(wants[0].near)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_pages::{Age, Claim, Mode};
+use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_runtime::Instant;
 use conclave_tree::{Side, TreeId, Want};
 use conclave_types::{HashMap, Member, NodeId};
@@ -121,7 +121,7 @@ impl Transaction {
 
     /// The value of `key`, which may be of any length. Sees the transaction's own writes.
     pub async fn get(&mut self, tree: TreeId, key: &[u8], intent: Intent) -> Result<Option<&[u8]>> {
-        let mut found = match self.look_up_here(tree, key) {
+        let mut found = match self.look_up_here(tree, key, None) {
             Some(found) => found,
             None => Box::pin(self.look_up(tree, key, intent)).await?,
         };
@@ -133,7 +133,7 @@ impl Transaction {
         Ok(self.stored(found, tree, key))
     }
 
-    fn look_up_here(&mut self, tree: TreeId, key: &[u8]) -> Option<Found> {
+    fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Found> {
         if self.attempt.writes.get(tree, key).is_some() {
             return Some(Found::Written);
         }
@@ -141,7 +141,7 @@ impl Transaction {
             return None;
         }
         self.attempt.unconfirmed = true;
-        let want = Want::new(tree, key, Side::At, Mode::Shared);
+        let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
         self.database.0.forest.read(want, |leaf| self.attempt.reads.add_point(tree, key, leaf))?;
         Some(Found::Read)
     }
@@ -160,7 +160,8 @@ impl Transaction {
         loop {
             patience.check(&self.database.0.runtime)?;
             self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
-            if let Some(found) = self.look_up_here(tree, key) {
+            // The hints may not lead there: they are dropped when splits outrun their parent.
+            if let Some(found) = self.look_up_here(tree, key, wants[0].near) {
                 return Ok(found);
             }
         }
