@@ -179,12 +179,14 @@ impl Forwarder {
 
     /// Ends every wait: by the log of a hub that has died, or else after `blocked_limit`.
     async fn watch_hubs(self: Arc<Self>) {
+        // Sessions outlive the incarnation, whose end may cancel this task before it has noticed.
+        scopeguard::defer!(self.state.lock().unanswered.clear());
         let mut view = self.membership.view();
         loop {
             let next = self.membership.view_after(view.epoch);
             match self.runtime.timeout(self.blocked_limit / 20, next).await {
                 Ok(Ok(next)) => view = next,
-                Ok(Err(_evicted)) => return self.state.lock().unanswered.clear(),
+                Ok(Err(_evicted)) => return,
                 Err(_quiet) => {}
             }
             self.sweep();

@@ -123,7 +123,9 @@ impl Queues {
         let place = Place { queues: self.clone(), name, keeper, row, number };
         send(self.membership.mesh(), keeper, &Message::Join { row, number, may_deadlock });
         // Being told, being forgotten and tiring of it all come to the same.
-        let _ = self.runtime.timeout(self.lease * MAX_LEASES_WAITED, told).await;
+        if !self.membership.is_evicted() {
+            let _ = self.runtime.timeout(self.lease * MAX_LEASES_WAITED, told).await;
+        }
         held.push(place);
         if self.membership.is_evicted() { Err(Error::Unavailable) } else { Ok(()) }
     }
@@ -170,6 +172,7 @@ impl Queues {
 
     /// Moves on the queues that are held up by the dead, the idle or the deadlocked.
     async fn tend(self: Arc<Self>) {
+        scopeguard::defer!(self.waiting.lock().places.clear());
         while !self.membership.is_evicted() {
             self.runtime.sleep(self.deadlock_wait / 5).await;
             let view = self.membership.view();
@@ -182,7 +185,6 @@ impl Queues {
                 !queue.entries.is_empty()
             });
         }
-        self.waiting.lock().places.clear();
     }
 
     fn end_standstill(&self, queue: &mut Queue) {

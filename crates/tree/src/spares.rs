@@ -67,6 +67,8 @@ struct PoolState {
     /// How many spares of each batch are not yet spent.
     unspent: BTreeMap<Batch, usize>,
     waiters: VecDeque<(usize, oneshot::Sender<Result<Spares>>)>,
+    /// The task that fills the pool has ended with its incarnation.
+    is_closed: bool,
 }
 
 impl PoolState {
@@ -89,6 +91,9 @@ impl Pool {
             let (sender, receiver) = oneshot::channel();
             self.state.lock().waiters.push_back((count - spares.list.len(), sender));
             self.running_low.notify_one();
+            if self.state.lock().is_closed {
+                return Err(PagesError::Evicted.into());
+            }
             let mut more = receiver.await.map_err(|_| PagesError::Evicted)??;
             spares.list.append(&mut more.list);
         }
@@ -181,6 +186,10 @@ impl Forest {
 
     pub(crate) async fn keep_pool_filled(self) {
         let (pool, mut filler) = (&self.0.pool, Filler::default());
+        scopeguard::defer! {
+            pool.state.lock().is_closed = true;
+            pool.fail_waiters(&PagesError::Evicted.into());
+        }
         loop {
             let wanted = pool.serve();
             if wanted == 0 {
