@@ -1,0 +1,210 @@
+//! The links between claims and the pages that they wait for or keep. A page's keepers belong to its
+//! share's holder; a claim's wave has a lock of its own, taken under that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::load::Source;
+use crate::page::{Age, Mode};
+use crate::{Error, Settings};
+
+/// A wave's right to pin as many frames as it has pages.
+pub(crate) type Pins = Arc<OwnedSemaphorePermit>;
+
+/// A claim's age, and a number that sets it apart from others of that age on this instance.
+pub(crate) type Rank = (Age, u64);
+
+/// What a claim shares with its keepers.
+pub(crate) struct Claimant {
+    pub rank: Rank,
+    pub source: Source,
+    pub wave: Mutex<Wave>,
+}
+
+#[derive(Default)]
+pub(crate) struct Wave {
+    /// Rises when a wave ends, so the keepers of earlier waves can tell.
+    pub number: u32,
+    /// Pages of this wave that are not here.
+    pub missing: usize,
+    pub is_stalled: bool,
+    pub patience: Duration,
+    pub pins: Option<Pins>,
+    pub failure: Option<Error>,
+    pub waker: Option<Waker>,
+}
+
+impl Wave {
+    fn count_arrival(&mut self) {
+        self.missing -= 1;
+        if self.missing == 0 {
+            self.wake();
+        }
+    }
+
+    fn wake(&mut self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn end(&mut self) {
+        self.number += 1;
+        self.missing = 0;
+        self.pins = None;
+    }
+}
+
+/// One claim's interest in one page.
+pub(crate) struct Keeper {
+    pub claimant: Arc<Claimant>,
+    pub wave: u32,
+}
+
+impl Keeper {
+    /// Notes that the page has come, or gone. Returns whether the interest goes on.
+    fn note(&self, is_here: bool) -> bool {
+        let mut wave = self.claimant.wave.lock();
+        match (wave.number == self.wave, is_here) {
+            (false, _) => false,
+            (true, true) => {
+                wave.count_arrival();
+                !wave.is_stalled
+            }
+            (true, false) if wave.is_stalled => false,
+            (true, false) => {
+                wave.missing += 1;
+                true
+            }
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        self.claimant.wave.lock().missing == 0
+    }
+}
+
+/// The keepers that want one page in one mode, oldest first.
+#[derive(Default)]
+struct Group {
+    keepers: BTreeMap<Rank, Keeper>,
+    /// Whether the page is here in that mode.
+    is_satisfied: bool,
+}
+
+/// The claims that are interested in one page. There can be thousands, so only the page's coming and
+/// going may cost a pass over them.
+#[derive(Default)]
+pub(crate) struct Keepers {
+    /// By mode.
+    groups: [Group; 2],
+    /// Those that came before the recall, and have not yet been seen waiting for something else. Later
+    /// ones get no turn, or the page might never leave.
+    turns: Vec<Rank>,
+}
+
+impl Keepers {
+    const MODES: [Mode; 2] = [Mode::Shared, Mode::Exclusive];
+
+    pub fn is_empty(&self) -> bool {
+        self.groups.iter().all(|group| group.keepers.is_empty())
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Keeper> {
+        self.groups.iter().flat_map(|group| group.keepers.values())
+    }
+
+    pub fn insert(&mut self, mode: Mode, keeper: Keeper) {
+        self.remove(keeper.claimant.rank, Removal::All);
+        let group = &mut self.groups[mode as usize];
+        if !group.is_satisfied || keeper.note(true) {
+            group.keepers.insert(keeper.claimant.rank, keeper);
+        }
+    }
+
+    pub fn remove(&mut self, rank: Rank, removal: Removal) {
+        for group in self.groups.iter_mut().filter(|it| removal == Removal::All || it.is_satisfied)
+        {
+            group.keepers.remove(&rank);
+        }
+    }
+
+    /// Notes what latches may now do with the page.
+    pub fn update(&mut self, access: Option<Mode>) {
+        for (group, mode) in self.groups.iter_mut().zip(Self::MODES) {
+            let is_here = access >= Some(mode);
+            if is_here != std::mem::replace(&mut group.is_satisfied, is_here) {
+                group.keepers.retain(|_, keeper| keeper.note(is_here));
+            }
+        }
+    }
+
+    /// The strongest lock that is being waited for, and the oldest claim that is waiting.
+    pub fn want(&self) -> Option<(Mode, Age)> {
+        let waiting = self.groups.iter().zip(Self::MODES).filter(|(group, _)| !group.is_satisfied);
+        let oldest =
+            waiting.filter_map(|(group, mode)| Some((mode, group.keepers.keys().next()?.0)));
+        oldest.reduce(|(_, shared_age), (mode, age)| (mode, age.min(shared_age)))
+    }
+
+    pub fn source(&self) -> Source {
+        self.iter().map(|keeper| keeper.claimant.source).max().unwrap_or(Source::AnyCopy)
+    }
+
+    pub fn grant_turns(&mut self) {
+        self.turns = self.iter().map(|keeper| keeper.claimant.rank).collect();
+    }
+
+    /// For how long a recall of this age may be put off, if at all.
+    pub fn grace(
+        &mut self,
+        age: Age,
+        stays_readable: bool,
+        settings: &Settings,
+    ) -> Option<Duration> {
+        let losers = self.groups[usize::from(stays_readable)..].iter().filter(|it| it.is_satisfied);
+        let oldest = losers.clone().filter_map(|group| group.keepers.first_key_value());
+        if let Some((_, keeper)) = oldest.filter(|(rank, _)| rank.0 < age).min_by_key(|it| it.0) {
+            // Longer patience is only for waiting for pages. Between waves the claim may be waiting
+            // for anything, even for the one that it holds up.
+            let wave = keeper.claimant.wave.lock();
+            return Some(if wave.missing > 0 { wave.patience } else { settings.patience });
+        }
+        while let Some(rank) = self.turns.last() {
+            if losers.clone().any(|group| group.keepers.get(rank).is_some_and(Keeper::is_running)) {
+                return Some(settings.turn);
+            }
+            self.turns.pop();
+        }
+        None
+    }
+
+    /// The pins of a wave that is still under way, and so needs the page to stay in the cache.
+    pub fn pins(&self) -> Option<Pins> {
+        self.iter().find_map(|keeper| {
+            let wave = keeper.claimant.wave.lock();
+            wave.pins.clone().filter(|_| wave.number == keeper.wave)
+        })
+    }
+
+    pub fn fail(&mut self, error: &Error) {
+        for keeper in self.iter() {
+            let mut wave = keeper.claimant.wave.lock();
+            if wave.number == keeper.wave {
+                wave.failure = Some(error.clone());
+                wave.wake();
+            }
+        }
+        *self = Self::default();
+    }
+}
+
+/// Which of a claim's keepers to remove.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Removal {
+    All,
+    Satisfied,
+}
