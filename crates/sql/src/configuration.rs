@@ -142,7 +142,6 @@ impl Configuration {
         let mut configuration = Self::default();
         configuration.shown.insert("session_authorization".to_owned(), user.name.to_string());
         if !user.is_administrator {
-            configuration.shown.insert("is_superuser".to_owned(), "off".to_owned());
             configuration.role = Some(user.name.clone());
         }
         configuration
@@ -157,6 +156,9 @@ impl Configuration {
     pub fn show<'a>(&'a self, name: &'a str) -> Result<(&'a str, &'a str)> {
         let (name, default, _) = look_up(name).ok_or_else(|| unrecognized(name))?;
         match self.shown.get(name) {
+            _ if name == "is_superuser" => {
+                Ok((name, if self.role.is_none() { "on" } else { "off" }))
+            }
             _ if name == "transaction_read_only" => {
                 Ok((name, if self.is_read_only { "on" } else { "off" }))
             }

@@ -205,21 +205,39 @@ pub(crate) fn parse_float(text: &str) -> Result<f64> {
     Ok(float)
 }
 
-/// With the fewest digits that read back as the same float.
 fn write_float(float: f64, output: &mut Vec<u8>) {
     if float.is_infinite() {
-        output.extend_from_slice(if float < 0.0 { b"-Infinity" } else { b"Infinity" });
-    } else if float == 0.0 || float.is_nan() || (1e-4..1e15).contains(&float.abs()) {
-        _ = write!(output, "{float}");
-    } else {
-        let scientific = format!("{float:e}");
-        let (mantissa, exponent) = scientific.split_once('e').expect("the format has an exponent");
-        _ = write!(
-            output,
-            "{mantissa}e{:+03}",
-            exponent.parse::<i32>().expect("the exponent is a number")
-        );
+        return output.extend_from_slice(if float < 0.0 { b"-Infinity" } else { b"Infinity" });
     }
+    if float == 0.0 || float.is_nan() {
+        return output.extend_from_slice(float.to_string().as_bytes());
+    }
+    let (digits, scale) = shortest_decimal(float);
+    let places = digits.unsigned_abs().ilog10();
+    _ = match places as i32 - scale {
+        -4..15 if scale < 0 => write!(output, "{}", digits * 10i128.pow(scale.unsigned_abs())),
+        -4..15 => write!(output, "{}", Numeric::new(digits, scale as u16)),
+        exponent => write!(output, "{}e{exponent:+03}", Numeric::new(digits, places as u16)),
+    };
+}
+
+/// The fewest digits that read back as this float, and their scale. Unlike Rust, PostgreSQL never
+/// takes a number that lies exactly halfway to the next float, and rounds a last digit to even.
+fn shortest_decimal(float: f64) -> (i128, i32) {
+    let split = |scientific: String| -> Option<(i128, i32)> {
+        let (mantissa, exponent) = scientific.split_once('e')?;
+        let digits: i128 = mantissa.replace('.', "").parse().ok()?;
+        Some((digits, digits.unsigned_abs().ilog10() as i32 - exponent.parse::<i32>().ok()?))
+    };
+    let is_well_inside = |&(digits, scale): &(i128, i32)| {
+        [-1, 1].iter().all(|nudge| {
+            format!("{}e{}", digits * 10i128.pow(20) + nudge, -scale - 20).parse() == Ok(float)
+        })
+    };
+    let shortest = split(format!("{float:e}")).expect("it is in scientific notation");
+    let mut candidates = (shortest.0.unsigned_abs().ilog10() as usize..17)
+        .flat_map(|places| split(format!("{float:.places$e}")).into_iter().chain([shortest]));
+    candidates.find(is_well_inside).unwrap_or(shortest)
 }
 
 pub(crate) fn write_hex(bytes: &[u8], output: &mut Vec<u8>) {

@@ -67,6 +67,10 @@ const WORDS: &[(&str, &str)] = &[
         "999|9999.99|FM9999.99|FM999,999,990.00|9G999D99|0000|FM0000|90.9|9,999,999|FM999|0.000|99,099",
     ),
     ("written", "20##-0#-1#|2020-1-#|2021-02-3#|20##0#1#|2020-01-01 2#:00:5#"),
+    (
+        "regex",
+        "b|^a.c$|[a-c]+|[^,]*|^\\d+(\\.\\d)?$|\\s+|\\w{2,3}|(a,?)+b|.$|l{2}|^|a**|[é-ü]|\\mb|^[A-Z]{3}$|",
+    ),
     ("format", "%s and %s|%L%%%L|%s|%s %s %s|%|%d"),
 ];
 
@@ -76,7 +80,7 @@ const UNARY_FUNCTIONS: &str = "- + ~ @ not abs sign sqrt exp ln log round trunc 
     length char_length octet_length bit_length upper lower initcap btrim ltrim rtrim reverse ascii chr md5 sha256 \
     quote_literal isfinite date justify_hours justify_days justify_interval to_timestamp count sum avg min max bool_and stddev_pop";
 
-const BINARY_FUNCTIONS: &str = "mod div power round trunc substr left right strpos btrim rtrim starts_with age concat \
+const BINARY_FUNCTIONS: &str = "mod div log power round trunc substr left right strpos btrim rtrim starts_with age concat \
     coalesce nullif greatest least string_agg";
 
 const CAST_TARGETS: &str = "int2 int4 int8 numeric numeric(6,2) numeric(3,-2) float8 bool text varchar(2) char char(5) bytea \
@@ -101,6 +105,10 @@ const FORMS: &[&str] = &[
     "{text} like {text} escape {varchar}",
     "encode({bytea}, {encoding}), decode(encode({bytea}, 'base64'), {encoding})",
     "format({format}, {any}, {text})",
+    "{any} ~ {regex}, {text} !~* {regex}",
+    "substring({text} from {regex}), regexp_replace({text}, {regex}, '$0')",
+    "regexp_replace({text}, {regex}, {varchar}, 'g')",
+    "make_interval({int2}, days => {int2}, secs => {int2} / 7.0)",
     "extract(year from {any})",
     "pg_catalog.extract({unit}, {any})",
     "date_part({unit}, {any})",

@@ -77,7 +77,12 @@ impl Comparison {
             self.same += 1;
         } else {
             self.cluster.assert_no_crash();
-            self.differences.push(format!("{what}\n  ours:   {ours}\n  theirs: {theirs}"));
+            let agreed = ours.lines.iter().zip(&theirs.lines).take_while(|(a, b)| a == b).count();
+            self.differences.push(format!(
+                "{what}\n  ours:   {}\n  theirs: {}",
+                ours.shown_from(agreed),
+                theirs.shown_from(agreed)
+            ));
         }
         theirs
     }

@@ -33,13 +33,18 @@ impl Transcript {
         self.lines.iter().any(|line| line.starts_with("ERROR") || line.starts_with("FATAL"))
     }
 
+    pub fn shown_from(&self, line: usize) -> String {
+        format!("{:.700} {}", self.lines[line..].join("; "), self.wording)
+    }
+
     pub fn is_refusal(&self) -> bool {
         self.has("ERROR 0A000")
     }
 
     /// Rows may come in any order unless one was asked for. What precedes an error is not an answer.
     fn settled(mut self, sql: &str) -> Self {
-        if !sql.to_lowercase().contains("order by") {
+        let is_outermost = |rest: &str| rest.matches('(').count() == rest.matches(')').count();
+        if !sql.rsplit_once("order by").is_some_and(|(_, rest)| is_outermost(rest)) {
             self.lines
                 .chunk_by_mut(|a, b| a.starts_with("row") && b.starts_with("row"))
                 .for_each(<[_]>::sort);
@@ -61,7 +66,7 @@ impl Transcript {
 
 impl fmt::Display for Transcript {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:.700} {}", self.lines.join("; "), self.wording)
+        formatter.write_str(&self.shown_from(0))
     }
 }
 

@@ -65,11 +65,11 @@ impl Generator {
                 not ({condition})|{integer} {compare} {integer}|{integer} is distinct from {integer}|{column} not in ({constant}, #)|\
                 {exists}|not {exists}|{integer} in {set}|{integer} not in {set}|{integer} {compare} all {set}"),
             "aggregate" => self.expand(depth, "count(*)|count({integer})|count(distinct {integer})|sum({integer})|min({integer})|max({text})|\
-                sum({n})|avg({integer})|avg({n})|bool_or({condition})|sum({integer}) filter (where {condition})|max({column})|min({column})"),
+                sum({n})|round(avg({integer}), 9)|round(avg({n}), 9)|bool_or({condition})|sum({integer}) filter (where {condition})|max({column})|min({column})"),
             "direction" => self.random.pick("||| desc| desc| nulls first| desc nulls last").into(),
             "window" => self.expand(0, "rank() over (order by {column}{direction})|dense_rank() over (partition by {column} order by {t})|\
                 sum({column}) over (order by {column}{direction})|count(*) over (partition by {t})|max({n}) over ()|\
-                avg({n}) over (partition by {column} order by {column} range between current row and unbounded following)"),
+                round(avg({n}) over (partition by {column} order by {column} range between current row and unbounded following), 9)"),
             "scalar" => self.within(0, |it, from| format!("(select {}({}.j) from {from} where {})", it.random.pick("max|min|count"), it.scope.last().unwrap().clone(), it.slot("condition", depth))),
             "exists" => self.within(0, |it, from| format!("exists (select from {from} where {})", it.slot("condition", depth))),
             "set" => self.within(0, |it, from| format!("(select {} from {from} where {})", it.slot("integer", 0), it.slot("condition", depth))),

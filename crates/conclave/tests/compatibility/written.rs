@@ -48,3 +48,8 @@ fn routines() {
 fn transactions() {
     compare(include_str!("cases/transactions.sql"));
 }
+
+#[test]
+fn corners() {
+    compare(include_str!("cases/corners.sql"));
+}

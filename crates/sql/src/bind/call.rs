@@ -99,6 +99,17 @@ impl Binder<'_> {
         {
             return self.routine_function(candidate, arguments);
         }
+        let constant = match (name, &types[..]) {
+            ("version", []) => {
+                Some(concat!("PostgreSQL 15.0 (Conclave ", env!("CARGO_PKG_VERSION"), ")"))
+            }
+            ("current_schema", []) => Some("public"),
+
+            _ => None,
+        };
+        if let Some(text) = constant {
+            return Ok(Called::Value(Expression::constant(Value::text(text), Type::Text)));
+        }
         if name == "generate_series" && call.named_arguments.is_empty() {
             return self.series(arguments);
         }

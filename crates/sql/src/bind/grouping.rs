@@ -33,6 +33,10 @@ impl Binder<'_> {
                 order: binder.sort_keys(&call.order_by)?,
                 filter: call.filter.as_ref().map(|f| binder.condition(f, "FILTER")).transpose()?,
             };
+            let is_argument = |(item, key): (&ast::OrderItem, &SortKey)| call.arguments.contains(&item.expr) || bound.arguments.contains(&key.expression);
+            if call.distinct && !call.order_by.iter().zip(&bound.order).all(is_argument) {
+                fail!(INVALID_COLUMN_REFERENCE, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
             Ok((bound, result))
         })?;
         let (own, outer) = self.scopes.split_last().expect("it was just used");

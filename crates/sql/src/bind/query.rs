@@ -257,6 +257,11 @@ impl Binder<'_> {
         let mut selection = Selection { node, outputs, names, order: Vec::new(), distinct: None };
         let scope = Scope::new(Names { relations: Vec::new(), columns });
         self.within(scope, "ORDER BY", |binder| binder.order_by(&query.order_by, &mut selection))?;
+        if selection.outputs.len() > selection.names.len()
+            && matches!(query.body, QueryBody::SetOperation { .. })
+        {
+            unsupported!("ordering a set operation by an expression");
+        }
         Ok(selection)
     }
 

@@ -105,6 +105,9 @@ impl Block {
                 if *local {
                     self.warn_if_implicit("SET LOCAL", executor)?;
                 }
+                if let ("role", Some(role)) = (name.as_str(), value.as_deref()) {
+                    executor.require_role(role).await?;
+                }
                 executor.set_parameter(name, value.as_deref(), *local).map(|()| "SET")?
             }
             Some(Reset(Some(name))) => {
@@ -286,5 +289,16 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
             Box::pin(executor.open_portal(portal, plan, arguments, &run.formats, limit)).await
         }
         None => executor.answer(plan, arguments, &run.formats).await,
+    }
+}
+
+impl Executor<'_> {
+    async fn require_role(&mut self, role: &str) -> Flow<()> {
+        self.work.read_catalog(self.engine).await?;
+        let is_own = self.work.configuration.show("session_authorization")?.1 == role;
+        if role != "none" && !is_own && self.catalog().role(role).is_none() {
+            fail!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist");
+        }
+        Ok(())
     }
 }

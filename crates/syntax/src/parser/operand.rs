@@ -23,6 +23,20 @@ fn string_literal(text: &str, position: u32) -> Expr {
     Expr { kind: ExprKind::Literal(Value::text(text), Type::Unknown), position }
 }
 
+/// `make_interval(days => 3)` is the one everyday call of a built-in that names its arguments.
+fn complete_interval_arguments(call: &mut FunctionCall, position: u32) {
+    for name in ["years", "months", "weeks", "days", "hours", "mins", "secs"]
+        .into_iter()
+        .skip(call.arguments.len())
+    {
+        let given = call.named_arguments.extract_if(.., |(given, _)| given == name).next();
+        call.arguments.push(given.map_or(
+            Expr { kind: ExprKind::Literal(Value::Int(0), Type::Int4), position },
+            |(_, value)| value,
+        ));
+    }
+}
+
 impl Parser<'_> {
     pub(super) fn operand(&mut self) -> Result<ExprKind> {
         match self.peek().kind {
@@ -253,7 +267,12 @@ impl Parser<'_> {
 
     fn named_operand(&mut self) -> Result<ExprKind> {
         if self.at_function_call() {
-            return Ok(ExprKind::Function(Box::new(self.function_call()?)));
+            let position = self.peek().position;
+            let mut call = Box::new(self.function_call()?);
+            if call.name == "make_interval" {
+                complete_interval_arguments(&mut call, position);
+            }
+            return Ok(ExprKind::Function(call));
         }
         let mut names = vec![self.name()?];
         while self.eat(".") {
@@ -320,7 +339,16 @@ impl Parser<'_> {
                 parser.advance();
                 call.named_arguments.push((name, parser.expression()?));
             } else if call.named_arguments.is_empty() {
-                call.arguments.push(parser.expression()?);
+                // A dump writes `nextval('s'::regclass)`, and here a sequence is known by its name.
+                let names_sequence = matches!(&*call.name, "nextval" | "currval" | "setval")
+                    && parser.peek().kind == Kind::String
+                    && parser.symbol_at(1) == "::"
+                    && parser.symbol_at(2) == "regclass";
+                call.arguments.push(if names_sequence {
+                    parser.sequence_name()?
+                } else {
+                    parser.expression()?
+                });
             } else {
                 return Err(parser.invalid("positional argument cannot follow named argument"));
             }
@@ -328,6 +356,11 @@ impl Parser<'_> {
         })?;
         call.order_by = self.list_after("order by", Self::order_item)?;
         Ok(())
+    }
+
+    fn sequence_name(&mut self) -> Result<Expr> {
+        let name = self.advance();
+        self.expect(":: regclass").map(|()| string_literal(&name.text, name.position))
     }
 
     pub(super) fn window(&mut self) -> Result<Window> {

@@ -204,6 +204,19 @@ impl Parser<'_> {
             ("procedure", ObjectKind::Procedure),
             ("routine", ObjectKind::Routine),
         ];
+        // Every role has these already, so there are no objects whose grants would change.
+        let is_given = preposition == "to"
+            && (self.eat("usage on schema public")
+                || (self.eat("connect on database") && self.name().is_ok()));
+        if is_given {
+            self.expect("to")?;
+            return Ok(Box::new(Grant {
+                privileges: None,
+                kind: ObjectKind::Table,
+                objects: Some(Vec::new()),
+                roles: self.list(Self::name)?,
+            }));
+        }
         let privileges = if self.eat("all privileges") || self.eat("all") {
             None
         } else {

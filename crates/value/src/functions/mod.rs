@@ -35,6 +35,7 @@ mod kind;
 mod moment;
 mod number;
 mod pattern;
+mod regular;
 mod template;
 mod text;
 
@@ -183,6 +184,21 @@ static COMPARISONS: [Function; 6] = [
     Function::compare(&[">="], Comparison::GreaterOrEqual),
 ];
 
+fn all() -> impl Iterator<Item = &'static Function> {
+    [
+        number::TABLES,
+        text::TABLES,
+        pattern::TABLES,
+        regular::TABLES,
+        moment::TABLES,
+        template::TABLES,
+    ]
+    .into_iter()
+    .flatten()
+    .copied()
+    .flatten()
+}
+
 /// Every overload of a name, with the parameters that it would have for these arguments.
 fn candidates(name: &str, arguments: &[Type]) -> Vec<(&'static Function, Vec<Type>)> {
     if let Some(function) = COMPARISONS.iter().find(|function| function.name() == name) {
@@ -191,11 +207,7 @@ fn candidates(name: &str, arguments: &[Type]) -> Vec<(&'static Function, Vec<Typ
             .filter(|base| !matches!(base, Type::Unknown | Type::Void | Type::Varchar));
         return comparable.map(|base| (function, vec![base; 2])).collect();
     }
-    [number::TABLES, text::TABLES, pattern::TABLES, moment::TABLES, template::TABLES]
-        .into_iter()
-        .flatten()
-        .copied()
-        .flatten()
+    all()
         .filter(|function| function.names.contains(&name))
         .map(|function| (function, function.parameters_for(arguments)))
         .collect()
@@ -283,4 +295,66 @@ pub(crate) fn checked_size(bytes: usize) -> Result<usize> {
         return Err(error.with_detail(format!("A value may take at most {VALUE_SIZE_MAX} bytes.")));
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Cast, Coercion, TimeZone};
+
+    fn extremes(base: Type) -> Vec<Value> {
+        let texts = match base {
+            Type::Int2 | Type::Int4 | Type::Int8 => {
+                "0|-1|1|32767|-32768|2147483647|-2147483648|9223372036854775807|-9223372036854775808"
+            }
+            Type::Numeric | Type::Float8 => {
+                "0|-1|0.5|1|1e-307|1e308|-1e19|1e-2000|1e2000|NaN|Infinity|-Infinity"
+            }
+            Type::Date | Type::Timestamp | Type::TimestampTz => {
+                "4714-11-24 BC|294276-12-31 23:59:59.999999|5874897-12-31|infinity|-infinity"
+            }
+            Type::Interval => {
+                "0|2147483647 mons 2147483647 days 9223372036854775807 us|-2147483648 mons -2147483648 days -9223372036854775808 us"
+            }
+            _ => "|é|\\|%|[|week|millennium|epoch|UTC-167|Asia/Tokyo|IYYY Month OF|FM990.99|base64",
+        };
+        texts
+            .split('|')
+            .filter_map(|text| Value::from_text(base, text, &Context::default()).ok())
+            .collect()
+    }
+
+    fn for_each_combination(
+        parameters: &[Type],
+        arguments: &mut Vec<Value>,
+        call: &impl Fn(&[Value]),
+    ) {
+        let Some(&next) = parameters.get(arguments.len()) else { return call(arguments) };
+        for value in
+            extremes(next).into_iter().rev().take(if parameters.len() > 4 { 3 } else { usize::MAX })
+        {
+            arguments.push(value);
+            for_each_combination(parameters, arguments, call);
+            arguments.pop();
+        }
+    }
+
+    /// A panic would end the instance. Whatever comes out must also be fit to print.
+    #[test]
+    fn no_extreme_argument_causes_a_panic() {
+        for zone in ["America/New_York", "UTC-167", "UTC+167"] {
+            let context = Context { zone: TimeZone::parse(zone).unwrap(), now: 0 };
+            let print = |result: Result<Value>| _ = result.map(|value| value.to_text(&context));
+            for function in all() {
+                for_each_combination(function.parameters, &mut Vec::new(), &|arguments| {
+                    print(function.call(arguments, &context))
+                });
+            }
+            for (from, to) in Type::ALL.into_iter().flat_map(|from| Type::ALL.map(|to| (from, to)))
+            {
+                let cast = Cast::find(from, to, Coercion::Procedural).unwrap();
+                extremes(from).into_iter().for_each(|value| print(cast.apply(value, &context)));
+            }
+        }
+    }
 }

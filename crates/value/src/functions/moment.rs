@@ -57,6 +57,8 @@ static FUNCTIONS: &[Function] = overloads! {
     "make_date"(year: Int4, month: Int4, day: Int4) -> Date = time::checked_date(make_date(year, month, day)?.days())?;
     "make_timestamp"(year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8) -> Timestamp =
         UTC.to_universal(make_date(year, month, day)?.microseconds() + make_time(hour, minute, second)?)?;
+    "make_interval"(years: Int4, months: Int4, weeks: Int4, days: Int4, hours: Int4, minutes: Int4, seconds: Float8) -> Interval =
+        make_interval(12 * years + months, 7 * weeks + days, hours * HOUR + minutes * MINUTE, seconds)?;
     "to_timestamp"(seconds: Float8) -> TimestampTz = from_unix_time(seconds)?;
     "date_trunc"(unit: Text, at: Timestamp) -> Timestamp = truncate(unit, at, &UTC)?;
     "date_trunc"(unit: Text, at: TimestampTz) [context] -> TimestampTz = truncate(unit, at, &context.zone)?;
@@ -110,6 +112,13 @@ fn make_time(hour: i64, minute: i64, second: f64) -> Result<i128> {
     time.filter(|&time| time <= DAY)
         .map(i128::from)
         .ok_or_else(|| time::overflow("time field value"))
+}
+
+fn make_interval(months: i64, days: i64, microseconds: i64, seconds: f64) -> Result<Interval> {
+    let fraction = Some((seconds * 1e6).round_ties_even())
+        .filter(|fraction| fraction.abs() < 1e19)
+        .ok_or_else(|| time::overflow("interval"))?;
+    Interval::checked(months.into(), days.into(), i128::from(microseconds) + fraction as i128)
 }
 
 fn from_unix_time(seconds: f64) -> Result<i64> {

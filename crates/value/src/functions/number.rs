@@ -4,7 +4,7 @@ use super::*;
 use crate::Numeric;
 use crate::numeric::Rounding;
 
-pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, MISSING];
+pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT];
 
 /// Integers are computed in 128 bits, which nothing overflows, and then checked against their type.
 macro_rules! integer_overloads {
@@ -54,6 +54,10 @@ static NUMERIC: &[Function] = overloads! {
     "abs" | "@"(a: Numeric) -> Numeric = a.abs()?;
     "sign"(a: Numeric) -> Numeric = a.sign();
     "sqrt"(a: Numeric) -> Numeric = a.square_root()?;
+    "exp"(a: Numeric) -> Numeric = a.exponential()?;
+    "ln"(a: Numeric) -> Numeric = a.logarithm(None)?;
+    "log" | "log10"(a: Numeric) -> Numeric = a.logarithm(Some(&10.into()))?;
+    "log"(base: Numeric, a: Numeric) -> Numeric = a.logarithm(Some(base))?;
     "round"(a: Numeric) -> Numeric = a.round(0, Rounding::HalfAwayFromZero)?;
     "round"(a: Numeric, scale: Int4) -> Numeric = a.round(scale, Rounding::HalfAwayFromZero)?;
     "trunc"(a: Numeric) -> Numeric = a.round(0, Rounding::TowardZero)?;
@@ -84,11 +88,6 @@ static FLOAT: &[Function] = overloads! {
     "floor"(a: Float8) -> Float8 = a.floor();
     "pi"() -> Float8 = std::f64::consts::PI;
 };
-
-static MISSING: &[Function] = &[
-    Function::missing(&["exp", "ln", "log", "log10"], &[Type::Numeric]),
-    Function::missing(&["log"], &[Type::Numeric, Type::Numeric]),
-];
 
 fn wide(integer: i64) -> i128 {
     integer.into()

@@ -17,10 +17,8 @@ static LIKE: &[Function] = overloads! {
     "like_escape"(pattern: Text, escape: Text) -> Text = with_backslashes(pattern, escape)?;
 };
 
-static MISSING: &[Function] = &[
-    Function::missing(&["~~", "!~~", "like_escape"], &[Type::Bytea, Type::Bytea]),
-    Function::missing(&["~"], &[Type::Text, Type::Text]),
-];
+static MISSING: &[Function] =
+    &[Function::missing(&["~~", "!~~", "like_escape"], &[Type::Bytea, Type::Bytea])];
 
 /// One match cannot be cancelled, so it must not be able to occupy a thread for long.
 const STEPS_MAX: usize = 4 * VALUE_SIZE_MAX;

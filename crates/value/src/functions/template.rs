@@ -183,6 +183,7 @@ fn read_moment(text: &str, template: &str) -> Result<Civil> {
 
 /// Knows `9`, `0`, the group and decimal separators, and a leading `FM`.
 fn write_number(number: &Numeric, template: &str) -> Result<String> {
+    const PICTURE_LENGTH_MAX: usize = 1000;
     let upper = template.to_ascii_uppercase().replace('G', ",").replace('D', ".");
     let (compact, picture) =
         upper.strip_prefix("FM").map_or((false, &upper[..]), |rest| (true, rest));
@@ -191,7 +192,11 @@ fn write_number(number: &Numeric, template: &str) -> Result<String> {
     let is_known = whole.starts_with(is_digit)
         && whole.chars().all(|place| is_digit(place) || place == ',')
         && fraction.chars().all(is_digit);
-    if !is_known || number.is_nan() || !picture.ends_with(is_digit) {
+    if !is_known
+        || template.len() > PICTURE_LENGTH_MAX
+        || number.is_nan()
+        || !picture.ends_with(is_digit)
+    {
         return Err(unsupported_template(template));
     }
     let rounded = number.round(fraction.len() as i64, Rounding::HalfAwayFromZero)?;

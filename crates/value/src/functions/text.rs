@@ -70,7 +70,6 @@ static OTHERS: &[Function] = &[
         [Value::Text(separator), values @ ..] => join(separator, values, context),
         _ => Ok(Value::Null),
     }),
-    Function::missing(&["substring"], &[Type::Text, Type::Text]),
     Function::missing(&["substring"], &[Type::Text, Type::Text, Type::Text]),
     Function::missing(&["btrim", "ltrim", "rtrim"], &[Type::Bytea, Type::Bytea]),
     Function::missing(&["overlay"], &[Type::Bytea, Type::Bytea, Type::Int4]),

@@ -183,12 +183,16 @@ impl Numeric {
                 "a negative number raised to a non-integer power yields a complex result",
             );
         }
+        if whole != *exponent {
+            return self.fractional_power(exponent);
+        }
         let bits = self.coefficient().bits().max(4 * u64::from(self.scale()));
-        let times = whole.coefficient().magnitude().to_u32().filter(|&times| {
-            whole == *exponent && u64::from(times) * bits.max(1) <= WORKING_BITS_MAX
-        });
-        let times = times
-            .ok_or_else(|| SqlError::unsupported("a fractional or huge power of a numeric"))?;
+        let times = whole
+            .coefficient()
+            .magnitude()
+            .to_u32()
+            .filter(|&times| u64::from(times) * bits.max(1) <= WORKING_BITS_MAX);
+        let times = times.ok_or_else(|| SqlError::unsupported("so high a power of a numeric"))?;
         let mut ratio = (self.coefficient().pow(times), power_of_ten(self.scale() * times));
         if exponent.is_negative() {
             ratio = (ratio.1, ratio.0);
@@ -209,7 +213,7 @@ impl Numeric {
     }
 }
 
-fn chosen_scale(magnitude_digits: i64, operand_scale: u32) -> u32 {
+pub(super) fn chosen_scale(magnitude_digits: i64, operand_scale: u32) -> u32 {
     (SIGNIFICANT_DIGITS_MIN - magnitude_digits).max(operand_scale.into()).min(CHOSEN_SCALE_MAX)
         as u32
 }

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod format;
+mod transcendental;
 
 use std::borrow::Cow;
 use std::cmp::Ordering;

@@ -75,7 +75,7 @@ refused: select B'01'
 refused: select 'a' similar to 'a'
 refused: select 'a' collate "C"
 refused: select 'Infinity'::numeric
-refused: select ln(2.0)
+refused: select 'aa' ~ '(a)\1'
 refused: select sin(1)
 refused: select array_agg(1)
 refused: select percentile_cont(0.5) within group (order by 1)
