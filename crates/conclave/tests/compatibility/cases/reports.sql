@@ -6,7 +6,9 @@ insert into entries select a, n, (a * 37 + n * 101) % 50 - 20.25, timestamptz '2
 -- Joins and subqueries
 select holder, count(e.number), sum(amount), round(avg(amount), 1) from accounts a left join entries e on e.account = a.id group by a.id order by 1
 select * from accounts a join (select account as id, max(amount) from entries group by 1) m using (id) order by id
-refused: select * from accounts natural full join (values (4, 'x'), (5, 'y')) v (id, tag) order by id
+select id, count(*) from accounts full join (select account + 2 id from entries) e using (id) group by id order by 1
+select id from accounts full join (select 9 id) e using (id) group by holder
+select * from accounts natural full join (values (4, 'x'), (5, 'y')) v (id, tag) order by id
 select a.*, l.* from accounts a, lateral (select amount from entries where account = a.id order by number desc limit 2) l order by 1, 4
 select id from accounts a left join lateral generate_series(2, id) g on true order by 1
 select holder from accounts where id not in (select account from entries)
