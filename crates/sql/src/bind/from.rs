@@ -312,7 +312,7 @@ impl Binder<'_> {
 
     fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
         let (volatile_count, relation_count) = (self.volatile_count, self.relation_count);
-let (left, left_names) = self.relation_of(&join.left, locking)?;
+        let (left, left_names) = self.relation_of(&join.left, locking)?;
         let (right, right_names, is_lateral) = self.beside(&left_names, &join.right, locking)?;
         let mut names = left_names.clone();
         names.add(right_names.clone())?;
@@ -340,32 +340,60 @@ let (left, left_names) = self.relation_of(&join.left, locking)?;
         match join.kind {
             JoinKind::Inner | JoinKind::Left => Ok((left.joined(right, conditions, shape), names)),
             JoinKind::Right if !is_lateral => Ok((right.joined(left, conditions, shape), names)),
-            JoinKind::Full if !is_lateral && locking.is_none() && self.volatile_count == volatile_count => {
+            JoinKind::Full
+                if !is_lateral && locking.is_none() && self.volatile_count == volatile_count =>
+            {
                 // Each side is read twice, and so counts twice.
                 (relation_count..self.relation_count).try_for_each(|_| self.count_relation())?;
                 Ok(self.full_join(left, right, conditions, names, shared.len()))
             }
-            JoinKind::Right | JoinKind::Full => unsupported!("a lateral RIGHT JOIN, or a lateral, locking or volatile FULL JOIN,"),
+            JoinKind::Right | JoinKind::Full => {
+                unsupported!("a lateral RIGHT JOIN, or a lateral, locking or volatile FULL JOIN,")
+            }
         }
     }
 
     /// A left join, followed by the right side's rows that have no partner. The first `shared`
     /// columns are those of `USING`, and the last so many conditions compare their two sides.
-    fn full_join(&mut self, left: Node, right: Node, conditions: Vec<Expression>, mut names: Names, shared: usize) -> (Node, Names) {
+    fn full_join(
+        &mut self,
+        left: Node,
+        right: Node,
+        conditions: Vec<Expression>,
+        mut names: Names,
+        shared: usize,
+    ) -> (Node, Names) {
         let mut merged = Vec::new();
-        for (column, condition) in names.columns.iter_mut().zip(&conditions[conditions.len() - shared..]) {
+        for (column, condition) in
+            names.columns.iter_mut().zip(&conditions[conditions.len() - shared..])
+        {
             column.slot = self.allocate(1).start;
-            merged.push((column.slot, Expression::new(Operation::Coalesce, condition.operands.clone(), column.declared)));
+            merged.push((
+                column.slot,
+                Expression::new(Operation::Coalesce, condition.operands.clone(), column.declared),
+            ));
         }
         // Like all columns they belong to a relation, though to one that no query can name.
         let marker = self.allocate(1).start;
-        names.relations.push(Relation { alias: format!("\0{marker}"), columns: names.columns[..shared].to_vec(), key: Vec::new() });
+        names.relations.push(Relation {
+            alias: format!("\0{marker}"),
+            columns: names.columns[..shared].to_vec(),
+            key: Vec::new(),
+        });
 
         let shape = JoinShape { is_outer: true, is_lateral: false };
-        let marked = left.clone().projected(vec![(marker, Expression::constant(Value::Bool(true), Type::Bool))], false);
-        let is_unmatched = Expression::condition(Operation::IsNull, vec![Expression::slot(marker, Type::Bool)]);
-        let unmatched = right.clone().joined(marked, conditions.clone(), shape).filtered(vec![is_unmatched]);
-        (Node::Append(vec![left.joined(right, conditions, shape), unmatched]).projected(merged, false), names)
+        let marked = left
+            .clone()
+            .projected(vec![(marker, Expression::constant(Value::Bool(true), Type::Bool))], false);
+        let is_unmatched =
+            Expression::condition(Operation::IsNull, vec![Expression::slot(marker, Type::Bool)]);
+        let unmatched =
+            right.clone().joined(marked, conditions.clone(), shape).filtered(vec![is_unmatched]);
+        (
+            Node::Append(vec![left.joined(right, conditions, shape), unmatched])
+                .projected(merged, false),
+            names,
+        )
     }
 
     /// For a column of `USING`: its condition, and what its bare name means.
