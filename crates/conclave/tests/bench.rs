@@ -1,0 +1,77 @@
+//! The main job on real processes: `conclave bench` settles payments, and the books verify.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use conclave_testbed::{Options, Process, Testbed};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+
+/// Runs the bench, and calls `meanwhile` once transfers are being settled. Returns its results,
+/// after checking that the books verified and that the cluster is sound.
+fn bench(testbed: &Testbed, flags: &str, meanwhile: impl FnOnce()) -> Value {
+    let results = testbed.directory().join("results.json");
+    let mut command = testbed.command(["bench", "--connections", "30", "--warmup", "0s", "--json"]);
+    command.arg(&results).args(flags.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let (mut meanwhile, mut progress) = (Some(meanwhile), String::new());
+    for line in BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap) {
+        if let Some(meanwhile) = meanwhile.take_if(|_| line.contains(" settled")) {
+            meanwhile();
+        }
+        progress += &(line + "\n");
+    }
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success(), "{progress}{}", String::from_utf8_lossy(&output.stdout));
+    let results: Value = serde_json::from_slice(&std::fs::read(results).unwrap()).unwrap();
+    assert_eq!(results["books"]["verified"], true);
+    assert!(results["run"]["counts"]["settled"].as_u64() > Some(0), "{progress}");
+    testbed.await_all_serving();
+    testbed.succeed(["check"]);
+    testbed.assert_no_crash();
+    results
+}
+
+#[test]
+fn the_books_verify_in_every_form_of_the_full_mix() {
+    let testbed = Testbed::start(PROGRAM, Options { tls: true, ..Options::default() });
+    let cases = ["customers", "even", "banks", "customers"];
+    for (form, case) in ["procedure", "pipeline", "message", "interactive"].iter().zip(cases) {
+        let ledger = format!("--case {case} --accounts 2000 --history 3000");
+        bench(&testbed, &format!("{ledger} --form {form} --full-mix --duration 2s"), || ());
+    }
+}
+
+#[test]
+fn the_books_verify_after_an_instance_is_killed_under_load() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let results = bench(&testbed, "--case banks --duration 6s", || {
+        testbed.kill(Process::Instance(1));
+        testbed.await_serving(&[2, 3]);
+        testbed.launch(Process::Instance(1));
+    });
+    assert!(results["run"]["counts"]["resent"].as_u64() > Some(0));
+}
+
+#[test]
+fn the_books_verify_after_every_process_is_killed_with_data_far_beyond_the_caches() {
+    let testbed = Testbed::start(PROGRAM, Options { cache: 8 << 20, ..Options::default() });
+    let everything = [testbed.instances(), testbed.disks()].concat();
+    bench(&testbed, "--case even --accounts 100000 --history 400000 --duration 6s", || {
+        testbed.kill_all(&everything);
+        everything.iter().for_each(|&process| testbed.launch(process));
+    });
+}
+
+#[test]
+fn the_bench_drops_no_ledger_but_its_own() {
+    let testbed = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
+    let sql = |sql| testbed.client("psql", 1).args(["-Atc", sql]).output().unwrap();
+    assert!(sql("CREATE TABLE entries (id int); INSERT INTO entries VALUES (7)").status.success());
+    for _ in 0..2 {
+        let output = testbed.run(["bench", "--case", "banks"], &[]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains("no bench made it"), "{output:?}");
+    }
+    assert_eq!(sql("SELECT id FROM entries").stdout, b"7\n");
+}
