@@ -1,6 +1,7 @@
 //! From a key to the node that covers it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_pages::{Claim, Mode, PageId, ReadLatch};
 use futures::future::try_join_all;
@@ -14,6 +15,9 @@ use crate::{Error, Forest, Leaf, Result, TreeId};
 
 /// Links followed without waiting, before a lookup counts as a miss.
 const MAX_CACHED_LINKS: usize = 16;
+
+/// How long a lookup that had to follow more gives the splits to be posted.
+const POSTING_PAUSE: Duration = Duration::from_millis(1);
 
 /// A descent over fresh copies goes astray only if a merge overtakes it. If that happens so many
 /// times in a row, the tree is damaged.
@@ -72,6 +76,8 @@ enum Trail<'a> {
     Found(ReadLatch<'a>),
     /// This page is the next to look at.
     Uncached(PageId),
+    /// So is this, after as many links as may be followed at a time.
+    Far(PageId),
     Stray,
 }
 
@@ -80,6 +86,7 @@ enum Trail<'a> {
 pub(crate) struct Search {
     links: u32,
     strays: u32,
+    was_far: bool,
 }
 
 impl Search {
@@ -145,10 +152,17 @@ impl Forest {
             let wave = wants.iter().filter_map(|want| Some((want.near?, want.mode)));
             claim.acquire(&wave.collect::<SmallVec<[_; 8]>>()).await?;
             if self.inspect(wants, &mut searches, &mut lost)? {
-                return Ok(());
+                break;
             }
             self.0.runtime.probe("tree: a second wave");
         }
+        if searches.iter().any(|search| search.was_far) {
+            // Until the parents know of these links, a lookup without `near` will miss again.
+            self.0.runtime.probe("tree: a long row of splits was not posted yet");
+            self.0.chores.hurry();
+            self.0.runtime.sleep(POSTING_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Whether every want is at its node. Those that are not move on, or are added to `lost`.
@@ -167,7 +181,10 @@ impl Forest {
                 Trail::Uncached(page) if page == acquired || search.should_follow_link() => {
                     want.near = Some(page);
                 }
-                Trail::Uncached(_) => lost.push((index, Descent::Fresh)),
+                Trail::Far(page) if std::mem::replace(&mut search.was_far, true) => {
+                    want.near = Some(page);
+                }
+                Trail::Uncached(_) | Trail::Far(_) => lost.push((index, Descent::Fresh)),
                 Trail::Stray => {
                     search.went_astray(want.tree)?;
                     lost.push((index, Descent::Fresh));
@@ -181,7 +198,7 @@ impl Forest {
     pub(crate) fn find_cached(&self, want: &Want) -> Option<ReadLatch<'_>> {
         let from = |page| match self.follow(want, page) {
             Trail::Found(latch) => Some(latch),
-            Trail::Uncached(_) | Trail::Stray => None,
+            Trail::Uncached(_) | Trail::Far(_) | Trail::Stray => None,
         };
         want.near.and_then(from).or_else(|| self.guess(*want).and_then(from))
     }
@@ -189,7 +206,7 @@ impl Forest {
     /// Follows links from `page` towards the wanted node, for as long as the pages are cached.
     fn follow(&self, want: &Want, mut page: PageId) -> Trail<'_> {
         for _ in 0..MAX_CACHED_LINKS {
-            let Some(latch) = self.pages().read(page) else { break };
+            let Some(latch) = self.pages().read(page) else { return Trail::Uncached(page) };
             let (fence, right) = match want.bearing(latch.body()) {
                 Bearing::Here(_) => return Trail::Found(latch),
                 Bearing::Stray => return Trail::Stray,
@@ -199,7 +216,7 @@ impl Forest {
             self.crossed(Boundary { tree: want.tree, level: want.level, fence }, page, right);
             page = right;
         }
-        Trail::Uncached(page)
+        Trail::Far(page)
     }
 
     /// Takes note of a link that had to be followed. Whoever split there may have died before

@@ -191,6 +191,7 @@ impl Hints {
             let (node, value) = (hint.node(), child_value(child));
             let suffix = Key { prefix: &[], suffix: &boundary.fence[node.prefix().len()..] };
             if node.size() + entry_size(suffix.len(), value.len()) > HINT_SIZE {
+                // Dropping a full hint would lose the way to the start of the links as well.
                 return None;
             }
             let mut cell = Vec::new();
@@ -210,15 +211,12 @@ impl Hints {
         });
     }
 
-    /// Replaces or drops the hint above `boundary`, if the boundary lies inside it.
+    /// Offers `change` the hint above `boundary`, if the boundary lies inside it.
     fn change_parent(&self, boundary: &Boundary, change: impl FnOnce(&Hint) -> Option<Hint>) {
         let Boundary { tree, level, fence } = boundary;
         self.with_parent(*tree, *level, Place::at(fence), |page, hint| {
             if hint.node().level() == level + 1 && hint.node().low() < &fence[..] {
-                match change(hint) {
-                    Some(changed) => self.put(page, Arc::new(changed)),
-                    None => self.remove(page),
-                }
+                change(hint).into_iter().for_each(|changed| self.put(page, Arc::new(changed)));
             }
         });
     }

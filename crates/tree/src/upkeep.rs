@@ -29,11 +29,18 @@ pub(crate) struct Chores {
     posts: Mutex<BTreeMap<Boundary, PageId>>,
     merges: Mutex<BTreeSet<Boundary>>,
     added: Notify,
+    urgent: Notify,
 }
 
 impl Chores {
     pub fn new(limit: usize) -> Self {
-        Self { limit, posts: Mutex::default(), merges: Mutex::default(), added: Notify::new() }
+        let (posts, merges, added, urgent) = Default::default();
+        Self { limit, posts, merges, added, urgent }
+    }
+
+    /// Cuts the delay short, because someone is held up by splits that are not posted.
+    pub fn hurry(&self) {
+        self.urgent.notify_one();
     }
 
     pub fn post(&self, boundary: Boundary, right: PageId) {
@@ -57,7 +64,8 @@ impl Forest {
     pub(crate) async fn do_chores(self) {
         loop {
             self.0.chores.added.notified().await;
-            self.0.runtime.sleep(self.0.settings.upkeep_delay).await;
+            let urgent = self.0.chores.urgent.notified();
+            _ = self.0.runtime.timeout(self.0.settings.upkeep_delay, urgent).await;
             self.tidy().await;
         }
     }

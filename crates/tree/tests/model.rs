@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use common::{Batch, Rows, assert_sound, get, scan, start, write};
-use conclave_pages::BODY_SIZE;
 use conclave_pages::testing::Setup;
+use conclave_pages::{BODY_SIZE, Mode};
 use conclave_runtime::Runtime;
 use conclave_simulator::{World, simulate};
-use conclave_tree::{Direction, Error, Forest, MAX_KEY_SIZE, Settings, TreeId};
+use conclave_tree::{Direction, Error, Forest, MAX_KEY_SIZE, Settings, Side, TreeId, Want};
 
 /// Keys of one seed have the same padding, so that some seeds make tall trees of few rows.
 fn key(number: u64, padding: usize) -> Vec<u8> {
@@ -131,6 +131,27 @@ fn a_commit_may_split_a_leaf_into_hundreds_but_not_beyond_the_cache() {
         write(&forest, TreeId::ROOT, &rows(1800)).await.unwrap();
         assert_eq!(get(&forest, TreeId::ROOT, &key(1799, 0)).await, Ok(Some(vec![1; 1000])));
         assert_eq!(forest.check(TreeId::ROOT).await.unwrap().entries, 1800);
+        assert_sound(&forest).await;
+    });
+}
+
+#[test]
+fn a_lookup_that_keeps_no_page_numbers_gets_past_a_long_row_of_new_leaves() {
+    simulate(0..8, |world| async move {
+        let never = Duration::from_secs(3600);
+        let forest = open(&world, Settings { upkeep_delay: never, ..Settings::small() }).await;
+        let rows = (0..250).map(|number| (key(number, 900), Some(vec![1; 1000])));
+        write(&forest, TreeId::ROOT, &rows.collect()).await.unwrap();
+        let last = key(249, 900);
+        let want = Want::new(TreeId::ROOT, &last, Side::At, Mode::Exclusive);
+        let mut claim = forest.pages().claim(forest.pages().age_now());
+        for attempt in 0.. {
+            assert!(attempt < 1000, "the lookup makes no progress");
+            if forest.latch(&[want]).is_some() {
+                break;
+            }
+            forest.acquire(&mut claim, &mut [want]).await.unwrap();
+        }
         assert_sound(&forest).await;
     });
 }

@@ -102,7 +102,6 @@ fn a_key_may_be_too_long_to_store_but_not_to_look_for() {
 }
 
 #[test]
-#[ignore = "the commit spins while the leaves of a many-way split are beyond the tree's hints"]
 fn a_long_value_may_have_a_long_key() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 1).await;
