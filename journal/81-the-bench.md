@@ -15,7 +15,8 @@ and must not flatter the server.
 - *A transfer is a function of its serial number,* and its reference is that number scrambled. Checking
   that every acknowledged transfer is there takes one byte for each, not a stored copy.
 - *The password is stretched once,* not at each of 3,000 logins.
-- *A search does not repeat a run that missed.* One disturbed run can therefore end it too low, never too high.
+- *A search repeats no run that missed, except its first,* which meets cold caches: in the baseline that run
+  had a p99 of 0.3 to 6 s, where nearly the same rate later had 27 ms. Another disturbed run can still end a search too low.
 
 **Measured** at f08eb50, against `examples/null_server.rs`, over 3,000 connections with 4 threads. The
 32-core machine was overloaded with other work (load 42), so the latencies mean little.

@@ -22,9 +22,9 @@ trap clean_up EXIT
 step() { printf '\n==> %s\n' "$*"; }
 
 step "Starting $instances instances on $disks shared, mirrored disks, each a process of its own"
-"$conclave" up --detach --instances $instances --disks $disks --cache 256MiB --disk-size 1GiB \
+"$conclave" up --detach --instances $instances --disks $disks --cache 256MiB --redo 64MiB \
     --port "${PORT:-22000}" > /dev/null
-"$conclave" status
+"$conclave" status | sed "/^DISK/,\$d"
 
 step "Opening 100,000 accounts"
 "$conclave" bench --accounts 100000 --steps load --quiet > /dev/null
@@ -32,10 +32,10 @@ step "Opening 100,000 accounts"
 step "Settling $rate payments a second over $connections connections, through every instance"
 mkdir -p "$(dirname $chart)"
 "$conclave" bench --steps run,verify --rate $rate --connections $connections \
-    --warmup 2s --duration 16s --chart $chart &
+    --warmup 4s --duration 15s --chart $chart &
 bench=$!
 
-sleep 7.5
+sleep 8.5
 pid=$("$conclave" status --json | tr -d ' \n' | sed 's/"disks":.*//' | grep -o '"pid":[0-9]*' |
     sed -n "${victim}s/.*://p")
 echo "==> kill -9 of instance $victim. The others fence it off the disks and recover its pages."

@@ -46,15 +46,18 @@ impl Bench {
         loop {
             let run = self.run(Some(rate)).await?;
             self.options.say(format_args!("{}", run.one_line()));
+            // The first run meets cold caches, so it alone gets a second chance.
+            let is_repeated = runs.is_empty() && !run.kept_limit;
             if run.kept_limit {
-                kept = rate
-            } else {
-                missed = Some(rate)
+                kept = rate;
+            } else if !is_repeated {
+                missed = Some(rate);
             }
             let is_void = !run.problems.is_empty();
             runs.push(run);
             rate = match missed {
                 _ if is_void => return Ok(runs),
+                None if is_repeated => rate,
                 None => rate.saturating_mul(2),
                 Some(missed)
                     if f64::from(missed - kept)
