@@ -22,3 +22,9 @@ pages are unlocked copies, *hints*. All of what follows was reasoned, not measur
   link posts it too, which covers a splitter that died.
 - *A root that splits gets one child,* and the other pieces are posted like any split. Writing them
   all into the root would limit the size of a commit.
+
+**What failed.** A test of SQL's limits hung: a long value under a 900-byte key split one leaf 112 ways.
+The hint had room for five such fences, and a hint that overflowed was dropped. So each fetch found
+the leaf by its links, each latch then missed, and since nothing ever waited, the posting never ran.
+The wrong guess was that every caller would keep the page number that a fetch returns. Now a full hint
+stays, and a fetch whose result the hints cannot reproduce starts the posting at once and pauses for it.

@@ -16,7 +16,7 @@ use crate::{Error, Forest, Leaf, Result, TreeId};
 /// Links followed without waiting, before a lookup counts as a miss.
 const MAX_CACHED_LINKS: usize = 16;
 
-/// How long a lookup that had to follow more gives the splits to be posted.
+/// How long a lookup that the hints cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
 
 /// A descent over fresh copies goes astray only if a merge overtakes it. If that happens so many
@@ -141,6 +141,7 @@ impl Forest {
                 lost.push((index, Descent::Hinted));
             }
         }
+        let mut were_hints_good = lost.is_empty();
         loop {
             if !lost.is_empty() {
                 let descents = lost.iter().map(|&(index, how)| self.descend(wants[index], how));
@@ -155,9 +156,11 @@ impl Forest {
                 break;
             }
             self.0.runtime.probe("tree: a second wave");
+            were_hints_good = false;
         }
-        if searches.iter().any(|search| search.was_far) {
-            // Until the parents know of these links, a lookup without `near` will miss again.
+        if !were_hints_good && wants.iter().any(|want| self.guess(*want) != want.near) {
+            // The hints could not hold the way. Until the parents know it, a lookup without `near`
+            // will miss again, and must not spin.
             self.0.runtime.probe("tree: a long row of splits was not posted yet");
             self.0.chores.hurry();
             self.0.runtime.sleep(POSTING_PAUSE).await;
