@@ -59,6 +59,10 @@ pub(crate) struct DiskEvidence {
 pub(crate) struct Sighting {
     pub contact: Contact,
     pub shown: Option<Shown>,
+    /// Since the request that it last answered was sent.
+    pub answer_age: Duration,
+    /// Since its present boot first answered.
+    pub met_for: Duration,
     /// For how long it has been answering without a gap.
     pub reached_for: Duration,
     /// Since the judge learnt of the disk's last change of state.

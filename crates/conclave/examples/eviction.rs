@@ -53,7 +53,7 @@ fn main() -> Result<()> {
     let options =
         Options { instances: INSTANCES, disks: 24, cuttable: arguments.cuts, ..Options::default() };
     let cluster = Testbed::start(&arguments.program, options);
-    cluster.terminate(Process::Instance(INSTANCES));
+    cluster.stand_in_for(Process::Instance(INSTANCES));
     for _ in 0..arguments.spinners {
         std::thread::spawn(|| {
             loop {

@@ -177,7 +177,7 @@ fn in_a_split_exactly_the_right_side_survives() {
 fn kill_under_deep_queues(mut bugs: Vec<Bug>) -> Outcome {
     bugs.push(Bug::SlowDevice);
     let cluster = Testbed::start(PROGRAM, Options { instances: 4, bugs, ..Options::default() });
-    cluster.terminate(Process::Instance(4));
+    cluster.stand_in_for(Process::Instance(4));
     cluster.await_serving(&[1, 2, 3]);
     let test = async |runtime: Runtime| {
         let config = cluster_config(&cluster);

@@ -285,6 +285,12 @@ impl Testbed {
         self.end(&[process], Signal::TERM)[0]
     }
 
+    /// Stops an instance so that the caller can join in its place, and be reached by the others.
+    pub fn stand_in_for(&self, instance: Process) {
+        self.terminate(instance);
+        self.network.iter().for_each(|network| network.set_alive(instance, true));
+    }
+
     /// Kills a process if it is running, and starts it again.
     pub fn restart(&self, process: Process) {
         if self.pid(process).is_some() {

@@ -8,8 +8,8 @@ use conclave_runtime::Task;
 use conclave_types::{DiskId, codec};
 
 use super::Agent;
-use crate::View;
 use crate::knowledge::Exchange;
+use crate::{Settings, View};
 
 pub(super) struct DiskLink {
     endpoint: Endpoint,
@@ -84,10 +84,11 @@ impl Agent {
                 if votes {
                     self.rest(alarm).await;
                 } else {
-                    // A node that has just read its first record starts to beat at once.
-                    let first_record =
-                        self.record.wait_until(|it| it.is_some() != record.is_some());
-                    let _ = self.runtime.timeout(self.settings().poll_period, first_record).await;
+                    // An alarm brings the next poll forward, but there is no hurried pace.
+                    let Settings { poll_period, hurried_period, .. } = *self.settings();
+                    let alarmed = self.alarm.wait_until(|&latest| latest != alarm);
+                    let _ = self.runtime.timeout(poll_period, alarmed).await;
+                    self.runtime.sleep_until(asked + hurried_period).await;
                 }
                 continue;
             };

@@ -55,6 +55,7 @@ pub(crate) struct Knowledge {
 struct DiskWatch {
     link: Link,
     shown: Option<Shown>,
+    met_at: Instant,
     changed_at: Instant,
     /// When the slots were last asked for, and whose connections were then open.
     connected: Option<(Instant, Vec<Token>)>,
@@ -145,7 +146,7 @@ impl Knowledge {
         watch.link.answered(exchange, settings);
         match &mut watch.shown {
             Some(shown) if shown.boot == header.boot => shown.stalled_for = header.stalled_for,
-            other => (*other, self.alarmed) = (Some(Shown::from(header)), true),
+            other => (*other, watch.met_at, self.alarmed) = (Some(header.into()), self.now, true),
         }
         self.saw(header);
     }
@@ -286,7 +287,7 @@ impl Knowledge {
 
 impl DiskWatch {
     fn new(now: Instant) -> Self {
-        Self { link: Link::new(now), shown: None, changed_at: now, connected: None }
+        Self { link: Link::new(now), shown: None, met_at: now, changed_at: now, connected: None }
     }
 }
 

@@ -152,20 +152,28 @@ impl Knowledge {
     }
 
     fn disk_evidence(&self, record: &Record) -> DiskEvidence {
-        let sighting = |watch: &DiskWatch| {
+        let sighting = |id: DiskId, watch: &DiskWatch| {
+            let asked = watch.link.last_answer.map_or(self.now, |exchange| exchange.asked);
+            // An answer from before the record named a boot may be from the boot before that one.
+            let named = record.view.disks.get(&id).map(|disk| disk.boot);
+            let is_outdated = watch.shown.map(|it| it.boot) != named && asked < watch.changed_at;
+            let mut contact = self.disk_contact(watch);
+            contact.prompt &= !is_outdated;
             let lags = watch.shown.is_some_and(|shown| shown.epoch < record.epoch());
             let lagging_since = self.mostly_fenced_since.filter(|_| lags).unwrap_or(self.now);
             let reached_for = watch.link.reached_for(self.now, &self.settings);
             Sighting {
-                contact: self.disk_contact(watch),
+                contact,
                 shown: watch.shown,
+                answer_age: self.now - asked,
+                met_for: self.now - watch.met_at,
                 reached_for,
                 unchanged_for: self.now - watch.changed_at,
                 unfenced_for: (self.now - lagging_since).min(reached_for),
             }
         };
         DiskEvidence {
-            sightings: self.disks.iter().map(|(&id, watch)| (id, sighting(watch))).collect(),
+            sightings: self.disks.iter().map(|(&id, watch)| (id, sighting(id, watch))).collect(),
             recorded: self.recorded,
             steady_for: self.now - self.steady_since,
         }

@@ -1,5 +1,7 @@
 //! Which disks leave the group, and how those that return or restart are taken back.
 
+use std::time::Duration;
+
 use conclave_types::DiskId;
 
 use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown};
@@ -74,7 +76,8 @@ impl Review<'_> {
             self.has_sound_mirrors(id)
         } else {
             let died = contact.closed && silence >= self.settings.closed_disk_timeout;
-            died && self.has_unchanged_mirrors(id)
+            let since_death = silence.saturating_sub(self.settings.poll_period);
+            died && self.has_unchanged_mirrors(id) && self.mirrors_heard_within(id, since_death)
         };
         let event = if contact.closed { DiskEvent::Died } else { DiskEvent::Silent };
         (disk.in_group() && may_go && self.is_lost_to_most(id))
@@ -100,10 +103,8 @@ impl Review<'_> {
     /// It would also hold up every write. If its mirrors are slow too, the fault is not its own.
     fn stalled(&self, id: DiskId) -> Outcome {
         let stalled_for = |disk| self.shown(disk).stalled_for;
-        let sets = self.view.mirror_sets.iter().filter(|set| set.contains(&id));
-        let mut mirrors = sets.flatten().filter(|mirror| **mirror != id);
         (self.evidence.believed(stalled_for(id)) >= self.settings.disk_timeout
-            && mirrors.all(|mirror| stalled_for(*mirror) < self.settings.suspicion)
+            && self.mirrors(id).all(|mirror| stalled_for(mirror) < self.settings.suspicion)
             && self.has_unchanged_mirrors(id))
         .then_some((DiskState::Offline, DiskEvent::Failed))
     }
@@ -131,6 +132,9 @@ impl Review<'_> {
     }
 
     fn restarted(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
+        if !self.mirrors_heard_within(id, self.evidence.sighting(id).met_for) {
+            return None;
+        }
         if condition == Condition::RolledBack {
             // Without a sound mirror it is left untouched: its right contents may yet be put back.
             return self
@@ -150,8 +154,22 @@ impl Review<'_> {
         }
     }
 
+    fn mirrors(&self, id: DiskId) -> impl Iterator<Item = DiskId> {
+        let sets = self.view.mirror_sets.iter().filter(move |set| set.contains(&id));
+        sets.flatten().copied().filter(move |&mirror| mirror != id)
+    }
+
     fn is_mirrored(&self, id: DiskId) -> bool {
-        self.view.mirror_sets.iter().any(|set| set.contains(&id))
+        self.mirrors(id).next().is_some()
+    }
+
+    /// Mirrors often fail together, so one that seems well must have been asked since the fault.
+    fn mirrors_heard_within(&self, id: DiskId, age: Duration) -> bool {
+        self.mirrors(id).all(|mirror| {
+            let condition = self.evidence.condition(mirror, &self.view.disks[&mirror]);
+            condition != Some(Condition::Unchanged)
+                || self.evidence.sighting(mirror).answer_age <= age
+        })
     }
 
     fn has_unchanged_mirrors(&self, id: DiskId) -> bool {
