@@ -52,8 +52,8 @@ step "Checking the disks, the mirrors and the trees"
 
 cat <<TEXT
 
-Every acknowledged payment is in the books, once. The longest wait above is what the kill cost;
-$chart shows it over time.
+Every acknowledged payment is in the books, once. The line after the kill shows how long it
+held payments up, and $chart shows rate and latency over time.
 
 To start a cluster of your own and connect to it:
 
