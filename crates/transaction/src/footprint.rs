@@ -1,6 +1,6 @@
 //! What a transaction is expected to touch, known before it runs.
 
-use conclave_pages::Mode;
+use conclave_pages::{Mode, PageId};
 use conclave_tree::{Side, TreeId, Want};
 use smallvec::SmallVec;
 
@@ -54,13 +54,41 @@ impl Footprint {
         self.touches.push(Touch { tree, key: end_of_prefix(prefix), side: Side::Below, intent });
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.touches.is_empty()
-    }
-
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want<'_>> {
         self.touches
             .iter()
             .map(|touch| Want::new(touch.tree, &touch.key, touch.side, touch.intent.mode()))
+    }
+}
+
+/// Where a prefetch found its leaves, which spares the lookups that follow a second descent.
+#[derive(Default)]
+pub(crate) struct Landmarks(SmallVec<[Landmark; 6]>);
+
+struct Landmark {
+    tree: TreeId,
+    /// The keys that begin with this are probably on `page`.
+    prefix: KeyBuffer,
+    page: PageId,
+}
+
+impl Landmarks {
+    /// Beyond this, searching the list would cost more than the descent.
+    const MAX: usize = 12;
+
+    pub fn of(acquired: &[Want]) -> Self {
+        let landmark = |want: &Want| {
+            let mut prefix = KeyBuffer::from_slice(want.key);
+            if want.side == Side::Below {
+                *prefix.last_mut()? = prefix.last()?.checked_sub(1)?;
+            }
+            Some(Landmark { tree: want.tree, prefix, page: want.near? })
+        };
+        Self(acquired.iter().take(Self::MAX).filter_map(landmark).collect())
+    }
+
+    pub fn near(&self, tree: TreeId, key: &[u8]) -> Option<PageId> {
+        let found = self.0.iter().find(|it| it.tree == tree && key.starts_with(&it.prefix));
+        found.map(|landmark| landmark.page)
     }
 }

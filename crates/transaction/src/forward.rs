@@ -14,12 +14,14 @@ use conclave_mesh::Channel;
 use conclave_pages::{Age, LogPosition, Pages};
 use conclave_runtime::{Instant, Runtime};
 use conclave_types::{HashMap, Member, codec};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use crate::errands::Errands;
 use crate::{Error, Result};
 
 /// Names one piece of forwarded work.
@@ -146,6 +148,11 @@ impl Forwarder {
         self: &Arc<Self>,
         handler: impl Fn(Forwarded) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
     ) {
+        let (handler, replier) = (Arc::new(handler), self.clone());
+        let errands = Errands::start(&self.runtime, move |forwarded: Forwarded| {
+            let (ticket, replier) = (forwarded.ticket, replier.clone());
+            handler(forwarded).map(move |reply| replier.send_reply(ticket, &reply))
+        });
         let weak = Arc::downgrade(self);
         self.membership.mesh().serve(Channel::Forward, move |from, message| {
             let Some(forwarder) = weak.upgrade() else { return };
@@ -156,9 +163,7 @@ impl Forwarder {
                 (Header::Request { number }, request) => {
                     let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
-                    let work = handler(Forwarded { origin: from, ticket, request });
-                    let replier = forwarder.clone();
-                    forwarder.runtime.spawn(async move { replier.send_reply(ticket, &work.await) });
+                    errands.push(Forwarded { origin: from, ticket, request });
                 }
             }
         });

@@ -30,6 +30,7 @@
 mod bulk;
 mod commit;
 mod database;
+mod errands;
 mod error;
 mod footprint;
 mod forward;

@@ -61,6 +61,11 @@ impl ReadSet {
 
     pub fn add_point(&mut self, tree: TreeId, key: &[u8], leaf: &Leaf) {
         let value = leaf.get(key);
+        if self.points.is_empty() {
+            // Growing by doubling from nothing would cost a typical transaction eight allocations.
+            self.points.reserve(8);
+            self.point_rows.reserve(8, 256);
+        }
         self.points.push(Point { tree, present: value.is_some(), source: Source::of(leaf) });
         self.point_rows.push(key, value.unwrap_or_default());
     }

@@ -9,6 +9,7 @@ use conclave_tree::{Side, TreeId, Want};
 use conclave_types::{HashMap, Member, NodeId};
 use smallvec::SmallVec;
 
+use crate::footprint::Landmarks;
 use crate::long_value::{self, Header};
 use crate::memory::Share;
 use crate::queue::Place;
@@ -54,6 +55,7 @@ pub(crate) struct Attempt {
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
     prefetched: bool,
+    landmarks: Landmarks,
     pub leaves_scanned: usize,
     /// The most pieces that each long value has been seen to have.
     pub piece_counts: HashMap<(TreeId, KeyBuffer), u32>,
@@ -115,7 +117,10 @@ impl Transaction {
         match self.database.0.forest.acquire(&mut self.claim, &mut wants).await {
             // The footprint came from an old catalog, which the transaction is about to find out.
             Err(conclave_tree::Error::Destroyed(_)) => Ok(()),
-            outcome => Ok(outcome?),
+            outcome => {
+                self.attempt.landmarks = Landmarks::of(&wants);
+                Ok(outcome?)
+            }
         }
     }
 
@@ -141,6 +146,7 @@ impl Transaction {
             return None;
         }
         self.attempt.unconfirmed = true;
+        let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
         let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
         self.database.0.forest.read(want, |leaf| self.attempt.reads.add_point(tree, key, leaf))?;
         Some(Found::Read)

@@ -56,6 +56,9 @@ impl WriteSet {
 
     pub fn set(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>, near: Option<PageId>) {
         let value = value.map(|value| {
+            if self.values.is_empty() {
+                self.values.reserve(256);
+            }
             self.values.extend_from_slice(value);
             self.values.len() - value.len()..self.values.len()
         });

@@ -11,7 +11,7 @@
 //! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
 //! leaves (`crowds`), and the hub having room for everything (`gathering`).
 //!
-//! The hub keeps its role for as long as it is a member. Instances that disagree for a moment about
+//! The hub keeps its role until it dies, or hands it on while all is quiet. Instances that disagree for a moment about
 //! it, or about the ranges, only move some pages.
 
 mod busy;
@@ -34,8 +34,8 @@ use serde::{Deserialize, Serialize};
 
 use self::busy::{BusyRanges, Census};
 use self::crowds::Crowds;
-use self::gathering::{Gathering, Load};
-use self::traffic::{LeafTraffic, Sampler};
+use self::gathering::{Gathered, Gathering, Load, better_hub};
+use self::traffic::{LeafTraffic, Sampler, Writers};
 use crate::database::Counters;
 use crate::forward::Forwarder;
 use crate::snapshot::Stamp;
@@ -49,23 +49,32 @@ const FIRST_SECOND_THOUGHT: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Report(Load, Vec<LeafTraffic>),
-    Announcement { since: Epoch, durable: LogPosition, ranges: BusyRanges, gathered_share: f64 },
+    Report(Report),
+    Announcement { durable: LogPosition, routes: Routes },
+}
+
+/// What one instance saw in one interval.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    load: Load,
+    leaves: Vec<LeafTraffic>,
+    writers: Writers,
 }
 
 /// Of two live members that both think they are the hub, the smaller of these is.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Hub {
     since: Epoch,
+    /// Falls with each hand-over, so that an heir prevails over whoever named it.
+    precedence: i64,
     member: Member,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Routes {
     hub: Option<Hub>,
     ranges: BusyRanges,
-    /// The part of the quiet transactions that goes to the hub too.
-    gathered_share: f64,
+    gathered: Gathered,
 }
 
 /// What only the hub knows.
@@ -74,6 +83,14 @@ struct Judge {
     census: Census,
     loads: BTreeMap<Member, Load>,
     gathering: Gathering,
+}
+
+impl Judge {
+    fn hear(&mut self, from: Member, report: Report) {
+        self.census.count(report.leaves);
+        self.loads.insert(from, report.load);
+        self.gathering.note_writers(report.writers);
+    }
 }
 
 pub(crate) struct Placement {
@@ -128,7 +145,7 @@ impl Placement {
     }
 
     pub fn gathered_share(&self) -> f64 {
-        self.routes.read().gathered_share
+        self.routes.read().gathered.share
     }
 
     pub fn busy_range_count(&self) -> usize {
@@ -146,7 +163,9 @@ impl Placement {
     pub fn route(&self, footprint: &Footprint) -> Option<Member> {
         let (hub, share) = {
             let routes = self.routes.read();
-            (self.other_hub(&routes).filter(|_| !footprint.is_empty())?, routes.gathered_share)
+            let Gathered { share, trees } = &routes.gathered;
+            let is_shared = footprint.wants().any(|want| trees.contains(&want.tree));
+            (self.other_hub(&routes)?, if is_shared { *share } else { 0.0 })
         };
         let chance = || self.runtime.random() as f64 / u64::MAX as f64;
         let is_gathered = share >= 1.0 || (share > 0.0 && chance() < share);
@@ -189,20 +208,18 @@ impl Placement {
 
     fn receive(&self, from: Member, message: Message) {
         match message {
-            Message::Report(load, leaves) if self.hub() == Some(self.membership.me()) => {
-                let mut judge = self.judge.lock();
-                judge.census.count(leaves);
-                judge.loads.insert(from, load);
+            Message::Report(report) if self.hub() == Some(self.membership.me()) => {
+                self.judge.lock().hear(from, report);
             }
-            Message::Report(..) => {}
-            Message::Announcement { since, durable, ranges, gathered_share } => {
+            Message::Report(_) => {}
+            Message::Announcement { durable, routes: announced } => {
                 self.forwarder.note_log_position(from, durable);
-                let claimant = Hub { since, member: from };
                 let mut routes = self.routes.write();
                 let view = self.membership.view();
-                let prevails = |hub: Hub| hub.member == from || claimant < hub;
-                if view.contains(from) && routes.hub.is_none_or(prevails) {
-                    *routes = Routes { hub: Some(claimant), ranges, gathered_share };
+                let prevails = |hub: Hub| hub.member == from || announced.hub <= Some(hub);
+                let is_alive = announced.hub.is_some_and(|hub| view.contains(hub.member));
+                if is_alive && routes.hub.is_none_or(prevails) {
+                    *routes = announced;
                 }
             }
         }
@@ -219,10 +236,12 @@ impl Placement {
                 self.runtime.probe("placement: the hub died");
                 routes.hub = Some(successor(&view));
                 // All instances together rebuild the lost pages sooner than one would.
-                routes.gathered_share = 0.0;
+                routes.gathered = Gathered::default();
                 let ranges = routes.ranges.clone();
                 drop(routes);
-                self.judge.lock().census.inherit(ranges);
+                let mut judge = self.judge.lock();
+                *judge = Judge::default();
+                judge.census.inherit(ranges);
             }
         }
     }
@@ -235,7 +254,8 @@ impl Placement {
                 return;
             }
             let earlier = std::mem::replace(&mut total, self.total_load());
-            let (load, leaves) = (total.since(earlier), self.sampler.take_report());
+            let (leaves, writers) = self.sampler.take_report();
+            let report = Report { load: total.since(earlier), leaves, writers };
             let view = self.membership.view();
             let hub = {
                 let mut routes = self.routes.write();
@@ -246,9 +266,9 @@ impl Placement {
             };
             match hub {
                 Some(hub) if hub.member == self.membership.me() => {
-                    self.announce(hub, load, leaves, &view);
+                    self.announce(hub, report, &view);
                 }
-                Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(load, leaves))),
+                Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(report))),
                 None => {}
             }
         }
@@ -267,29 +287,30 @@ impl Placement {
         }
     }
 
-    fn announce(&self, hub: Hub, load: Load, leaves: Vec<LeafTraffic>, view: &View) {
-        let interval = self.settings.placement_interval;
-        let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
-        let announcement = {
-            let judge = &mut *self.judge.lock();
-            judge.census.count(leaves);
-            judge.loads.insert(hub.member, load);
-            judge.loads.retain(|&member, _| view.contains(member));
-            let loads: Vec<Load> = judge.loads.values().copied().collect();
-            let may_gather = self.settings.gathering && loads.len() == view.members.len();
-            let gathered_share = match may_gather {
-                true => judge.gathering.decide(load, &loads, interval),
-                false => self.routes.read().gathered_share,
-            };
-            Message::Announcement {
-                since: hub.since,
-                durable: self.forest.pages().durable_position(),
-                ranges: judge.census.close_interval(threshold),
-                gathered_share,
-            }
-        };
-        let message = codec::encode(&announcement);
+    fn announce(&self, hub: Hub, own: Report, view: &View) {
+        let routes = self.judge_interval(hub, own, view);
+        let durable = self.forest.pages().durable_position();
+        let message = codec::encode(&Message::Announcement { durable, routes });
         view.members.iter().for_each(|&member| self.send(member, &message));
+    }
+
+    fn judge_interval(&self, hub: Hub, own: Report, view: &View) -> Routes {
+        let (interval, own_load) = (self.settings.placement_interval, own.load);
+        let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
+        let judge = &mut *self.judge.lock();
+        judge.hear(hub.member, own);
+        judge.loads.retain(|&member, _| view.contains(member));
+        let ranges = judge.census.close_interval(threshold);
+        if let Some(member) = better_hub(hub.member, &judge.loads) {
+            self.runtime.probe("placement: the hub handed its role on");
+            *judge = Judge::default();
+            let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
+            return Routes { hub: Some(heir), ..Routes::default() };
+        }
+        let loads: Vec<Load> = judge.loads.values().copied().collect();
+        let gathered = judge.gathering.decide(own_load, &loads, interval);
+        let gathered = if self.settings.gathering { gathered } else { Gathered::default() };
+        Routes { hub: Some(hub), ranges, gathered }
     }
 
     fn send(&self, to: Member, message: &[u8]) {
@@ -299,5 +320,9 @@ impl Placement {
 
 /// The last member, because the first is usually the control node: one death should not cost both.
 fn successor(view: &View) -> Hub {
-    Hub { since: view.epoch, member: *view.members.last().expect("a view has a member") }
+    Hub {
+        since: view.epoch,
+        precedence: 0,
+        member: *view.members.last().expect("a view has a member"),
+    }
 }

@@ -1,5 +1,6 @@
 //! Sampling which leaves the transactions on this instance touch.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use conclave_pages::{Mode, PageId};
@@ -33,6 +34,9 @@ pub(super) struct LeafTraffic {
     pub written: bool,
 }
 
+/// For each tree that was written, a bit for each instance whose clients wrote it.
+pub(super) type Writers = BTreeMap<TreeId, u64>;
+
 #[derive(Default)]
 pub(super) struct Sampler {
     /// One transaction in this many, plus one, is sampled.
@@ -44,6 +48,7 @@ pub(super) struct Sampler {
 struct Interval {
     samples: u64,
     tallies: HashMap<PageId, Tally>,
+    writers: Writers,
 }
 
 #[derive(Default)]
@@ -72,12 +77,15 @@ impl Sampler {
         }
         let sample = interval.samples;
         for (index, want) in wants.iter().enumerate().rev().take(WANTS_PER_SAMPLE) {
-            let leaf = latched.leaf(index);
+            let (leaf, origin) = (latched.leaf(index), 1 << (origin.0 % 64));
+            if want.mode == Mode::Exclusive {
+                *interval.writers.entry(want.tree).or_default() |= origin;
+            }
             let tally = interval.tallies.entry(leaf.page()).or_default();
             tally.written |= want.mode == Mode::Exclusive;
             if std::mem::replace(&mut tally.last_sample, sample) != sample {
                 tally.samples += 1;
-                tally.origins |= 1 << (origin.0 % 64);
+                tally.origins |= origin;
                 if tally.samples > 1 && tally.samples.is_power_of_two() {
                     tally.place = Some(Box::new((want.tree, KeyRange::of_leaf(&leaf))));
                 }
@@ -86,8 +94,8 @@ impl Sampler {
     }
 
     /// Ends the interval, and returns the leaves that came up more often than chance would have it.
-    pub fn take_report(&self) -> Vec<LeafTraffic> {
-        let Interval { samples, tallies } = std::mem::take(&mut *self.interval.lock());
+    pub fn take_report(&self) -> (Vec<LeafTraffic>, Writers) {
+        let Interval { samples, tallies, writers } = std::mem::take(&mut *self.interval.lock());
         let weight = self.skipped.load(Ordering::Relaxed) + 1;
         self.skipped.store(samples * weight / SAMPLES_PER_INTERVAL, Ordering::Relaxed);
         let least_samples = if weight > 2 { 3 } else { 2 };
@@ -100,6 +108,6 @@ impl Sampler {
             .collect();
         leaves.sort_unstable_by_key(|leaf| (std::cmp::Reverse(leaf.touches), leaf.page));
         leaves.truncate(MAX_LEAVES_REPORTED);
-        leaves
+        (leaves, writers)
     }
 }
