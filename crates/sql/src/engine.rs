@@ -42,7 +42,7 @@ impl Default for Settings {
         Self {
             operator_memory_bytes: 160 << 20,
             query_memory_bytes: 256 << 20,
-            load_threshold_bytes: 8 << 20,
+            load_threshold_bytes: 24 << 20,
             small_table_rows: 2000,
             stream_chunk_bytes: 128 << 10,
             held_answer_bytes: 2 << 20,

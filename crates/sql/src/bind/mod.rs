@@ -209,6 +209,7 @@ impl<'a> Binder<'a> {
         if self.depth > DEPTH_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
         }
+        self.uses.nesting = self.uses.nesting.max(self.depth + 2 * self.relation_count);
         let bound = bind(self)?;
         self.depth -= cost;
         Ok(bound)
@@ -216,6 +217,7 @@ impl<'a> Binder<'a> {
 
     fn count_relation(&mut self) -> Result<()> {
         self.relation_count += 1;
+        self.uses.nesting += 2;
         if self.relation_count > RELATIONS_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {RELATIONS_MAX} parts");
         }

@@ -51,21 +51,6 @@ impl Group {
         let states = grouping.calls.iter().map(state).collect();
         Self { key, carried: frame.save(&grouping.carried).collect(), states }
     }
-
-    fn write(self, grouping: &Grouping, frame: &mut Frame) -> Flow<()> {
-        frame.restore(grouping.carried.iter().copied(), &self.carried);
-        frame.restore(grouping.keys.iter().map(|(slot, _)| *slot), &self.key);
-        for (call, mut state) in grouping.calls.iter().zip(self.states) {
-            let mut rows = state.extra.map_or(Vec::new(), |extra| extra.rows);
-            // PostgreSQL finds distinct values by sorting them, and that shows in `string_agg`.
-            rows.sort_by(
-                |a, b| if call.order.is_empty() { a.cmp(b) } else { compare(&call.order, a, b) },
-            );
-            rows.iter().try_for_each(|row| state.accumulator.add(&row[call.order.len()..]))?;
-            frame.slots[call.slot] = state.accumulator.result()?;
-        }
-        Ok(())
-    }
 }
 
 impl Executor<'_> {
@@ -88,7 +73,24 @@ impl Executor<'_> {
                 groups.ready.next()
             }
         };
-        Ok(group.map(|group| group.write(grouping, frame)).transpose()?.is_some())
+        let Some(group) = group else { return Ok(false) };
+        frame.restore(grouping.carried.iter().copied(), &group.carried);
+        frame.restore(grouping.keys.iter().map(|(slot, _)| *slot), &group.key);
+        for (call, mut state) in grouping.calls.iter().zip(group.states) {
+            if let Some(mut extra) = state.extra {
+                // PostgreSQL finds distinct values by sorting them, which shows in `string_agg`.
+                let order = |a: &Vec<_>, b: &Vec<_>| {
+                    if call.order.is_empty() { a.cmp(b) } else { compare(&call.order, a, b) }
+                };
+                Box::pin(self.sort_rows(&mut extra.rows, order)).await?;
+                extra
+                    .rows
+                    .iter()
+                    .try_for_each(|row| state.accumulator.add(&row[call.order.len()..]))?;
+            }
+            frame.slots[call.slot] = state.accumulator.result()?;
+        }
+        Ok(true)
     }
 
     async fn group_key(

@@ -23,6 +23,8 @@ use crate::{CopyInput, Format, Response};
 
 /// In a transaction that was too large, inserts beyond this many bytes are loaded in bulk.
 const SMALL_INSERT_BYTES: usize = 64 << 10;
+/// How much of the data that was kept is decoded at a time.
+const FEED_BYTES: usize = 64 << 10;
 
 /// Builds some of a table's trees from its rows.
 struct Loader {
@@ -79,7 +81,7 @@ fn explain(table: &Table, path: Path, error: Error, context: &Context) -> Stop {
 pub(crate) struct CopyState {
     decoder: CopyDecoder,
     row: Vec<Value>,
-    /// How many of the kept chunks the decoder has had.
+    /// How many of the kept bytes the decoder has had.
     position: usize,
     is_finished: bool,
 }
@@ -327,8 +329,10 @@ impl Executor<'_> {
     async fn feed(&mut self, state: &mut CopyState) -> Flow<()> {
         let statement = self.work.statement;
         let data = self.work.tape.copy_data(statement);
-        if let Some(chunk) = data.chunks.get(state.position) {
-            state.position += 1;
+        if let Some(chunk) =
+            data.bytes.get(state.position..).and_then(|rest| rest.chunks(FEED_BYTES).next())
+        {
+            state.position += chunk.len();
             return Ok(state.decoder.push(chunk)?);
         }
         if data.is_complete {
@@ -348,11 +352,13 @@ impl Executor<'_> {
         let data = self.work.tape.copy_data(statement);
         match input? {
             CopyInput::Data(chunk) if self.is_loading => {
-                (data.chunks, data.is_spent) = (Vec::new(), true);
+                (data.bytes, data.is_spent) = (Vec::new(), true);
                 state.decoder.push(&chunk)?;
             }
-            // A copy, so that a short message does not pin the whole buffer that it arrived in.
-            CopyInput::Data(chunk) => data.chunks.push(bytes::Bytes::copy_from_slice(&chunk)),
+            CopyInput::Data(_) if data.bytes.len() > engine.settings().operator_memory_bytes => {
+                return Err(Stop::TooLarge);
+            }
+            CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
             CopyInput::Done => data.is_complete = true,
             CopyInput::Failed(error) => return Err(Stop::Lost(error)),
         }

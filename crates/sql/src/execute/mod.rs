@@ -58,7 +58,7 @@ pub(crate) struct Executor<'a> {
     pub origin: Option<Origin<'a>>,
     /// Whose grants apply, if anyone's do.
     pub role: Option<Arc<str>>,
-    /// How many routines are running.
+    /// Zero outside routines. Each adds how deeply the statement that called it is nested.
     pub depth: usize,
     /// How many statements around the running routine are in the middle of reading tables.
     pub open_statements: usize,
@@ -78,7 +78,9 @@ pub(crate) struct Frame {
     /// The results of uncorrelated subqueries, by the address of their task.
     memos: Vec<(usize, Memo)>,
     preludes: Vec<RowStore>,
-    reads_tables: bool,
+    /// Of the statement that is running in it.
+    pub nesting: usize,
+    pub reads_tables: bool,
     /// Its functions may change the tables that it reads, and it must not see that.
     is_disturbed: bool,
 }
@@ -106,10 +108,6 @@ impl Frame {
         slots.extend_from_slice(arguments);
         slots.resize(slot_count, Value::Null);
         Self { slots, ..Self::default() }
-    }
-
-    pub fn reads_tables(&self) -> bool {
-        self.reads_tables
     }
 
     fn save(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
@@ -189,7 +187,7 @@ impl<'a> Executor<'a> {
         }
         frame.memos.clear();
         frame.preludes.clear();
-        frame.reads_tables = !uses.tables.is_empty();
+        (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
         frame.is_disturbed = frame.reads_tables
             && !uses.routines.is_empty()
             && self.catalog().may_write(&uses.routines);

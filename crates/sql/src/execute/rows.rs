@@ -274,14 +274,45 @@ impl Executor<'_> {
             charge.add_row(&row, self.engine)?;
             rows.push(row);
             if rows.len() / 2 > needed.max(512) {
-                rows.sort_by(|a, b| compare(&sort.keys, a, b));
+                self.sort_rows(&mut rows, |a, b| compare(&sort.keys, a, b)).await?;
                 rows.truncate(needed);
                 charge = Charge::default();
                 rows.iter().try_for_each(|row| charge.add_row(row, self.engine))?;
             }
         }
-        rows.sort_by(|a, b| compare(&sort.keys, a, b));
+        self.sort_rows(&mut rows, |a, b| compare(&sort.keys, a, b)).await?;
         Ok((rows.into_iter(), charge))
+    }
+
+    /// A stable merge sort, which unlike the library's can pause.
+    pub(super) async fn sort_rows(
+        &mut self,
+        rows: &mut Vec<Vec<Value>>,
+        order: impl Fn(&Vec<Value>, &Vec<Value>) -> Ordering,
+    ) -> Flow<()> {
+        let mut run = 4096;
+        for slice in rows.chunks_mut(run) {
+            slice.sort_by(&order);
+            if slice.len() == run {
+                self.pause().await?;
+            }
+        }
+        while run < rows.len() {
+            let mut merged = Vec::with_capacity(rows.len());
+            for pair in rows.chunks_mut(2 * run) {
+                let (mut left, mut right) = pair.split_at_mut(run.min(pair.len()));
+                while let Some(next) = match (left.first(), right.first()) {
+                    (Some(a), Some(b)) if order(a, b).is_gt() => right.split_off_first_mut(),
+                    (Some(_), _) => left.split_off_first_mut(),
+                    (None, _) => right.split_off_first_mut(),
+                } {
+                    merged.push(std::mem::take(next));
+                    self.tick().await?;
+                }
+            }
+            (*rows, run) = (merged, 2 * run);
+        }
+        Ok(())
     }
 
     async fn next_distinct(

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use conclave_transaction::{FreshTree, TreeId};
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +46,7 @@ struct Track {
 #[derive(Default)]
 pub(super) struct CopyData {
     statement: u32,
-    pub chunks: Vec<Bytes>,
+    pub bytes: Vec<u8>,
     pub is_complete: bool,
     /// The data went into a bulk load and was not kept.
     pub is_spent: bool,
@@ -77,7 +76,7 @@ impl Tape {
     }
 
     pub fn copied_bytes(&self) -> usize {
-        self.copies.iter().flat_map(|copy| &copy.chunks).map(Bytes::len).sum()
+        self.copies.iter().map(|copy| copy.bytes.len()).sum()
     }
 
     pub fn forget_copies(&mut self) {

@@ -11,7 +11,7 @@ use super::tape::Source;
 use super::{Cursor, Executor, Frame, RowStore};
 use crate::configuration::Configuration;
 use crate::plan::{Builtin, Expression, Operation, Subquery, SubqueryKind, Task};
-use crate::stop::{Flow, fail};
+use crate::stop::{Flow, fail, unsupported};
 
 /// A subquery's result.
 pub(super) enum Memo {
@@ -234,9 +234,17 @@ impl Executor<'_> {
                     shown => Value::text(shown?.1),
                 }
             }
-            Builtin::CurrentUser => Value::text(
-                self.work.configuration.role.as_deref().unwrap_or(&self.identity()?.user.name),
-            ),
+            Builtin::CurrentUser => match &self.work.configuration.role {
+                None => Value::text(&*self.identity()?.user.name),
+                Some(name)
+                    if self.role.is_some()
+                        || self.catalog().role(name).is_some_and(|role| role.is_superuser) =>
+                {
+                    Value::text(&**name)
+                }
+                // Routines have no owner whose name could be given.
+                Some(_) => unsupported!("current_user in a SECURITY DEFINER routine"),
+            },
             Builtin::SessionUser => Value::text(&*self.identity()?.user.name),
             Builtin::CurrentDatabase => Value::text(&*self.identity()?.database),
         })

@@ -56,6 +56,8 @@ pub(crate) struct Uses {
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     pub has_subqueries: bool,
+    /// How deeply running it can recurse, in units of a few hundred bytes of stack.
+    pub nesting: usize,
 }
 
 impl Uses {
@@ -67,6 +69,7 @@ impl Uses {
         self.needs.extend(other.needs);
         self.tables.extend(other.tables);
         self.routines.extend(other.routines);
+        self.nesting = self.nesting.max(other.nesting);
         self.scans |= other.scans;
         self.has_subqueries |= other.has_subqueries;
     }

@@ -52,6 +52,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         instructions: Vec::new(),
         uses: Vec::new(),
         slot_count: variables.types().len(),
+        borrowed_types: Vec::new(),
         found: found.slot,
         writes: false,
         callees: Vec::new(),
@@ -157,6 +158,9 @@ impl Compiler<'_> {
         let scalar = self.variables.allocate(declared.clone().unwrap_or(Type::Text.into()));
         let scalar =
             Scalar { is_constant: declaration.constant, not_null: declaration.not_null, ..scalar };
+        if let VariableType::TypeOf(_) = declaration.declared {
+            self.program.borrowed_types.push((self.position(), scalar.declared));
+        }
         match (declared, &declaration.initial) {
             (Err(error), _) => drop(self.push_or_fail(Err(error))),
             (Ok(_), Some(initial)) => self.assign(scalar, initial),

@@ -14,12 +14,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Condition, RaiseLevel};
-use conclave_value::{Result, SqlError, SqlState};
+use conclave_value::{DeclaredType, Result, SqlError, SqlState};
 
 pub(crate) use self::variables::Variables;
 use crate::Field;
 use crate::catalog::{Catalog, Grants, Routine, RoutineId};
 use crate::plan::{Expression, Plan, Slot, Uses};
+use crate::stop::unsupported;
 
 /// A routine with its body parsed.
 pub(crate) struct Source {
@@ -38,6 +39,8 @@ pub(crate) struct Program {
     /// For each instruction, what its expressions use, if they use anything.
     uses: Vec<Option<Box<Uses>>>,
     slot_count: usize,
+    /// The types of variables that depend on the catalog, and where each is declared.
+    borrowed_types: Vec<(usize, DeclaredType)>,
     /// Where `FOUND` is. The row count follows it.
     found: Slot,
     /// Whether it changes something itself, and which routines it calls.
@@ -136,6 +139,18 @@ impl Source {
 impl Program {
     pub fn of_routine(catalog: &Catalog, routine: &Arc<Routine>) -> Arc<Self> {
         Self::of_source(catalog, &Arc::new(Source::parse(routine.clone())))
+    }
+
+    /// The same routine for another catalog, to go on from `position`.
+    fn recompile(&self, catalog: &Catalog, position: usize) -> Result<Arc<Self>> {
+        let program = Self::of_source(catalog, &self.source);
+        let mut pairs = self.borrowed_types.iter().zip(&program.borrowed_types);
+        if pairs
+            .any(|((declared_at, before), (_, after))| *declared_at < position && before != after)
+        {
+            unsupported!("changing the type of a column while a variable has that type");
+        }
+        Ok(program)
     }
 
     fn of_source(catalog: &Catalog, source: &Arc<Source>) -> Arc<Self> {

@@ -13,8 +13,9 @@ use crate::plan::{Body, Expression, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 use crate::{Field, Severity};
 
-/// Each level takes a few kilobytes of a thread's stack.
-const DEPTH_MAX: usize = 64;
+/// In the units of a plan's nesting. It keeps recursion well within a thread's stack.
+const DEPTH_MAX: usize = 1500;
+const CALL_DEPTH: usize = 8;
 
 /// What one running routine has, besides its frame.
 #[derive(Default)]
@@ -59,11 +60,11 @@ impl Executor<'_> {
             }
             let before = (self.open_statements, self.queues);
             let role = if routine.security_definer { self.role.take() } else { None };
-            self.open_statements += usize::from(caller.reads_tables());
+            self.open_statements += usize::from(caller.reads_tables);
             // What a procedure reads reaches its client only through its outputs.
             self.queues &= !routine.is_procedure
                 || routine.parameters.iter().any(|parameter| parameter.is_output);
-            let result = self.interpret(program, &mut frame, rows).await;
+            let result = self.interpret(program, caller.nesting, &mut frame, rows).await;
             (self.open_statements, self.queues) = before;
             self.role = self.role.take().or(role);
             result
@@ -73,7 +74,8 @@ impl Executor<'_> {
     pub async fn run_block(&mut self, source: &Arc<Source>) -> Flow<Outcome> {
         let program = Program::of_source(self.catalog(), source);
         let queues = std::mem::take(&mut self.queues);
-        let result = self.interpret(program, &mut Frame::default(), &mut RowStore::default()).await;
+        let result =
+            self.interpret(program, 0, &mut Frame::default(), &mut RowStore::default()).await;
         self.queues = queues;
         result.map(|()| Outcome::of("DO"))
     }
@@ -81,18 +83,19 @@ impl Executor<'_> {
     async fn interpret(
         &mut self,
         mut program: Arc<Program>,
+        nesting: usize,
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<()> {
-        if self.depth == DEPTH_MAX {
-            fail!(STATEMENT_TOO_COMPLEX, "routines are nested more than {DEPTH_MAX} deep");
+        let (outer_depth, depth) = (self.depth, self.depth + nesting + CALL_DEPTH);
+        if depth > DEPTH_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
-        let depth = self.depth;
         let (mut activation, mut catalog_changes) =
             (Activation::default(), self.work.catalog_changes);
         frame.slots.resize(program.slot_count, Value::Null);
         while activation.position < program.instructions.len() {
-            self.depth = depth + 1;
+            self.depth = depth;
             self.tick().await?;
             let position = activation.position;
             activation.position += 1;
@@ -105,14 +108,12 @@ impl Executor<'_> {
                 Err(stop) => return Err(stop),
             }
             if catalog_changes != self.work.catalog_changes {
-                (program, catalog_changes) = (
-                    Program::of_source(self.catalog(), &program.source),
-                    self.work.catalog_changes,
-                );
+                program = program.recompile(self.catalog(), activation.position)?;
+                catalog_changes = self.work.catalog_changes;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
         }
-        self.depth = depth;
+        self.depth = outer_depth;
         Ok(())
     }
 

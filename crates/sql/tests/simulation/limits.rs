@@ -59,6 +59,12 @@ fn memory_and_nesting_are_bounded() {
             "100000"
         );
 
+        let sorted = connection
+            .query("SELECT g * 7919 % 9001 FROM generate_series(1, 9000) g ORDER BY 1")
+            .await
+            .unwrap();
+        assert!(sorted.into_iter().eq((1..=9000).map(|n| n.to_string())));
+
         let deep = format!("{}SELECT f(n + 1){}", "SELECT (".repeat(20), ")".repeat(20));
         for body in ["SELECT f(n + 1)", &deep] {
             connection

@@ -23,7 +23,7 @@ fn small_settings() -> Settings {
         small_table_rows: 50,
         stream_chunk_bytes: 1 << 10,
         held_answer_bytes: 4 << 10,
-        operator_memory_bytes: 1 << 20,
+        operator_memory_bytes: 2 << 20,
         ..Settings::default()
     }
 }
