@@ -35,6 +35,8 @@ pub struct Settings {
     pub hold_wait_limit: Duration,
     /// The same, for one that may itself be keeping the other waiting.
     pub deadlock_timeout: Duration,
+    /// How long a client may be silent while its transaction keeps writers out of a table.
+    pub holder_silence_limit: Duration,
 }
 
 impl Default for Settings {
@@ -49,6 +51,7 @@ impl Default for Settings {
             replay_bytes: 32 << 20,
             hold_wait_limit: Duration::from_secs(3600),
             deadlock_timeout: Duration::from_secs(30),
+            holder_silence_limit: Duration::from_secs(120),
         }
     }
 }

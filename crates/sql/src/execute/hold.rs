@@ -6,6 +6,7 @@
 //! with nothing to check afterwards. A hold is void once its instance is no longer a member,
 //! because that instance can never commit what it built.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_transaction::{Error, Transaction, TreeId};
@@ -13,6 +14,7 @@ use conclave_transaction::{Error, Transaction, TreeId};
 use super::{Executor, TableReader};
 use crate::Engine;
 use crate::catalog::{Catalog, Hold, Object, ObjectKey, Table, write_change};
+use crate::plan::{Body, Plan};
 use crate::stop::{Flow, Stop, error, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -146,7 +148,7 @@ impl Executor<'_> {
     }
 
     /// Keeps other writers out of the tables. The first time, that ends in a conflict.
-    pub(super) async fn hold(&mut self, tables: &[std::sync::Arc<Table>]) -> Flow<()> {
+    pub(super) async fn hold(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
         self.identity()?;
         let mut trees = Vec::new();
         for table in tables {
@@ -174,9 +176,19 @@ impl Executor<'_> {
         Err(Stop::Conflict)
     }
 
+    /// For a transaction that has read too much to be checked at commit: what stands still needs no
+    /// check. That does not help with the table that a statement changes, so it is left alone.
+    pub(super) async fn steady_sources(&mut self, plan: &Plan) -> Flow<()> {
+        let mut sources = plan.uses.tables.clone();
+        if let Body::Modify(modify) = &plan.body {
+            sources.retain(|table| table.tree != modify.table.tree);
+        }
+        self.steady(&sources).await
+    }
+
     /// Prepares for reading the tables whole: a large one is held, and a small one is simply read
     /// as part of the transaction.
-    pub(crate) async fn steady(&mut self, tables: &[std::sync::Arc<Table>]) -> Flow<()> {
+    pub(crate) async fn steady(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
         let mut large = Vec::new();
         for table in tables {
             self.await_access(table).await?;

@@ -15,7 +15,7 @@ use super::modify::Staged;
 use super::rows::state;
 use super::tape::Load;
 use super::write::{check_key_length, check_row};
-use super::{Cursor, Executor, Frame, RowStore, TableReader, interruptible};
+use super::{Cursor, Executor, Frame, RowStore, TableReader};
 use crate::catalog::{Object, Path, Table};
 use crate::plan::{Action, CopyIn, Expression, Modify, Node, Plan};
 use crate::stop::{Flow, Stop, not_serializable};
@@ -342,20 +342,16 @@ impl Executor<'_> {
         }
         // In a replay the client has long finished: this copy must have failed the first time.
         self.work.answers.require_caught_up()?;
-        let (engine, deadline) = (self.engine, self.deadline);
-        let origin = self.origin()?;
-        let Some(input) =
-            interruptible(engine, origin.identity, deadline, origin.client.copy_input()).await
-        else {
-            return self.check_interrupts();
-        };
+        let input = self.await_client(|client| client.copy_input()).await?;
         let data = self.work.tape.copy_data(statement);
-        match input? {
+        match input {
             CopyInput::Data(chunk) if self.is_loading => {
                 (data.bytes, data.is_spent) = (Vec::new(), true);
                 state.decoder.push(&chunk)?;
             }
-            CopyInput::Data(_) if data.bytes.len() > engine.settings().operator_memory_bytes => {
+            CopyInput::Data(_)
+                if data.bytes.len() > self.engine.settings().operator_memory_bytes =>
+            {
                 return Err(Stop::TooLarge);
             }
             CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),

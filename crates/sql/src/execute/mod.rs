@@ -17,6 +17,7 @@ mod window;
 mod work;
 mod write;
 
+use std::future::{Ready, pending, ready};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
 use conclave_value::{SqlError, Value};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 
 pub(crate) use self::memory::{MemoryPool, RowStore};
 pub(crate) use self::output::Portal;
@@ -39,12 +40,14 @@ use crate::catalog::{Catalog, Object};
 use crate::plan::{Body, Evaluator, Expression, Halt, Plan, Query, Slot, Task, Uses};
 use crate::session::Identity;
 use crate::stop::{Flow, Stop, error, fail, not_serving};
-use crate::{Client, Engine, Response, Severity};
+use crate::{Client, Disconnected, Engine, Response, Severity};
 
 /// Rows or instructions between two pauses: some hundreds of microseconds.
 const TICKS_PER_PAUSE: u32 = 2048;
 /// A routine that runs on stale reads may never end, so they are checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+type MostlyReady<'a, T> = Either<Ready<Flow<T>>, BoxFuture<'a, Flow<T>>>;
 
 /// The session's side of a transaction. Forwarded work has none.
 pub(crate) struct Origin<'a> {
@@ -106,7 +109,7 @@ impl Frame {
     pub fn new(arguments: &[Value], slot_count: usize) -> Self {
         let mut slots = Vec::with_capacity(slot_count);
         slots.extend_from_slice(arguments);
-        slots.resize(slot_count, Value::Null);
+        slots.resize_with(slot_count, Value::default);
         Self { slots, ..Self::default() }
     }
 
@@ -203,6 +206,9 @@ impl<'a> Executor<'a> {
         enough: usize,
     ) -> Flow<Outcome> {
         self.enter(&plan.uses, frame)?;
+        if self.work.prefers_loads && plan.uses.scans {
+            Box::pin(self.steady_sources(plan)).await?;
+        }
         match &plan.body {
             Body::Modify(modify) if plan.preludes.is_empty() && modify.source.is_single() => {
                 self.modify_one(modify, frame, rows).await
@@ -270,13 +276,20 @@ impl<'a> Executor<'a> {
         Ok(rows.end_row(self.engine)?)
     }
 
-    pub async fn value(&mut self, expression: &Expression, frame: &mut Frame) -> Flow<Value> {
+    /// Nearly always ready at once, so it is not an `async fn`, whose state would cost as much as
+    /// the evaluation.
+    #[inline]
+    pub fn value<'s>(
+        &'s mut self,
+        expression: &'s Expression,
+        frame: &'s mut Frame,
+    ) -> MostlyReady<'s, Value> {
         let evaluator =
             Evaluator { slots: &frame.slots, context: &self.work.context, performed: &[] };
         match evaluator.evaluate(expression) {
-            Ok(value) => Ok(value),
-            Err(Halt::Error(error)) => Err(error.into()),
-            Err(Halt::Needs(..)) => self.value_with_tasks(expression, frame).await,
+            Ok(value) => Either::Left(ready(Ok(value))),
+            Err(Halt::Error(error)) => Either::Left(ready(Err(error.into()))),
+            Err(Halt::Needs(..)) => Either::Right(self.value_with_tasks(expression, frame)),
         }
     }
 
@@ -329,12 +342,11 @@ impl<'a> Executor<'a> {
 
     /// Every loop calls this for each turn, so that none keeps its thread or outlives its welcome.
     #[inline]
-    pub async fn tick(&mut self) -> Flow<()> {
+    pub fn tick(&mut self) -> MostlyReady<'_, ()> {
         self.ticks = self.ticks.wrapping_add(1);
-        if self.ticks.is_multiple_of(TICKS_PER_PAUSE) {
-            Box::pin(self.pause()).await
-        } else {
-            Ok(())
+        match self.ticks.is_multiple_of(TICKS_PER_PAUSE) {
+            true => Either::Right(Box::pin(self.pause())),
+            false => Either::Left(ready(Ok(()))),
         }
     }
 
@@ -373,11 +385,43 @@ impl<'a> Executor<'a> {
         let runtime = self.engine.runtime();
         let end = runtime.now() + span;
         while runtime.now() < end {
-            let nap = runtime.sleep_until(end.min(runtime.now() + Duration::from_millis(200)));
-            interruptible(self.engine, self.identity()?, self.deadline, nap).await;
+            let deadline = self.next_look().min(end);
+            interruptible(self.engine, self.identity()?, Some(deadline), pending::<()>()).await;
             self.pause().await?;
         }
         Ok(())
+    }
+
+    /// When a wait must next be broken off, to see whether it still makes sense.
+    fn next_look(&self) -> Instant {
+        let soon = self.engine.runtime().now() + Duration::from_millis(200);
+        self.deadline.map_or(soon, |deadline| deadline.min(soon))
+    }
+
+    /// Waits for the client, but not past an interruption or an eviction, nor for long if writers
+    /// are waiting meanwhile.
+    async fn await_client<T>(
+        &mut self,
+        wait: for<'c> fn(&'c mut dyn Client) -> BoxFuture<'c, Result<T, Disconnected>>,
+    ) -> Flow<T> {
+        let (engine, started) = (self.engine, self.engine.runtime().now());
+        loop {
+            let (deadline, origin) = (self.next_look(), self.origin()?);
+            if let Some(result) =
+                interruptible(engine, origin.identity, Some(deadline), wait(origin.client)).await
+            {
+                return Ok(result?);
+            }
+            self.pause().await?;
+            let silence = engine.runtime().now().duration_since(started);
+            if self.work.tape.has_holds() && silence > engine.settings().holder_silence_limit {
+                let error = error!(
+                    QUERY_CANCELED,
+                    "canceling statement: the client is silent, and writers are kept out of a table"
+                );
+                return Err(Stop::Lost(error));
+            }
+        }
     }
 }
 

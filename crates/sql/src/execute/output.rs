@@ -207,7 +207,7 @@ impl Executor<'_> {
         self.work.transaction.confirm().await?;
         self.work.answers.deliver(origin.client, &self.work.configuration, true);
         self.work.answered_steps = self.work.step;
-        origin.client.flush().await?;
+        self.await_client(|client| client.flush()).await?;
         self.check_interrupts()
     }
 

@@ -227,5 +227,5 @@ fn children_of(child: &Arc<Table>, key: &ForeignKey, values: &[Value]) -> TableR
     let accesses = child.paths().map(access_by);
     let access =
         accesses.min_by_key(|access| std::cmp::Reverse(access.equal.len())).expect("it has a path");
-    TableReader::new(Scan { access, ..Scan::new(child.clone(), 0) })
+    TableReader::new(Scan { access, intent: Intent::Write, ..Scan::new(child.clone(), 0) })
 }

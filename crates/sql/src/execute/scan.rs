@@ -282,7 +282,8 @@ impl Executor<'_> {
         cursor: &mut transaction::Cursor,
         size: usize,
     ) -> Flow<Rows> {
-        if self.is_still(&scan.table) {
+        // A row may be changed only once the transaction itself has read it.
+        if scan.intent == Intent::Read && self.is_still(&scan.table) {
             return Ok(self.engine.database().scan_still(cursor).await?);
         }
         let rows = self.work.transaction.scan(cursor, size).await?;

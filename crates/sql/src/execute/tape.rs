@@ -75,6 +75,10 @@ impl Tape {
             && self.draws.0.iter().all(|track| track.values.len() <= 256)
     }
 
+    pub fn has_holds(&self) -> bool {
+        self.holds.is_some()
+    }
+
     pub fn copied_bytes(&self) -> usize {
         self.copies.iter().map(|copy| copy.bytes.len()).sum()
     }

@@ -157,6 +157,7 @@ impl Session {
         let closes = query_start.is_some() || (has_sync && !expects_copy);
         let Progress { failed, has_copied } =
             self.run_steps(engine, &mut steps, closes, client).await?;
+        steps.shrink_to(64);
         self.steps = steps;
         self.names.settle(failed, matches!(self.state, State::Idle | State::Failed));
 
@@ -336,7 +337,14 @@ impl Session {
 
     /// How long the client may now stay silent before the connection is closed with 25P03.
     pub fn idle_limit(&self) -> Option<Duration> {
-        self.current_configuration().idle_timeout.filter(|_| !matches!(self.state, State::Idle))
+        let own = self.current_configuration().idle_timeout;
+        match &self.state {
+            State::Idle => None,
+            State::Open(engine, script) if script.work.tape.has_holds() => {
+                own.into_iter().chain([engine.settings().holder_silence_limit]).min()
+            }
+            _ => own,
+        }
     }
 
     /// Whether an open transaction keeps an engine alive.

@@ -13,6 +13,8 @@ use crate::stop::{error, fail, unsupported};
 use crate::{Bind, Engine, Formats, Request, Target};
 
 const STATEMENTS_MAX: usize = 10_000;
+/// Of their texts together. Trees and plans take some dozens of times as much.
+const STATEMENT_BYTES_MAX: usize = 2 << 20;
 const PORTALS_MAX: usize = 1_000;
 /// The shapes of simple queries that a session remembers, which spares it the shared cache's lock.
 const SHAPES_MAX: usize = 32;
@@ -118,6 +120,12 @@ impl Names {
             .ok_or_else(|| error!(INVALID_CURSOR_NAME, "portal \"{}\" does not exist", shown(name)))
     }
 
+    fn is_full(&self) -> bool {
+        let named = self.statements.iter().filter(|(name, _)| !name.is_empty());
+        let bytes: usize = named.map(|(_, prepared)| prepared.statement.template.text.len()).sum();
+        self.statements.len() >= STATEMENTS_MAX || bytes > STATEMENT_BYTES_MAX
+    }
+
     fn replace(
         &mut self,
         name: &[u8],
@@ -133,10 +141,10 @@ impl Names {
                     shown(name)
                 )
             }
-            Some(_) if !name.is_empty() && self.statements.len() >= STATEMENTS_MAX => {
+            Some(_) if !name.is_empty() && self.is_full() => {
                 fail!(
                     PROGRAM_LIMIT_EXCEEDED,
-                    "a session can have at most {STATEMENTS_MAX} prepared statements"
+                    "the session's prepared statements are too many or too long"
                 )
             }
             Some(prepared) => self.statements.insert(name.into(), prepared),

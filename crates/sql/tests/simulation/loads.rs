@@ -147,3 +147,36 @@ fn a_constraint_that_is_added_holds_for_rows_written_meanwhile() {
         assert_sound(&cluster, 1).await;
     });
 }
+
+#[test]
+fn a_silent_loader_does_not_keep_writers_out_for_ever() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&table("t")).await;
+        a.supply((0..1000).map(|id| format!("{id}\t{id}")), false);
+        let write = async {
+            world.sleep(Duration::from_secs(2)).await;
+            b.run("INSERT INTO t VALUES (1); SELECT id FROM t").await
+        };
+        let (state, rows) = join(a.refusal("COPY t (id, name) FROM STDIN"), write).await;
+        assert_eq!((&*state, &*rows), ("57014", "1"));
+    });
+}
+
+#[test]
+fn a_writer_can_read_more_than_a_transaction_holds() {
+    simulate(0..1, |world| async move {
+        let small = conclave_transaction::Settings {
+            transaction_memory_bytes: 1 << 20,
+            ..conclave_transaction::Settings::small()
+        };
+        let cluster = crate::start_with(&world, 1, small).await;
+        let mut connection = connect(&cluster, 1).await;
+        connection.run("CREATE TABLE t AS SELECT g AS n, repeat('x', 500) FROM generate_series(1, 10000) g").await;
+        connection
+            .run("CREATE TABLE totals (n bigint); INSERT INTO totals SELECT sum(n) FROM t")
+            .await;
+        assert_eq!(connection.run("SELECT n FROM totals").await, "50005000");
+        assert_eq!(connection.refusal("UPDATE t SET n = 0 WHERE n < 1500").await, "54000");
+    });
+}

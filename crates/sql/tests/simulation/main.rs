@@ -1,6 +1,7 @@
 //! Sessions on whole clusters in the simulator. What single statements answer is compared with
 //! PostgreSQL elsewhere; these tests are about time, concurrency and failure.
 
+mod check;
 mod connection;
 mod ledger;
 mod limits;
@@ -29,8 +30,16 @@ fn small_settings() -> Settings {
 }
 
 async fn start(world: &World, nodes: u16) -> Cluster<Engine> {
+    start_with(world, nodes, conclave_transaction::Settings::small()).await
+}
+
+async fn start_with(
+    world: &World,
+    nodes: u16,
+    settings: conclave_transaction::Settings,
+) -> Cluster<Engine> {
     let open = async |runtime, database| Engine::start(runtime, database, small_settings());
-    let cluster = testing::start(world, nodes, conclave_transaction::Settings::small(), open).await;
+    let cluster = testing::start(world, nodes, settings, open).await;
     cluster.whole().await;
     cluster
 }

@@ -14,6 +14,7 @@ fn a_role_reaches_tables_only_through_what_it_is_granted() {
             CREATE VIEW total AS SELECT sum(n) FROM t;
             CREATE PROCEDURE own() LANGUAGE plpgsql AS 'BEGIN IF (SELECT n FROM t) > 0 THEN NULL; END IF; END';
             CREATE PROCEDURE add(x int) LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN UPDATE t SET n = n + 10 / x; CALL own(); END';
+            CREATE ROLE boss SUPERUSER;
             CREATE USER bank PASSWORD 'secret'; GRANT SELECT ON total TO bank; GRANT UPDATE ON t TO bank";
         administrator.run(setup).await;
         let engine = cluster.next_life(2).await.layers;
@@ -38,7 +39,7 @@ fn a_role_reaches_tables_only_through_what_it_is_granted() {
             "DROP TABLE t",
             "GRANT ALL ON t TO bank",
             "ALTER ROLE bank SUPERUSER",
-            "SET ROLE conclave",
+            "SET ROLE boss",
         ];
         for text in forbidden {
             assert_eq!(bank.refusal(text).await, "42501", "{text}");
