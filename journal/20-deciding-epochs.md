@@ -31,8 +31,8 @@ before any disk was fenced, and die, leaving promises that block everyone and a 
 
 Among three vote disks, one that is old *and* another that the proposer cannot reach. The model shows two
 records for one epoch, and a test keeps that counterexample. Refusing would mean that a cluster could never
-start after a power cut with one vote disk dead, since the two cases look the same. In practice the other
-21 disks hold the latest record and stamp, so the old disk is seen to be old, and the cluster waits.
+start after a power cut with one vote disk dead, since the two cases look the same. The danger is narrower
+than it sounds: if any disk that does answer shows that the old one lacks a stamp, the cluster waits.
 
 ## The model check
 

@@ -58,3 +58,7 @@ A node with late heartbeats was evicted in the first test with real processes. T
 was at fault: it added its delays up when two requests followed each other. Looking for the cause showed that
 the service could do the same. On hearing of a new epoch a node fetched the record *between* two beats, which
 turns 5 s into 10. It now fetches it beside them (7377a2f).
+
+Two of 1,500 simulated power cuts of all disks left a node waiting up to 10 s on a half-open connection: the
+disk's machine had taken the request before it died, so nothing was ever sent again to draw a reset. A
+control client that is kept waiting now sends a small request every 200 ms.

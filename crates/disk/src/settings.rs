@@ -12,7 +12,8 @@ pub struct Settings {
     pub redo_depth: u32,
     pub read_depth: u32,
     pub background_depth: u32,
-    /// How often a busy server tells a waiting client that its device is still getting work done.
+    /// How often a busy server tells a waiting client that its device is still getting work done,
+    /// and how often a waiting control client tests its connection.
     pub keepalive: Duration,
     /// For making a connection, handshake included.
     pub connect_timeout: Duration,

@@ -61,8 +61,8 @@ fn a_disk_that_restarts_at_once_is_resynced() {
 
 #[test]
 fn when_every_disk_restarts_the_members_stay_and_nothing_needs_a_resync() {
-    // Each of the added seeds once demoted a disk on a stale answer, from it or from its mirror.
-    simulate(SEEDS.chain([71, 100, 128, 159, 355]), |world| async move {
+    // Each of the added seeds once failed: on a stale answer, or on a half-open connection.
+    simulate(SEEDS.chain([71, 100, 128, 159, 355, 626, 962]), |world| async move {
         let cluster = start_small(&world).await;
         let epoch = settle_in(&cluster).await;
         cluster.disks().iter().for_each(Process::cut_power);

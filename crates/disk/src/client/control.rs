@@ -118,10 +118,28 @@ async fn serve(dialer: Dialer, pipeline: EndOnDrop<ControlRequest>) {
     loop {
         pipeline.wanted().await;
         let error = match connect(&dialer).await {
-            Ok(connection) => pipeline.run(connection, dialer.settings.control_silence).await,
+            Ok(connection) => tokio::select! {
+                biased;
+                error = pipeline.run(connection, dialer.settings.control_silence) => error,
+                never = prod(&dialer, pipeline) => match never {},
+            },
             Err(error) => error,
         };
         pipeline.fail_waiting(&error);
+    }
+}
+
+/// A machine that lost power after it received a request says nothing more, even once it is back.
+/// Only sending it something makes it reset the connection.
+async fn prod(dialer: &Dialer, pipeline: &Pipeline<ControlRequest>) -> std::convert::Infallible {
+    let period = dialer.settings.keepalive;
+    loop {
+        pipeline.wanted().await;
+        dialer.runtime.sleep(period).await;
+        if pipeline.silent_for() >= period {
+            let request = ControlRequest::Memory(MemoryRequest::Header);
+            drop(pipeline.submit(request, Bytes::new(), Ok));
+        }
     }
 }
 
