@@ -84,6 +84,18 @@ impl Claim {
         Ok(())
     }
 
+    /// Like `acquire`, for work that has lost its pages before: they are kept even if they are all
+    /// here already, and younger claims wait for up to `hold`.
+    pub async fn insist(&mut self, wanted: &[(PageId, Mode)], hold: Duration) -> Result<(), Error> {
+        self.is_first_call = false;
+        self.acquire(wanted).await?;
+        if let Some(claimant) = &self.claimant {
+            let mut wave = claimant.wave.lock();
+            wave.hold = wave.hold.max(hold);
+        }
+        Ok(())
+    }
+
     /// Lets go of every page. The claim keeps its age and can be used again.
     pub fn release(&mut self) {
         let Some(claimant) = &self.claimant else { return };
@@ -118,7 +130,8 @@ impl Claim {
     }
 
     fn new_claimant(&self, source: Source) -> Arc<Claimant> {
-        let wave = Wave { patience: self.instance.settings.patience, ..Wave::default() };
+        let patience = self.instance.settings.patience;
+        let wave = Wave { patience, hold: patience, ..Wave::default() };
         let rank = (self.age, self.instance.claimant_count.fetch_add(1, Ordering::Relaxed));
         Arc::new(Claimant { rank, source, wave: Mutex::new(wave) })
     }

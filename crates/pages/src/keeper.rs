@@ -34,6 +34,8 @@ pub(crate) struct Wave {
     pub missing: usize,
     pub is_stalled: bool,
     pub patience: Duration,
+    /// How long the claim may keep its pages between waves.
+    pub hold: Duration,
     pub pins: Option<Pins>,
     pub failure: Option<Error>,
     pub waker: Option<Waker>,
@@ -171,7 +173,7 @@ impl Keepers {
             // Longer patience is only for waiting for pages. Between waves the claim may be waiting
             // for anything, even for the one that it holds up.
             let wave = keeper.claimant.wave.lock();
-            return Some(if wave.missing > 0 { wave.patience } else { settings.patience });
+            return Some(if wave.missing > 0 { wave.patience } else { wave.hold });
         }
         while let Some(rank) = self.turns.last() {
             if losers.clone().any(|group| group.keepers.get(rank).is_some_and(Keeper::is_running)) {

@@ -28,6 +28,10 @@ const WIDE_READS: usize = 12;
 /// the others wait for it.
 const CONFLICTS_BEFORE_TURN: u32 = 6;
 
+/// How long a transaction keeps other instances off its leaves. It doubles with each conflict,
+/// since nothing tells how long the transaction needs.
+const FIRST_HOLD: Duration = Duration::from_millis(2);
+
 /// A strictly serializable transaction. Dropping it rolls it back.
 pub struct Transaction {
     pub(crate) database: Database,
@@ -325,7 +329,8 @@ impl Transaction {
             let written = failed.writes.iter().filter_map(|write| write.near);
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
-            self.claim.acquire(&wanted).await?;
+            let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
+            self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await?;
             self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
         }
         Ok(())
