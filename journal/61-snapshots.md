@@ -12,7 +12,7 @@ not take pages from writers, make commits wait for all instances, or cost anythi
 | **Keep the replaced row in the writer's memory** | Chosen. Nothing changes on disk or in redo. The reader asks every member for the old rows of each batch of 256 leaves. |
 
 The price: a snapshot dies with any change of membership, or when one instance has kept 128 MiB for
-it (about 750,000 distinct rows). A report that has sent nothing yet is run again; one that has gets
+it (about 1,500,000 distinct rows). A report that has sent nothing yet is run again; one that has gets
 40001. Naming the trees that a report reads keeps the others out of that budget. A report that takes
 minutes over tables that are written at full rate does not fit; the old rows would have to spill.
 

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 
 use conclave_pages::Mode;
+use conclave_runtime::Task;
 pub use conclave_tree::Direction;
 use conclave_tree::{Leaf, LeafCopy, Side, TreeId, Want};
 use serde::{Deserialize, Serialize};
 
-use crate::{Intent, KeyBuffer, RESERVED};
+use crate::scan::Batch;
+use crate::{Intent, KeyBuffer, RESERVED, Result};
 
 /// The first key above all keys that begin with `prefix`; `None` if there is none.
 pub fn prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
@@ -160,6 +162,7 @@ pub struct Cursor {
     pub(crate) copies: VecDeque<LeafCopy>,
     /// How many leaves to fetch next time. It doubles, so that short scans fetch little.
     pub(crate) read_ahead: usize,
+    pub(crate) next_batch: Option<Task<Result<Batch>>>,
     /// Rows that were looked at, of which the first `delivered` have been returned.
     pub(crate) ready: Rows,
     pub(crate) delivered: usize,
@@ -186,8 +189,18 @@ impl Cursor {
 
     /// Any keys, reserved ones included.
     pub(crate) fn over(tree: TreeId, rest: KeyRange, direction: Direction, intent: Intent) -> Self {
-        let (copies, ready) = Default::default();
-        Self { tree, direction, intent, rest, copies, read_ahead: 1, ready, delivered: 0 }
+        let (copies, next_batch, ready) = Default::default();
+        Self {
+            tree,
+            direction,
+            intent,
+            rest,
+            copies,
+            read_ahead: 1,
+            next_batch,
+            ready,
+            delivered: 0,
+        }
     }
 
     /// The leaf that the scan needs next.

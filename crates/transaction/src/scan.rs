@@ -3,6 +3,7 @@
 use conclave_pages::{Mode, PageId};
 use conclave_tree::{Forest, Leaf, TreeId};
 
+use crate::database::Shared;
 use crate::long_value::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
@@ -74,7 +75,7 @@ impl Transaction {
             self.attempt.unconfirmed = true;
             let rows = match self.attempt.snapshot.clone() {
                 Some(snapshot) if snapshot.covers(cursor.tree) => {
-                    let (range, rows) = copy_batch(&self.database.0.forest, cursor).await?;
+                    let (range, rows) = next_batch(&self.database, cursor).await?;
                     snapshot.as_of_cut(cursor, range, rows).await?
                 }
                 Some(_) => {
@@ -134,7 +135,7 @@ impl Transaction {
                 return Some(source);
             }
         }
-        let here = Cursor::over(cursor.tree, cursor.rest.clone(), cursor.direction, cursor.intent);
+        let here = cursor.fork();
         self.database.0.forest.read(here.want(Mode::Shared).near(near), |leaf| take(cursor, leaf))
     }
 
@@ -180,7 +181,7 @@ impl Database {
 
     pub(crate) async fn scan_still_stored(&self, cursor: &mut Cursor) -> Result<Rows> {
         while !cursor.has_ready() && !cursor.rest.is_empty() {
-            let (_, rows) = copy_batch(&self.0.forest, cursor).await?;
+            let (_, rows) = next_batch(self, cursor).await?;
             cursor.set_ready(rows);
         }
         Ok(cursor.deliver(usize::MAX))
@@ -188,6 +189,12 @@ impl Database {
 }
 
 impl Cursor {
+    /// Another cursor for the keys that have not been looked at.
+    fn fork(&self) -> Self {
+        let fresh = Self::over(self.tree, self.rest.clone(), self.direction, self.intent);
+        Self { read_ahead: self.read_ahead, ..fresh }
+    }
+
     /// Takes back the rows of the batch just delivered, from `index` on.
     fn put_back(&mut self, batch: &Rows, index: usize) {
         let mut ready = Rows::default();
@@ -206,10 +213,32 @@ async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {
     Ok(())
 }
 
-/// The next range of keys and its rows, each as it was at some instant during the call.
-async fn copy_batch(forest: &Forest, cursor: &mut Cursor) -> Result<(KeyRange, Rows)> {
+/// Rows that were copied, each as it was at some instant since the scan began.
+pub(crate) struct Batch {
+    rows: Rows,
+    /// The keys that are left after them.
+    rest: KeyRange,
+    read_ahead: usize,
+}
+
+/// The next range of keys and its rows. A long scan fetches the batch after it meanwhile.
+async fn next_batch(database: &Database, cursor: &mut Cursor) -> Result<(KeyRange, Rows)> {
+    let Shared { forest, runtime, .. } = &*database.0;
+    let Batch { rows, rest, read_ahead } = match cursor.next_batch.take() {
+        Some(fetching) => fetching.await.map_err(|_| Error::Unavailable)??,
+        None => copy_batch(forest.clone(), cursor.fork()).await?,
+    };
+    let before = std::mem::replace(&mut cursor.rest, rest);
+    cursor.read_ahead = read_ahead;
+    if read_ahead == MAX_READ_AHEAD && !cursor.rest.is_empty() {
+        cursor.next_batch = Some(runtime.spawn_owned(copy_batch(forest.clone(), cursor.fork())));
+    }
+    Ok((cursor.covered_since(before), rows))
+}
+
+async fn copy_batch(forest: Forest, mut cursor: Cursor) -> Result<Batch> {
     let before = cursor.rest.clone();
-    borrow_leaves(forest, cursor).await?;
+    borrow_leaves(&forest, &mut cursor).await?;
     let mut rows = Rows::default();
     for copy in std::mem::take(&mut cursor.copies) {
         if !cursor.rest.is_empty() && cursor.is_at(&copy.leaf()) {
@@ -217,5 +246,5 @@ async fn copy_batch(forest: &Forest, cursor: &mut Cursor) -> Result<(KeyRange, R
         }
     }
     assert!(cursor.rest != before, "the first leaf borrowed holds the first key asked for");
-    Ok((cursor.covered_since(before), rows))
+    Ok(Batch { rows, rest: cursor.rest, read_ahead: cursor.read_ahead })
 }
