@@ -158,3 +158,24 @@ pub(crate) fn copy_input(tag: u8, body: Bytes) -> Option<CopyInput> {
         ))),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+
+    proptest! {
+        /// Most bytes are tiny, so that strings end and counts fit often enough to reach every field.
+        #[test]
+        fn any_message_that_awaits_an_answer_gets_one(
+            tag in select(b"QPBDECSFHXdcf?".to_vec()),
+            body in prop::collection::vec(prop_oneof![6 => Just(0), 2 => select(vec![1, 2, b'S', b'P', 0xFF]), 1 => any::<u8>()], 0..24),
+        ) {
+            let mut batch = Vec::new();
+            _ = (add_to_batch(tag, body.clone().into(), &mut batch), copy_input(tag, body.into()));
+            prop_assert_eq!(matches!(batch.last(), Some(Request::Query(_) | Request::Sync)), b"QSF".contains(&tag));
+        }
+    }
+}

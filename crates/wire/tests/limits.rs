@@ -1,0 +1,164 @@
+//! The limits on slow and greedy clients, in simulated time. The protocol itself is compared with
+//! PostgreSQL's by the compatibility tests.
+
+use std::time::Duration;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use conclave_runtime::{Runtime, Stream};
+use conclave_simulator::{World, simulate};
+use conclave_sql::Engine;
+use conclave_transaction::testing;
+use conclave_wire::{Config, Server, Settings};
+use ring::{digest, hmac, pbkdf2};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const ADDRESS: &str = "node1:5433";
+const STALL: Duration = Duration::from_secs(5);
+
+/// Returns also a runtime for clients.
+async fn start(world: &World) -> (Server, Runtime) {
+    let open = async |runtime, database| Engine::start(runtime, database, Default::default());
+    let life = testing::start(world, 1, conclave_transaction::Settings::small(), open)
+        .await
+        .next_life(1)
+        .await;
+    let settings = Settings {
+        connections_max: 2,
+        logins_max: 3,
+        login_timeout: STALL,
+        stall_timeout: STALL,
+        message_bytes_max: 4000,
+        batch_bytes_max: 1000,
+        large_messages_bytes_max: 4000,
+    };
+    let config = Config {
+        listen: ADDRESS.into(),
+        administrator: "root".into(),
+        password: "secret".into(),
+        tls: None,
+        settings,
+    };
+    let server = Server::start(&life.runtime, config).unwrap();
+    server.set_engine(Some(life.layers));
+    (server, world.process("clients").boot())
+}
+
+fn message(tag: &[u8], body: &[u8]) -> Vec<u8> {
+    [tag, &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+fn query_of_length(length: usize) -> Vec<u8> {
+    message(b"Q", format!("{:length$}\0", "select 1").as_bytes())
+}
+
+/// Listens for a message with that tag. Fails with the SQLSTATE of an error, or "closed".
+async fn expect(stream: &mut Stream, wanted: u8) -> Result<Vec<u8>, String> {
+    loop {
+        let tag = stream.read_u8().await.map_err(|_| "closed")?;
+        let mut body = vec![0; stream.read_u32().await.unwrap() as usize - 4];
+        stream.read_exact(&mut body).await.unwrap();
+        match tag {
+            b'E' => {
+                return Err(String::from_utf8_lossy(&body).split_once("\0C").unwrap().1[..5].into());
+            }
+            _ if tag == wanted => return Ok(body),
+            _ => {}
+        }
+    }
+}
+
+async fn ask(stream: &mut Stream, request: &[u8], wanted: u8) -> Result<Vec<u8>, String> {
+    stream.write_all(request).await.unwrap();
+    expect(stream, wanted).await
+}
+
+async fn log_in(runtime: &Runtime) -> Result<Stream, String> {
+    let mut stream = runtime.connect(ADDRESS).await.unwrap();
+    ask(&mut stream, &message(b"", b"\0\x03\0\0user\0root\0\0"), b'R').await?;
+    let challenge =
+        ask(&mut stream, &message(b"p", b"SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x"), b'R').await?;
+    let proof = prove(str::from_utf8(&challenge[4..]).unwrap());
+    ask(&mut stream, &message(b"p", proof.as_bytes()), b'Z').await.map(|_| stream)
+}
+
+/// A driver would draw its nonce from outside the simulator, and no run could be replayed.
+fn prove(challenge: &str) -> String {
+    let sign = |key: &[u8], text: &str| {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), text.as_bytes())
+    };
+    let fields: Vec<&str> = challenge.split(',').map(|field| &field[2..]).collect();
+    let (salt, mut salted) = (BASE64.decode(fields[1]).unwrap(), [0; 32]);
+    pbkdf2::derive(
+        pbkdf2::PBKDF2_HMAC_SHA256,
+        fields[2].parse().unwrap(),
+        &salt,
+        b"secret",
+        &mut salted,
+    );
+    let (key, answer) = (sign(&salted, "Client Key"), format!("c=biws,r={}", fields[0]));
+    let signature = sign(
+        digest::digest(&digest::SHA256, key.as_ref()).as_ref(),
+        &format!("n=,r=x,{challenge},{answer}"),
+    );
+    let proof: Vec<u8> = key.as_ref().iter().zip(signature.as_ref()).map(|(a, b)| a ^ b).collect();
+    format!("{answer},p={}", BASE64.encode(proof))
+}
+
+#[test]
+fn idlers_cannot_keep_others_from_logging_in() {
+    simulate(0..3, async |world| {
+        let (server, runtime) = start(&world).await;
+        let mut idlers = Vec::new();
+        for _ in 0..10 {
+            idlers.push(runtime.connect(ADDRESS).await.unwrap());
+        }
+        let began = runtime.now();
+        let _admitted = (log_in(&runtime).await.unwrap(), log_in(&runtime).await.unwrap());
+        assert_eq!(log_in(&runtime).await.err().unwrap(), "53300");
+        assert!(server.connections() == 2 && runtime.now() - began < STALL);
+        for idler in &mut idlers {
+            assert_eq!(world.within(2 * STALL, expect(idler, b'Z')).await.unwrap_err(), "closed");
+        }
+    });
+}
+
+#[test]
+fn a_stalled_large_message_delays_only_large_ones_and_not_for_ever() {
+    simulate(0..3, async |world| {
+        let (_server, runtime) = start(&world).await;
+        let (mut stalled, mut other) =
+            (log_in(&runtime).await.unwrap(), log_in(&runtime).await.unwrap());
+        let began = runtime.now();
+        stalled.write_all(&query_of_length(3000)[..100]).await.unwrap();
+        runtime.sleep(STALL / 2).await;
+        ask(&mut other, &query_of_length(10), b'Z').await.unwrap();
+        assert!(runtime.now() - began < STALL);
+        for _ in 0..3 {
+            ask(&mut other, &query_of_length(3000), b'Z').await.unwrap();
+            assert!(runtime.now() - began >= STALL);
+        }
+        assert_eq!(expect(&mut stalled, b'Z').await.unwrap_err(), "08006");
+        assert_eq!(
+            ask(&mut other, &query_of_length(5000)[..100], b'Z').await.unwrap_err(),
+            "08P01"
+        );
+    });
+}
+
+#[test]
+fn a_client_that_stops_reading_or_copying_is_closed() {
+    simulate(0..3, async |world| {
+        let (server, runtime) = start(&world).await;
+        let (mut deaf, mut mute) =
+            (log_in(&runtime).await.unwrap(), log_in(&runtime).await.unwrap());
+        let endless =
+            message(b"Q", b"select repeat('x', 10000) from generate_series(1, 1000000000)\0");
+        deaf.write_all(&endless).await.unwrap();
+        ask(&mut mute, &message(b"Q", b"create table t (a int); copy t from stdin\0"), b'G')
+            .await
+            .unwrap();
+        runtime.sleep(3 * STALL).await;
+        assert_eq!(server.connections(), 0);
+    });
+}
