@@ -80,7 +80,7 @@ const UNARY_FUNCTIONS: &str = "- + ~ @ not abs sign sqrt exp ln log round trunc 
     length char_length octet_length bit_length upper lower initcap btrim ltrim rtrim reverse ascii chr md5 sha256 \
     quote_literal isfinite date justify_hours justify_days justify_interval to_timestamp count sum avg min max bool_and stddev_pop";
 
-const BINARY_FUNCTIONS: &str = "mod div log power round trunc substr left right strpos btrim rtrim starts_with age concat \
+const BINARY_FUNCTIONS: &str = "mod div gcd lcm log power round trunc substr left right strpos btrim rtrim starts_with age concat \
     coalesce nullif greatest least string_agg";
 
 const CAST_TARGETS: &str = "int2 int4 int8 numeric numeric(6,2) numeric(3,-2) float8 bool text varchar(2) char char(5) bytea \

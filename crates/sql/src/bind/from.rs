@@ -44,6 +44,9 @@ impl Binder<'_> {
                         is_used: false,
                         is_recursive: with.is_some_and(|with| with.recursive),
                     },
+                    _ if with.is_some_and(|with| with.recursive) => {
+                        unsupported!("changing rows in WITH RECURSIVE")
+                    }
                     _ if !is_top => unsupported!("a data-modifying WITH below the top level"),
                     statement => {
                         let (modify, fields) = binder.modification(statement)?;
@@ -248,12 +251,20 @@ impl Binder<'_> {
                     Relation { alias: name, columns, key: Vec::new() },
                 )
             }
-            CommonSource::Query { is_recursive: true, .. } => unsupported!("WITH RECURSIVE"),
-            CommonSource::Query { query, scope_count, is_used, .. } => {
+            CommonSource::OutOfReach => unsupported!("this recursive reference to \"{name}\""),
+            CommonSource::CurrentRow { row, names } => {
+                self.common_tables[position].source = CommonSource::OutOfReach;
+                self.derived(Query { node: Node::Once, outputs: row }, names, &name)?
+            }
+            CommonSource::Query { query, scope_count, is_used, is_recursive } => {
                 let mut later = self.common_tables.split_off(position);
                 let (mut inner, volatile_count) =
                     (self.scopes.split_off(scope_count), self.volatile_count);
-                let (query, names) = self.query(&query)?;
+                let (query, names) = if is_recursive {
+                    self.recursive_query(&query, &later)?
+                } else {
+                    self.query(&query)?
+                };
                 let is_repeated =
                     is_used || inner.iter().any(|scope| !scope.names.columns.is_empty());
                 if is_repeated && self.volatile_count > volatile_count {

@@ -5,6 +5,7 @@ mod from;
 mod grouping;
 mod modify;
 mod query;
+mod recursion;
 mod scalar;
 mod scope;
 

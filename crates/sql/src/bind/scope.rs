@@ -75,6 +75,13 @@ pub(super) enum CommonSource {
         position: usize,
         fields: Vec<Field>,
     },
+    /// In a recursive term, the row that it is being run on. It may be read once.
+    CurrentRow {
+        row: Vec<Expression>,
+        names: Vec<String>,
+    },
+    /// A recursive table, where it is not ready to be read.
+    OutOfReach,
 }
 
 impl Name {

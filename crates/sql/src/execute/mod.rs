@@ -7,6 +7,7 @@ mod load;
 mod memory;
 mod modify;
 mod output;
+mod recursion;
 mod reference;
 mod rows;
 mod scan;

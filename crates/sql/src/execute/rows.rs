@@ -11,6 +11,7 @@ use super::group::Groups;
 use super::join::JoinState;
 use super::load::CopyState;
 use super::memory::Charge;
+use super::recursion::RecursionState;
 use super::scan::ScanState;
 use super::window::WindowState;
 use super::{Executor, Frame, RowStore};
@@ -32,6 +33,7 @@ pub(crate) enum Cursor {
     Join(Box<JoinState>),
     Groups(Box<Groups>),
     Window(Box<WindowState>),
+    Recursion(Box<RecursionState>),
     Sorted(Box<(std::vec::IntoIter<Vec<Value>>, Charge)>),
     Distinct(Box<(Cursor, HashSet<Vec<Value>>, Charge)>),
     /// The input's cursor, and how many rows are left or which branch it is in.
@@ -115,6 +117,9 @@ impl Executor<'_> {
             Node::Join(join) => Box::pin(self.next_of_join(join, cursor, frame)),
             Node::Aggregate(grouping) => Box::pin(self.next_group(grouping, cursor, frame)),
             Node::Window(window) => Box::pin(self.next_of_window(window, cursor, frame)),
+            Node::Recursion(recursion) => {
+                Box::pin(self.next_of_recursion(recursion, cursor, frame))
+            }
             Node::Sort(sort) => Box::pin(self.next_sorted(sort, cursor, frame)),
             Node::Distinct { input, keys } => {
                 Box::pin(self.next_distinct(input, keys, cursor, frame))

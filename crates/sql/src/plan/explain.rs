@@ -54,6 +54,7 @@ fn explain_node(node: &Node, depth: usize, lines: &mut Vec<String>) {
         Node::Distinct { .. } => "Unique",
         Node::Limit { .. } => "Limit",
         Node::Append(_) => "Append",
+        Node::Recursion(_) => "Recursive Union",
         Node::Match { keeps_matches: true, .. } => "HashSetOp Intersect",
         Node::Match { keeps_matches: false, .. } => "HashSetOp Except",
     };

@@ -58,6 +58,7 @@ pub(crate) enum Node {
     },
     /// The rows of each branch in turn. They all write the same slots.
     Append(Vec<Node>),
+    Recursion(Box<Recursion>),
     /// `INTERSECT` or `EXCEPT`. Both sides write the same slots.
     Match {
         sides: Box<[Node; 2]>,
@@ -110,6 +111,18 @@ pub(crate) struct Series {
     pub slot: Slot,
     /// The slot's value plus the step, which is in the slot after it.
     pub successor: Expression,
+}
+
+/// The rows of the first term, and those of the second for each row that either has given.
+#[derive(Clone)]
+pub(crate) struct Recursion {
+    /// Both write `slots`.
+    pub terms: [Node; 2],
+    pub slots: Range<Slot>,
+    /// Where the second term finds its row.
+    pub current: Range<Slot>,
+    /// If not, a row that has been given before is dropped.
+    pub all: bool,
 }
 
 #[derive(Clone)]
@@ -340,6 +353,7 @@ impl Node {
             Self::Window(window) => vec![&window.input],
             Self::Sort(sort) => vec![&sort.input],
             Self::Append(branches) => branches.iter().collect(),
+            Self::Recursion(recursion) => recursion.terms.iter().collect(),
             Self::Match { sides, .. } => sides.iter().collect(),
         }
     }
@@ -375,6 +389,7 @@ impl Node {
             }
             Self::Window(window) => of_inputs().chain([window.call.slot]).collect(),
             Self::Append(branches) => branches[0].slots(),
+            Self::Recursion(recursion) => recursion.slots.clone().collect(),
             _ => of_inputs().collect(),
         }
     }

@@ -31,6 +31,9 @@ fn prune(node: &mut Node, is_used: &dyn Fn(Slot) -> bool) {
         Node::Window(window) => prune(&mut window.input, is_used),
         Node::Sort(sort) => prune(&mut sort.input, is_used),
         Node::Append(branches) => branches.iter_mut().for_each(|branch| prune(branch, is_used)),
+        Node::Recursion(recursion) => {
+            recursion.terms.iter_mut().for_each(|term| prune(term, is_used))
+        }
         Node::Match { sides, .. } => sides.iter_mut().for_each(|side| prune(side, is_used)),
         _ => {}
     }
@@ -92,6 +95,10 @@ fn place(node: Node, mut conditions: Vec<Expression>, order: Order) -> (Node, bo
         }
         Node::Match { sides, slots, keeps_matches, all } => {
             (Node::Match { sides: Box::new(sides.map(plain)), slots, keeps_matches, all }, false)
+        }
+        Node::Recursion(mut recursion) => {
+            recursion.terms = take(&mut recursion.terms).map(plain);
+            (Node::Recursion(recursion), false)
         }
         source => (source, false),
     };

@@ -1,10 +1,12 @@
 //! Arithmetic.
 
+use num_integer::Integer;
+
 use super::*;
 use crate::Numeric;
 use crate::numeric::Rounding;
 
-pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT];
+pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, MISSING];
 
 /// Integers are computed in 128 bits, which nothing overflows, and then checked against their type.
 macro_rules! integer_overloads {
@@ -37,6 +39,10 @@ static BITS: &[Function] = overloads! {
     ">>"(a: Int2, by: Int4) -> Int2 = (a as i32).wrapping_shr(by as u32);
     ">>"(a: Int4, by: Int4) -> Int4 = (a as i32).wrapping_shr(by as u32);
     ">>"(a: Int8, by: Int4) -> Int8 = a.wrapping_shr(by as u32);
+    "gcd"(a: Int4, b: Int4) -> Int4 = wide(a).gcd(&wide(b));
+    "gcd"(a: Int8, b: Int8) -> Int8 = wide(a).gcd(&wide(b));
+    "lcm"(a: Int4, b: Int4) -> Int4 = wide(a).lcm(&wide(b));
+    "lcm"(a: Int8, b: Int8) -> Int8 = wide(a).lcm(&wide(b));
     "to_hex"(a: Int4) -> Text = format!("{:x}", a as i32);
     "to_hex"(a: Int8) -> Text = format!("{a:x}");
 };
@@ -88,6 +94,9 @@ static FLOAT: &[Function] = overloads! {
     "floor"(a: Float8) -> Float8 = a.floor();
     "pi"() -> Float8 = std::f64::consts::PI;
 };
+
+static MISSING: &[Function] =
+    &[Function::missing(&["gcd", "lcm"], &[Type::Numeric, Type::Numeric])];
 
 fn wide(integer: i64) -> i128 {
     integer.into()

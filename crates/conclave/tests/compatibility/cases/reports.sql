@@ -53,7 +53,15 @@ select rank() over nothing from accounts
 
 -- WITH, set operations and views
 with totals as (select account, sum(amount) as total from entries group by 1), best as (select max(total) from totals) select account from totals, best where total = max
-refused: with recursive up (n) as (select 1 union all select n + 1 from up where n < 5) select sum(n) from up
+with recursive r (n) as (select 1 union select (n + id) % 7 from accounts join r on id < 3) select n from r order by n
+with recursive r as (select 1 n, 'a' path union all select n + 1, path || holder from r left join accounts on id = n) select * from r limit 6
+with recursive r as (select id, 0 depth from accounts union all select account, depth + 1 from entries e, r where e.number = r.id and depth < 2 and exists (select from accounts where id = depth + 1)) select id, depth, count(*) from r where id > 1 group by 1, 2 order by 1, 2
+with recursive plain as (select 2 step), r (n) as (select 0 union all select n + step from r, plain where n < 5) select * from r a join r b on a.n = b.n + 2 order by 1
+select id, (with recursive r (n) as (select id union all select n - 1 from r where n > 1) select sum(n) from r) from accounts order by 1
+with recursive r (n) as (select 1 union all select n + 0.5 from r where n < 2) select * from r
+refused: with recursive accounts (id) as (select 1 union all select max(id) from accounts) select * from accounts
+refused: with recursive a as (select * from accounts), accounts as (select 1) select * from a
+with recursive up (n) as (select 1 union all select n + 1 from up where n < 5) select sum(n) from up
 with accounts as (select id from accounts where id = 1) select * from accounts
 with w as (select 1), w as (select 2) select 1
 select id from accounts union select amount from entries where number = 1 order by 1
