@@ -73,11 +73,12 @@ impl Instance {
             let (all_wanted, needs_another) =
                 self.ask(roster, pass, wanted, !suspects.is_empty()).await;
             if !all_wanted.is_empty() {
+                let asked = self.runtime.now() - started;
                 self.scan(roster, pass, all_wanted, &logs).await?;
                 let scanned = self.runtime.now() - started;
                 let lost_pages = self.open_shares(roster, pass, shares).await?;
                 let opened = self.runtime.now() - started;
-                tracing::info!(pass, bytes, lost_pages, ?scanned, ?opened, "read the logs");
+                tracing::info!(pass, bytes, lost_pages, ?asked, ?scanned, ?opened, "read the logs");
             }
             if !needs_another {
                 break;
