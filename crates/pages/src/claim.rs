@@ -15,10 +15,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use crate::age::Age;
 use crate::keeper::{Claimant, Keeper, Keepers, Pins, Removal, Wave};
 use crate::load::Source;
-use crate::page::{Age, Mode, PageId};
-use crate::roster::NODE_MAX;
+use crate::page::{Mode, PageId};
 use crate::{Error, Instance, Pages};
 
 /// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
@@ -34,11 +34,6 @@ pub struct Claim {
 }
 
 impl Pages {
-    /// The age of work that begins now. No two are equal, in the whole cluster.
-    pub fn age_now(&self) -> Age {
-        Age(self.clock().tick() * u64::from(NODE_MAX) + u64::from(self.0.me.node.0 - 1))
-    }
-
     /// A claim on nothing yet.
     pub fn claim(&self, age: Age) -> Claim {
         let instance = self.0.clone();
@@ -109,7 +104,8 @@ impl Claim {
         self.claimant = Some(claimant.clone());
         self.note_kept(wanted);
         let (instance, runtime) = (&self.instance, &self.instance.runtime);
-        let deadline = runtime.now() + instance.settings.blocked_limit;
+        let started = runtime.now();
+        let deadline = started + instance.settings.blocked_limit;
 
         // Waves pin their pages, so together they may have only part of the cache.
         let pins = instance.pins.clone().acquire_many_owned(wanted.len() as u32);
@@ -118,6 +114,7 @@ impl Claim {
         loop {
             let patience = self.begin_wave(&claimant, wanted, &pins)?;
             if let Ok(result) = runtime.timeout(patience, claimant.end_of_wave()).await {
+                instance.cohorts.note_wait(runtime.now() - started);
                 return result;
             }
             runtime.probe("pages: a wave outlasted its patience");

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use conclave_types::{HashMap, HashSet, NodeId};
 use smallvec::SmallVec;
 
+use crate::age::Age;
 use crate::message::{
     Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToMember, ToShare,
 };
-use crate::page::{Age, Mode, PageId};
+use crate::page::{Mode, PageId};
 use crate::roster::{NodeSet, Roster, Share};
 
 /// Where the directory's messages go.

@@ -10,6 +10,7 @@ use conclave_redo::LogPosition;
 use conclave_types::{Epoch, HashMap};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::age::Age;
 use crate::cache::{Contents, Frame, FrameId};
 use crate::checkpoint::Round;
 use crate::image;
@@ -17,7 +18,7 @@ use crate::keeper::{Keeper, Keepers, Pins};
 use crate::load::{Job, Source};
 use crate::lost::LostRedo;
 use crate::message::{Holding, Selection, ToDirectory, ToHolder};
-use crate::page::{Age, BLANK, Body, Mode, PageId, Version};
+use crate::page::{BLANK, Body, Mode, PageId, Version};
 use crate::recall::Recall;
 use crate::roster::Roster;
 use crate::{Error, Event, Instance};

@@ -9,8 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::age::Age;
 use crate::load::Source;
-use crate::page::{Age, Mode};
+use crate::page::Mode;
 use crate::{Error, Settings};
 
 /// A wave's right to pin as many frames as it has pages.

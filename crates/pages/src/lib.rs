@@ -7,7 +7,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `cache`, `latch`, `record` | using and changing the pages that are here |
-//! | `claim`, `keeper`, `borrow` | getting those that are not |
+//! | `claim`, `keeper`, `age`, `borrow` | getting those that are not |
 //! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
 //! | `load`, `write`, `evict` | the disk |
 //! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
@@ -39,6 +39,7 @@
 //! Mutexes are taken in the order: gate; one directory share, one holder or the deposits; latches
 //! in rising order of page; anything else.
 
+mod age;
 mod borrow;
 mod cache;
 mod check;
@@ -85,6 +86,7 @@ use conclave_types::Member;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
+pub use age::Age;
 pub use check::{CheckReport, Flaw, Problem};
 pub use claim::Claim;
 pub use clock::Clock;
@@ -94,7 +96,7 @@ pub use error::Error;
 pub use event::{Event, Observation};
 use holder::Holder;
 pub use latch::{ReadLatch, WriteLatch};
-pub use page::{Age, Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
+pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
 use queue::Queue;
 pub use record::{Record, record_size};
 pub use roster::NODE_MAX;
@@ -139,6 +141,7 @@ struct Instance {
     gate: inbox::Gate,
     directories: Box<[Mutex<Directory>]>,
     holders: Box<[Mutex<Holder>]>,
+    cohorts: age::Cohorts,
     claimant_count: AtomicU64,
     request_turns: Arc<Semaphore>,
     throttled: Queue<PageId>,
@@ -192,6 +195,7 @@ impl Pages {
             gate: inbox::Gate::default(),
             directories: Share::all().map(directory).collect(),
             holders: Share::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
+            cohorts: age::Cohorts::default(),
             claimant_count: AtomicU64::new(0),
             throttled: Queue::default(),
             deferred_recalls: Queue::default(),

@@ -6,11 +6,12 @@ use conclave_redo::LogSpan;
 use conclave_types::{Epoch, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::age::Age;
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::clock::Clock;
 use crate::gather::{Section, Tally};
 use crate::image;
-use crate::page::{Age, Body, Mode, PageId, Version};
+use crate::page::{Body, Mode, PageId, Version};
 use crate::roster::{Roster, Share};
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -23,11 +23,6 @@ number_type! {
     Version(u64)
 }
 
-number_type! {
-    /// A claim's priority in the whole cluster: the smaller is the older, and wins.
-    Age(u64)
-}
-
 const FORMAT: u32 = 1;
 const FORMAT_CONDEMNED: u32 = 0;
 

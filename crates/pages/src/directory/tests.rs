@@ -32,7 +32,7 @@ impl Scene {
 
     fn request(&mut self, from: u16, mode: Mode, age: u64) -> Vec<(u16, ToHolder)> {
         let holds = self.directory.holders_of(PAGE).all.contains(NodeId(from));
-        self.hear(from, ToDirectory::Request { mode, age: Age(age), holds })
+        self.hear(from, ToDirectory::Request { mode, age: Age::of(age), holds })
     }
 
     fn adopt(&mut self, generation: u64, nodes: &[u16]) -> Vec<(u16, Message)> {
@@ -51,7 +51,7 @@ fn to_holders(sent: Vec<(u16, Message)>) -> Vec<(u16, ToHolder)> {
 }
 
 fn send_to(node: u16, mode: Mode, age: u64) -> ToHolder {
-    ToHolder::Recall(Demand::Send(NodeId(node), mode), Age(age))
+    ToHolder::Recall(Demand::Send(NodeId(node), mode), Age::of(age))
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn copies_are_dropped_before_the_owner_passes_the_page_on() {
     assert_eq!(scene.request(1, Mode::Shared, 1), [(1, ToHolder::GrantFromDisk)]);
     assert_eq!(scene.request(2, Mode::Shared, 2), [(1, send_to(2, Mode::Shared, 2))]);
     assert_eq!(scene.hear(2, ToDirectory::Received), []);
-    let drop = ToHolder::Recall(Demand::Drop, Age(3));
+    let drop = ToHolder::Recall(Demand::Drop, Age::of(3));
     assert_eq!(scene.request(3, Mode::Exclusive, 3), [(2, drop)]);
     assert_eq!(scene.hear(2, ToDirectory::Dropped), [(1, send_to(3, Mode::Exclusive, 3))]);
 }
@@ -71,7 +71,7 @@ fn an_older_waiter_urges_the_holder_and_is_served_first() {
     scene.request(1, Mode::Exclusive, 5);
     scene.request(2, Mode::Exclusive, 9);
     assert_eq!(scene.request(3, Mode::Exclusive, 10), []);
-    assert_eq!(scene.request(4, Mode::Exclusive, 2), [(1, ToHolder::Urge(Age(2)))]);
+    assert_eq!(scene.request(4, Mode::Exclusive, 2), [(1, ToHolder::Urge(Age::of(2)))]);
     assert_eq!(scene.hear(2, ToDirectory::Received), [(2, send_to(4, Mode::Exclusive, 2))]);
 }
 
@@ -101,7 +101,7 @@ fn a_dead_owners_page_waits_for_the_logs_even_if_a_survivor_shares_it() {
     assert_eq!(directory.end_census(&mut sent), Some(Selection::Pages(vec![PAGE])));
     assert_eq!(scene.request(writer, Mode::Exclusive, 3), []);
     scene.directory.handle_share(NodeId(director), ToShare::Recovered(vec![PAGE]), &mut sent);
-    assert_eq!(to_holders(sent), [(sharer, ToHolder::Recall(Demand::Drop, Age(3)))]);
+    assert_eq!(to_holders(sent), [(sharer, ToHolder::Recall(Demand::Drop, Age::of(3)))]);
 }
 
 #[test]

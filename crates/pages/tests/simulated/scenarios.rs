@@ -79,7 +79,7 @@ fn a_forgotten_claim_keeps_its_page_only_briefly() {
         let rig = quiet(&world, Setup::small(100)).await;
         let _claim = rig
             .on(1, |pages, _| async move {
-                let mut claim = pages.claim(conclave_pages::Age(0));
+                let mut claim = pages.claim(conclave_pages::Age::default());
                 claim.acquire(&[(PageId(0), Mode::Exclusive)]).await.unwrap();
                 claim
             })

@@ -1,0 +1,71 @@
+//! Who wins when claims on different instances want the same page.
+//!
+//! The older wins, so nobody starves. But if the instances' claims take turns strictly by age, busy
+//! pages change hands for every one of them. So claims that begin on one instance at about the same
+//! time form a *cohort*, which no other instance's claims come between, and are served in one visit.
+//! A cohort stays open for a part of the time that claims have lately been waiting: for no time when
+//! there is no queue, and never so long that being overtaken adds much to a wait.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use conclave_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Pages;
+
+/// A cohort stays open for the recent wait divided by this.
+const WAIT_PER_WINDOW: u64 = 2;
+/// Waits that are longer than this are due to failures, or are beyond help.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// Each wait moves the average by its difference divided by this.
+const SMOOTHING: u64 = 16;
+
+/// A claim's priority in the whole cluster: the smaller is the older, and wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Age {
+    /// The clock when its cohort opened.
+    cohort: u64,
+    node: NodeId,
+    /// How far the clock had moved on since.
+    place: u64,
+}
+
+/// Threads may race on these, which at worst opens one cohort more.
+#[derive(Default)]
+pub(crate) struct Cohorts {
+    current: AtomicU64,
+    opened_at_nanos: AtomicU64,
+    recent_wait_nanos: AtomicU64,
+}
+
+impl Cohorts {
+    pub fn note_wait(&self, wait: Duration) {
+        let average = self.recent_wait_nanos.load(Relaxed);
+        let wait = wait.min(WAIT_MAX).as_nanos() as u64;
+        self.recent_wait_nanos.store(average - average / SMOOTHING + wait / SMOOTHING, Relaxed);
+    }
+}
+
+impl Pages {
+    /// The age of work that begins now. No two are equal, in the whole cluster.
+    pub fn age_now(&self) -> Age {
+        let (cohorts, now) = (&self.0.cohorts, self.0.runtime.now().as_nanos());
+        let window = cohorts.recent_wait_nanos.load(Relaxed) / WAIT_PER_WINDOW;
+        let mut cohort = cohorts.current.load(Relaxed);
+        let tick = self.clock().tick();
+        if now >= cohorts.opened_at_nanos.load(Relaxed) + window {
+            cohort = tick;
+            cohorts.current.store(cohort, Relaxed);
+            cohorts.opened_at_nanos.store(now, Relaxed);
+        }
+        Age { cohort, node: self.0.me.node, place: tick - cohort }
+    }
+}
+
+#[cfg(test)]
+impl Age {
+    pub(crate) fn of(cohort: u64) -> Self {
+        Self { cohort, ..Self::default() }
+    }
+}
