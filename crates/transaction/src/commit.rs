@@ -10,7 +10,7 @@ use crate::reads::Verdict;
 use crate::snapshot::Stamp;
 use crate::transaction::Attempt;
 use crate::turns::Blocker;
-use crate::{Error, KeyBuffer, Result, Transaction};
+use crate::{Database, Error, KeyBuffer, Result, Transaction};
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
@@ -39,6 +39,15 @@ enum Obstacle {
     Supplies(Needs),
 }
 
+impl Database {
+    /// Waits until a client may hear of what happened.
+    async fn await_release(&self, Happened { logged_at, stamp }: Happened) -> Result<()> {
+        self.unless_blocked(self.0.pages.durable(logged_at)).await?;
+        self.0.snapshots.may_answer(stamp).await;
+        Ok(())
+    }
+}
+
 impl Transaction {
     /// Checks that all reads so far fit one instant and are durable, and that this instance is still
     /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
@@ -50,12 +59,11 @@ impl Transaction {
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
         if !self.is_on_snapshot() {
-            let Happened { logged_at, stamp } = self.happen(Goal::Check).await?;
-            self.database.0.pages.durable(logged_at).await?;
-            self.database.0.snapshots.may_answer(stamp).await;
+            let happened = self.happen(Goal::Check).await?;
+            self.database.await_release(happened).await?;
         }
         if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
-            self.database.0.pages.confirm().await?;
+            self.database.unless_blocked(self.database.0.pages.confirm()).await?;
         }
         self.database.0.counters.checks.increment();
         self.attempt.unconfirmed = false;
@@ -81,14 +89,13 @@ impl Transaction {
             self.places.clear();
             return Ok(());
         }
-        let Happened { logged_at, stamp } = self.happen(Goal::Apply { note }).await?;
+        let happened = self.happen(Goal::Apply { note }).await?;
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places.clear();
         // The handles of attached trees stay alive until the outcome is known.
         let Attempt { attached: _attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
         let shared = &self.database.0;
-        shared.pages.durable(logged_at).await.map_err(|_| Error::Unknown)?;
-        shared.snapshots.may_answer(stamp).await;
+        self.database.await_release(happened).await.map_err(|_| Error::Unknown)?;
         shared.counters.commits.increment();
         if dropped_a_tree {
             shared.fresh.reclaim_soon();
@@ -144,7 +151,7 @@ impl Transaction {
             Obstacle::Supplies(needs) => {
                 // Making room may need the very pages that are claimed.
                 self.claim.release();
-                shared.forest.provide(needs, supplies).await?;
+                self.database.unless_blocked(shared.forest.provide(needs, supplies)).await?;
             }
         }
         Ok(())

@@ -191,6 +191,15 @@ impl Database {
         }
     }
 
+    /// Bounds a wait for the disks, which lasts for as long as too many of them are away.
+    pub(crate) async fn unless_blocked<T, E: Into<Error>>(
+        &self,
+        wait: impl Future<Output = Result<T, E>>,
+    ) -> Result<T> {
+        let outcome = self.0.runtime.timeout(self.0.settings.blocked_limit, wait).await;
+        outcome.map_err(|_| Error::Unavailable)?.map_err(Into::into)
+    }
+
     pub(crate) fn patience(&self) -> Patience {
         Patience { limit: self.0.settings.blocked_limit, deadline: None }
     }

@@ -62,7 +62,7 @@ impl Database {
     pub async fn create_tree(&self) -> Result<FreshTree> {
         let fresh = &self.0.fresh;
         let _making = fresh.making.read().await;
-        let id = self.0.forest.create_tree().await?;
+        let id = self.unless_blocked(self.0.forest.create_tree()).await?;
         let handle = Arc::new(Handle { id, wake_reclaimer: fresh.wake_reclaimer.clone() });
         fresh.handles.lock().insert(id, Arc::downgrade(&handle));
         Ok(FreshTree(handle))
