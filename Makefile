@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo test lint compiler test-tools
+.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor test lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -10,6 +10,18 @@ demo: build
 
 test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast
+
+# Every fault of docs/guarantees.md, in about six minutes. `make test` runs a short form.
+audit: auditor
+	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
+	target/release/conclave-audit faults
+
+# The customer's scenarios. Pass flags as in: make scenario-1 FLAGS="--duration 2m --rate 40000"
+scenario-1 scenario-2 scenario-3: scenario-%: auditor
+	target/release/conclave-audit scenario $* $(FLAGS)
+
+auditor: compiler
+	cargo build --release --locked --package conclave --package conclave-audit
 
 lint: compiler
 	@cargo fmt --version > /dev/null 2>&1 || rustup component add rustfmt

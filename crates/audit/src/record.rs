@@ -81,7 +81,8 @@ pub enum Work {
     Report(Option<Totals>),
     /// A change to a row that only this instance ever touches.
     OwnRow,
-    Login,
+    /// A login, or a look at whether the instance serves.
+    Knock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,6 +171,7 @@ pub struct Episode {
     pub whole: Moment,
     /// The instances that could not be expected to serve.
     pub victims: Vec<u16>,
+    pub victims_sleep: bool,
     /// From when the victims were known to be evicted, if that was before the repair.
     pub evicted: Option<Moment>,
     /// The longest that the others' clients should have waited.

@@ -46,6 +46,7 @@ pub fn perform(
     load: Load,
     play: impl FnOnce(&mut Stage),
 ) -> Verdict {
+    let is_meant_to_fail = !options.bugs.is_empty();
     let cluster = &Testbed::start(program, options);
     let (target, deployment) =
         crate::reach(&Directory::new(cluster.directory())).expect("a directory");
@@ -82,7 +83,7 @@ pub fn perform(
     let mut record = crowd.finish();
     record.episodes = stage.episodes;
     let mut verdict = Verdict::on(&record, Faults::Known, stage.remarks);
-    if !verdict.findings.is_empty() {
+    if !verdict.findings.is_empty() && !is_meant_to_fail {
         verdict.keep(&record, &cluster.keep_logs().join("record.txt"));
     }
     verdict
@@ -112,20 +113,23 @@ impl Stage<'_> {
     /// Waits until the victims are out and the others settle payments without them.
     pub fn await_eviction(&mut self) {
         let victims = self.current().victims.clone();
-        let survivors: Vec<u16> = self.instances().filter(|id| !victims.contains(id)).collect();
-        let status = self.cluster.await_status("someone is evicted", |status| {
-            status.settled
-                && status.instances.iter().filter(|it| !it.member).count() >= victims.len()
+        self.cluster.await_status(&format!("the instances {victims:?} are evicted"), |status| {
+            let mut members = status.instances.iter().filter(|it| it.member);
+            status.settled && !members.any(|it| victims.contains(&it.id.0))
         });
-        if let Some(spared) =
-            status.instances.iter().find(|it| it.member && victims.contains(&it.id.0))
-        {
-            let evidence =
-                format!("instance {} should have lost: {:?}", spared.id, status.history.last());
-            return self.crowd.object(Claim::OneSide, evidence);
-        }
-        self.current().evicted = Some(self.crowd.now());
-        self.await_payments(&survivors);
+        let now = self.crowd.now();
+        self.current().evicted.get_or_insert(now);
+        self.await_survivors();
+    }
+
+    pub fn await_survivors(&mut self) {
+        let victims = self.current().victims.clone();
+        self.await_payments(&Vec::from_iter(self.instances().filter(|id| !victims.contains(id))));
+    }
+
+    /// Notes that the victims are paused, and so excused from answering.
+    pub fn excuse_victims(&mut self) {
+        self.current().victims_sleep = true;
     }
 
     /// Notes that the repair comes now.
@@ -137,7 +141,7 @@ impl Stage<'_> {
         self.current().repaired = moment;
     }
 
-    pub fn await_payments(&self, instances: &[u16]) {
+    fn await_payments(&self, instances: &[u16]) {
         let settled = |&instance: &u16| self.crowd.settled_by(instance);
         let before: Vec<u64> = instances.iter().map(settled).collect();
         self.cluster.await_until(&format!("the instances {instances:?} settle payments"), || {
@@ -146,17 +150,13 @@ impl Stage<'_> {
         });
     }
 
-    pub fn await_service(&self) {
-        self.await_payments(&Vec::from_iter(self.instances()));
-    }
-
     pub fn await_whole(&self) {
         self.cluster.await_status("every instance serves and every disk is online", |status| {
             status.settled
                 && status.instances.iter().all(|it| it.member && it.state == InstanceState::Serving)
                 && status.disks.iter().all(|disk| disk.state == DiskState::Online)
         });
-        self.await_service();
+        self.await_payments(&Vec::from_iter(self.instances()));
     }
 
     fn await_calm(&mut self) {

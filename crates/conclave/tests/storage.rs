@@ -6,23 +6,17 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Output};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
 
-use bytes::Bytes;
 use conclave_disk::RESERVED_BYTES;
-use conclave_instance::admin::Session;
 use conclave_instance::status::DiskState;
-use conclave_runtime::{Bug, Runtime};
+use conclave_runtime::Bug;
 use conclave_storage::{Location, Settings};
 use conclave_testbed::{Options, Process, Testbed};
-use conclave_types::{BLOCK_SIZE, NodeId};
+use conclave_types::BLOCK_SIZE;
 use serde::Deserialize;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
-const BLOCK: u64 = BLOCK_SIZE as u64;
 const MIB: u64 = 1 << 20;
 
 fn fs(cluster: &Testbed, line: &str, input: &[u8]) -> Output {
@@ -81,10 +75,9 @@ fn await_online(cluster: &Testbed) {
 }
 
 mod quarantine {
-    use super::*;
+    use conclave_audit::scenarios::quarantine;
 
-    const LARGE: u64 = 200_000_000_000 / BLOCK * BLOCK;
-    const SMALL: u64 = 1 << 30;
+    use super::*;
 
     #[test]
     fn no_write_lands_in_another_file() {
@@ -96,115 +89,10 @@ mod quarantine {
         assert!(stray_writes(vec![Bug::NoQuarantine]) > 0);
     }
 
-    /// Instance 1 extends and truncates a 200 GB file while the other seven write to it.
+    /// The customer's second scenario, on six disks and with no payments.
     fn stray_writes(bugs: Vec<Bug>) -> usize {
-        let options = Options {
-            instances: 8,
-            disk_size: 80 << 30,
-            cuttable: true,
-            bugs,
-            ..Options::default()
-        };
-        let cluster = &Testbed::start(PROGRAM, options);
-        done(cluster, &format!("create large {SMALL}"), &[]);
-        let (offsets, stop) = (&Mutex::new(Vec::new()), &AtomicBool::new(false));
-        thread::scope(|scope| {
-            let _stop = StopOnDrop(stop);
-            scope.spawn(|| {
-                let writers = async |runtime: Runtime| {
-                    let instances = (2..=8).flat_map(|instance| [instance; 4]);
-                    let write = |id| keep_writing(&runtime, cluster, id, offsets, stop);
-                    futures::future::join_all(instances.map(write)).await;
-                };
-                Runtime::run(1, writers).unwrap();
-            });
-            (0..3).map(|round| one_round(cluster, round, offsets)).sum()
-        })
-    }
-
-    fn one_round(cluster: &Testbed, round: u16, offsets: &Mutex<Vec<u64>>) -> usize {
-        cluster.await_all_serving();
-        await_online(cluster);
-        done(cluster, &format!("extend large {LARGE} --instance 1"), &[]);
-        let large = find(cluster, "large").unwrap();
-        offsets.lock().unwrap().clear();
-        cluster.await_until("the writers write", || {
-            (offsets.lock().unwrap().len() > 100).then_some(())
-        });
-
-        // Every pair of mirrors has one of these disks, and none of them votes.
-        let delayed = [2, 3, 4].map(Process::Instance);
-        cluster.partition(&delayed, &[4, 5, 6].map(Process::Disk));
-        let paused = [5, 6].map(Process::Instance);
-        paused.iter().for_each(|instance| cluster.pause(*instance));
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                thread::sleep(Duration::from_millis(200));
-                done(cluster, &format!("truncate large {SMALL} --instance 1"), &[]);
-                done(cluster, &format!("create other {} --instance 1", LARGE - SMALL), &[]);
-            });
-            thread::sleep(Duration::from_millis(1500));
-            cluster.heal();
-            cluster.resume(paused[0]);
-            // In the last round the other one stays away until it has been evicted.
-            if round == 2 {
-                cluster.await_status("it is evicted", |status| !status.instances[5].member);
-            }
-            cluster.resume(paused[1]);
-        });
-        thread::sleep(Duration::from_millis(500));
-
-        let other = find(cluster, "other").unwrap();
-        let reused: BTreeSet<&Location> = other.extents.iter().flatten().collect();
-        let extent_size = Settings::default().extent_size;
-        let mut offsets = offsets.lock().unwrap().clone();
-        offsets.retain(|offset| {
-            large.extents[(offset / extent_size) as usize].iter().all(|copy| reused.contains(copy))
-        });
-        assert!(offsets.len() > 50, "the other file reused too few of the places written to");
-        let is_stray = |offset: &&u64| copies_of(cluster, &large, **offset) != [[0; BLOCK_SIZE]; 2];
-        let strays = offsets.iter().filter(is_stray).count();
-        done(cluster, "rm other --instance 1", &[]);
-        strays
-    }
-
-    /// Writes at random through one handle for as long as it lasts, noting where beforehand.
-    async fn keep_writing(
-        runtime: &Runtime,
-        cluster: &Testbed,
-        instance: u16,
-        offsets: &Mutex<Vec<u64>>,
-        stop: &AtomicBool,
-    ) {
-        let mut session = None;
-        while !stop.load(Ordering::Relaxed) {
-            runtime.sleep(Duration::from_millis(20)).await;
-            let Some(open) = &mut session else {
-                session = open_large(runtime, cluster, instance).await;
-                continue;
-            };
-            let offset = runtime.random_in(0..LARGE / BLOCK) * BLOCK;
-            offsets.lock().unwrap().push(offset);
-            let written = open.write(offset, Bytes::from_static(&[0xbd; BLOCK_SIZE])).await;
-            if let Err(conclave_instance::admin::Error::Unknown(_)) = written {
-                session = None;
-            }
-        }
-    }
-
-    async fn open_large(runtime: &Runtime, cluster: &Testbed, instance: u16) -> Option<Session> {
-        let session = Session::attach(runtime, cluster.deployment(), Some(NodeId(instance)));
-        let mut session = session.await.ok()?;
-        session.open("large".to_owned()).await.ok()?;
-        Some(session)
-    }
-
-    struct StopOnDrop<'a>(&'a AtomicBool);
-
-    impl Drop for StopOnDrop<'_> {
-        fn drop(&mut self) {
-            self.0.store(true, Ordering::Relaxed);
-        }
+        let options = quarantine::cluster(Options { bugs, ..Options::default() });
+        quarantine::stray_writes(&Testbed::start(PROGRAM, options)).1
     }
 }
 

@@ -92,7 +92,8 @@ pub async fn transact(mut client: Client, is_busy: bool) {
 pub async fn watch(mut home: Client, mut away: Client) {
     let (crowd, first) = (home.crowd.clone(), first_watched(home.instance, away.instance));
     let perform = async |client: &mut Client, step: Step| {
-        let request = request_for(any_of(&[Form::Pipeline, Form::Message]), &[step.clone()]);
+        let request =
+            request_for(any_of(&[Form::Pipeline, Form::Message]), std::slice::from_ref(&step));
         client.ask(&request, |results| answered(&crowd, vec![step], results)).await
     };
     for list in (first..).map(|number| List(Shape::Text, number)) {

@@ -176,6 +176,7 @@ impl Crowd {
             roles.push(lists::shift_schema(client()).boxed());
             roles.push(books::report(client()).boxed());
             roles.push(tables::change_own_row(client()).boxed());
+            roles.push(tables::knock(client()).boxed());
         }
         let deployment = self.deployment.clone();
         roles.extend(deployment.map(|it| files::churn(self.clone(), runtime.clone(), it).boxed()));
@@ -200,19 +201,22 @@ impl Client {
                 let (outcome, results) = self.attempt(request, self.crowd.load.patience).await;
                 (outcome, describe(&results))
             }
-            Err(outcome) => (outcome, Work::Login),
+            Err(outcome) => (outcome, Work::Knock),
         };
-        let (answered, form) = (self.crowd.now(), request.form);
         // A dead instance has nothing to say, fifty times a second.
-        if !matches!((&work, &outcome), (Work::Login, Outcome::Abandoned)) {
-            let (client, instance, outcome) = (self.id, self.instance, outcome.clone());
-            let exchange = Exchange { client, instance, form, sent, answered, outcome, work };
-            self.crowd.record.lock().exchanges.push(exchange);
+        if !matches!((&work, &outcome), (Work::Knock, Outcome::Abandoned)) {
+            self.note(request.form, sent, outcome.clone(), work);
         }
         if outcome.is_inconclusive() {
             self.runtime.sleep(RETRY_PERIOD).await;
         }
         outcome
+    }
+
+    fn note(&self, form: Form, sent: Moment, outcome: Outcome, work: Work) {
+        let (client, instance, answered) = (self.id, self.instance, self.crowd.now());
+        let exchange = Exchange { client, instance, form, sent, answered, outcome, work };
+        self.crowd.record.lock().exchanges.push(exchange);
     }
 
     /// For a request that can safely be repeated, and must succeed.

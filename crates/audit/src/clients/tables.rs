@@ -11,6 +11,7 @@ use crate::record::{Account, Entry, List, OPENING_BALANCE, Remains, Shape, Trans
 use crate::session::{Request, Rows};
 
 const ROWS_PER_INSERT: usize = 2000;
+const KNOCK_PATIENCE: Duration = Duration::from_millis(200);
 
 pub async fn create(client: &mut Client) -> Result<()> {
     client.chore(include_str!("schema.sql").into()).await.context("cannot make the tables")?;
@@ -51,6 +52,22 @@ pub async fn change_own_row(mut client: Client) {
     let request = Request::script(sql);
     while client.rest(Duration::from_millis(10)).await {
         client.ask(&request, |_| Work::OwnRow).await;
+    }
+}
+
+/// Keeps asking afresh, to find when an instance begins to refuse. Its other clients may all be
+/// waiting for an answer by then.
+pub async fn knock(mut client: Client) {
+    let request = Request::script(format!("SELECT changes FROM audit_own_{}", client.instance));
+    while client.rest(KNOCK_PATIENCE / 2).await {
+        let (runtime, sent) = (client.runtime.clone(), client.crowd.now());
+        match runtime.timeout(KNOCK_PATIENCE, client.attempt(&request, 2 * KNOCK_PATIENCE)).await {
+            Ok((outcome, _)) if outcome.code().is_some() => {
+                client.note(request.form, sent, outcome, Work::Knock)
+            }
+            Ok(_) => {}
+            Err(_) => client.session = None,
+        }
     }
 }
 

@@ -5,7 +5,6 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
 
 use conclave_instance::status::DiskState;
 use conclave_storage::Kind;
@@ -13,11 +12,8 @@ use conclave_testbed::Process;
 use conclave_types::BLOCK_SIZE;
 use rand::random_range;
 
-use super::instances::{LINGER, sleep_up_to};
+use super::{LINGER, OUTAGE, sleep_up_to};
 use crate::stage::{Stage, any, list_files};
-
-/// Longer than the 10 s after which a blocked request must be answered.
-const OUTAGE: Duration = Duration::from_secs(14);
 
 const BLOCKS_TO_CORRUPT: usize = 500;
 
@@ -33,7 +29,7 @@ fn outlast(stage: &mut Stage, disk: u16) {
     stage.cluster.await_status("the disk is offline", |status| {
         status.disks[usize::from(disk - 1)].state == DiskState::Offline
     });
-    stage.await_service();
+    stage.await_survivors();
     sleep(LINGER);
     stage.repair();
 }

@@ -6,14 +6,8 @@ use std::time::Duration;
 use conclave_testbed::Process;
 use rand::random_range;
 
+use super::{LINGER, sleep_up_to};
 use crate::stage::{Stage, processes};
-
-/// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
-pub const LINGER: Duration = Duration::from_millis(1500);
-
-pub fn sleep_up_to(milliseconds: u64) {
-    sleep(Duration::from_millis(random_range(0..milliseconds)));
-}
 
 fn outlast(stage: &mut Stage, victims: &[u16]) {
     if victims.len() < stage.instances().count() {
@@ -68,6 +62,7 @@ pub fn stop_cleanly(stage: &mut Stage, victim: u16) {
 
 pub fn pause(stage: &mut Stage, victims: &[u16]) {
     stage.strike(victims, Some(4));
+    stage.excuse_victims();
     processes(victims).into_iter().for_each(|victim| stage.cluster.pause(victim));
     outlast(stage, victims);
     processes(victims).into_iter().for_each(|victim| stage.cluster.resume(victim));
@@ -106,9 +101,11 @@ pub fn kill_while_sealing(stage: &mut Stage, control: u16, hub: u16) {
     relaunch(stage, &[first, control]);
 }
 
-pub fn isolate(stage: &mut Stage, victim: u16) {
+pub fn isolate(stage: &mut Stage, victim: u16, at_least: Duration) {
     stage.strike(&[victim], Some(4));
     stage.cluster.isolate(Process::Instance(victim));
+    stage.await_eviction();
+    sleep(at_least);
     heal(stage, &[victim]);
 }
 

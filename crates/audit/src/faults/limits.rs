@@ -6,7 +6,7 @@ use std::thread::{self, sleep};
 use conclave_testbed::Process;
 use rand::random_range;
 
-use super::instances::{self, LINGER};
+use super::{LINGER, instances};
 use crate::record::{DISKS_FULL, Outcome};
 use crate::stage::Stage;
 

@@ -4,10 +4,20 @@ mod disks;
 mod instances;
 mod limits;
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use clap::ValueEnum;
+use rand::random_range;
 
 use self::disks::Return;
 use crate::stage::Stage;
+
+/// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
+const LINGER: Duration = Duration::from_millis(1500);
+
+/// Longer than the 10 s after which a blocked request must be answered.
+const OUTAGE: Duration = Duration::from_secs(14);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -40,6 +50,7 @@ pub enum Fault {
     KillDuringColdStart,
     /// An instance is cut off from everything but its clients
     IsolateOne,
+    /// The same for the hub, and for longer than a request may be blocked
     IsolateHub,
     /// Two sides, which both reach the disks
     Split,
@@ -106,8 +117,8 @@ impl Fault {
             Self::KillWhileSealing => instances::kill_while_sealing(stage, control, hub),
             Self::KillDiskDuringRecovery => disks::kill_during_recovery(stage, hub, vote_disk),
             Self::KillDuringColdStart => instances::kill_everything(stage, 4),
-            Self::IsolateOne => instances::isolate(stage, one),
-            Self::IsolateHub => instances::isolate(stage, hub),
+            Self::IsolateOne => instances::isolate(stage, one, Duration::ZERO),
+            Self::IsolateHub => instances::isolate(stage, hub, OUTAGE),
             Self::Split => instances::split(stage),
             Self::SplitWithDisks => instances::split_with_disks(stage, one),
             Self::CutOneWay => instances::cut_one_way(stage, hub),
@@ -131,4 +142,8 @@ impl Fault {
             Self::ClockJumps => limits::jump_clocks(stage, hub),
         }
     }
+}
+
+fn sleep_up_to(milliseconds: u64) {
+    sleep(Duration::from_millis(random_range(0..milliseconds)));
 }

@@ -69,7 +69,7 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
             Work::Lists(_) => ("transactions on lists", Some(exchange.form)),
             Work::Transfer(_) => ("transfers", Some(exchange.form)),
             Work::Report(_) => ("reports", None),
-            Work::OwnRow | Work::Login => continue,
+            Work::OwnRow | Work::Knock => continue,
         };
         *counts.entry(kind).or_default() += 1;
     }

@@ -13,6 +13,8 @@ const REJOIN_BOUND: Duration = Duration::from_secs(10);
 /// A blocked request is given up after 10 s, and its answer then has to travel.
 const ANSWER_BOUND: Duration = Duration::from_secs(11);
 
+const LATE_EXAMPLES_MAX: usize = 300;
+
 /// A time in which one client got no conclusive answer, although it kept asking.
 struct Gap {
     instance: u16,
@@ -41,8 +43,10 @@ pub struct Stall {
     own_rows: Option<Duration>,
     /// The same for a payment sent while the victims came back.
     during_return: Option<Duration>,
-    /// The longest that a survivor took to give any answer, even an error.
+    /// The longest that an instance that was awake took to give any answer, even an error.
     answer: Option<Duration>,
+    /// The requests that were answered later than the bound.
+    late: Vec<Exchange>,
     /// From the fault until a victim first said that it was not serving.
     refusal: Option<Duration>,
     /// From the repair until every victim had committed something.
@@ -86,8 +90,8 @@ impl Stall {
             felt.map(|gap| gap.span.end - gap.span.start.max(began)).max()
         };
         let exchanges = || record.exchanges.iter().filter(|it| it.answered > began);
-        let answers =
-            exchanges().filter(|it| !victims.contains(&it.instance) && it.sent < repaired);
+        let is_excused = |instance| episode.victims_sleep && victims.contains(&instance);
+        let answers = exchanges().filter(|it| !is_excused(it.instance) && it.sent < repaired);
         let answers = answers.filter(|it| !matches!(it.work, Work::Report(_)));
         let refusals =
             exchanges().filter(|it| victims.contains(&it.instance) && it.answered < repaired);
@@ -95,14 +99,15 @@ impl Stall {
         let back = |victim: &u16| {
             let commits =
                 exchanges().filter(|it| it.instance == *victim && it.outcome == Outcome::Committed);
-            commits.filter_map(|it| it.answered.checked_sub(repaired)).min()
+            commits.filter(|it| it.sent > repaired).map(|it| it.answered - repaired).min()
         };
         Self {
             episode: episode.clone(),
             payments: longest(payments, Moment::ZERO..repaired),
             own_rows: longest(own_rows, Moment::ZERO..repaired),
             during_return: longest(payments, repaired..whole),
-            answer: answers.map(|it| it.answered - it.sent).max(),
+            answer: answers.clone().map(|it| it.answered - it.sent).max(),
+            late: answers.filter(|it| it.answered - it.sent > ANSWER_BOUND).cloned().collect(),
             refusal: refusals.map(|it| it.answered - began).min(),
             rejoin: victims.iter().filter_map(back).max(),
         }
@@ -136,6 +141,18 @@ impl fmt::Display for Stalls {
                 (stall.during_return, None),
             ];
             row(&stall.episode.name, cells.map(|(time, bound)| cell(time, bound)))?;
+        }
+        for Stall { episode, late, .. } in &self.episodes {
+            let examples = late.iter().take(LATE_EXAMPLES_MAX).map(|it| format!("\n  {it}"));
+            if !late.is_empty() {
+                let examples = String::from_iter(examples);
+                writeln!(
+                    formatter,
+                    "In {}, {} answers were late:{examples}",
+                    episode.name,
+                    late.len()
+                )?;
+            }
         }
         Ok(())
     }

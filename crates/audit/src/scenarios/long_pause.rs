@@ -58,6 +58,7 @@ fn pause(stage: &mut Stage, hub: u16, version: u64) {
     }
     let (refused_before, wakes) = (refused(), stage.crowd.now() + PAUSE);
     stage.strike(&[hub], Some(8));
+    stage.excuse_victims();
     cluster.pause(Process::Instance(hub));
     thread::scope(|scope| {
         scope.spawn(move || {

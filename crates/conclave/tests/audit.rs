@@ -1,0 +1,46 @@
+//! The audit's short form, and proof that it can fail. `make audit` runs all of it.
+
+use std::path::Path;
+use std::sync::Mutex;
+
+use conclave_audit::{Claim, Fault, Round, Verdict};
+use conclave_runtime::Bug;
+
+/// A round keeps a small machine busy, so they take turns.
+fn run(round: &Round) -> Verdict {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    round.run(Path::new(env!("CARGO_BIN_EXE_conclave")))
+}
+
+#[test]
+fn every_promise_holds_through_one_fault_of_each_kind() {
+    let verdict = run(&Round::new(&[
+        Fault::KillHub,
+        Fault::PauseControl,
+        Fault::Mute,
+        Fault::Split,
+        Fault::KillDuringRecovery,
+        Fault::OldDisk,
+        Fault::CorruptBlocks,
+        Fault::KillEverything,
+    ]));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+/// Whether a bug does harm in one round is a matter of timing, so it is given a few.
+fn assert_caught(bug: Bug, faults: &[Fault], claim: Claim) {
+    let round = Round { bugs: vec![bug], ..Round::new(faults) };
+    assert!((0..6).any(|_| run(&round).findings.broken().contains(&claim)), "{bug:?} went unseen");
+}
+
+#[test]
+fn answering_reads_without_being_a_member_is_caught() {
+    assert_caught(Bug::NoMembershipCheckOnReads, &[Fault::IsolateOne], Claim::Fresh);
+}
+
+#[test]
+fn acknowledging_before_the_flush_is_caught() {
+    assert_caught(Bug::AcknowledgeBeforeDurable, &[Fault::Mute, Fault::IsolateOne], Claim::Durable);
+}
