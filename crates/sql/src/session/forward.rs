@@ -34,6 +34,9 @@ const HUBS_MAX: usize = 3;
 /// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
 /// origin finds the outcome in its log.
 const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
+/// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
+/// the origin would only double its client's wait.
+const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct Request<'a> {
@@ -220,6 +223,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Vec<u
     if script.errand.as_ref().is_some_and(|errand| errand.version == script.work.catalog.version) {
         script.foresee(&mut footprint);
     }
+    let began = engine.runtime().now();
     let error = match script.run(&engine, None, &footprint).await {
         Ok((Ending::Committed, _)) => {
             return script.errand.map_or(Vec::new(), |errand| errand.reply);
@@ -235,7 +239,8 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Vec<u
         engine.runtime().sleep(SILENCE_WHEN_UNSURE).await;
     }
     // That this instance cannot serve does not mean that the origin cannot.
-    codec::encode(&if error.state == SqlState::CANNOT_CONNECT_NOW {
+    let was_blocked = engine.runtime().now() - began >= BLOCKED_AFTER;
+    codec::encode(&if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked {
         Reply::Declined
     } else {
         Reply::Lost(error)
