@@ -13,7 +13,7 @@ const REJOIN_BOUND: Duration = Duration::from_secs(10);
 /// A blocked request is given up after 10 s, and its answer then has to travel.
 const ANSWER_BOUND: Duration = Duration::from_secs(11);
 
-const LATE_EXAMPLES_MAX: usize = 300;
+const LATE_EXAMPLES_MAX: usize = 3;
 
 /// A time in which one client got no conclusive answer, although it kept asking.
 struct Gap {
