@@ -10,7 +10,6 @@
 
 use conclave_syntax::ast::ReferentialAction;
 use conclave_transaction::TreeId;
-use conclave_types::codec;
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
@@ -221,10 +220,6 @@ impl Table {
             Path::Primary => self.tree = tree,
             Path::Index(index) => self.indexes[index].tree = tree,
         }
-    }
-
-    pub fn is_identical(&self, other: &Self) -> bool {
-        codec::encode(self) == codec::encode(other)
     }
 
     /// Chooses the columns of a row's value afresh, for a table that is about to be written anew.

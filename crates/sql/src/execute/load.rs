@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use conclave_transaction::{BulkLoad, Error, FreshTree, TreeId};
+use conclave_types::codec;
 use conclave_value::copy::{CopyDecoder, CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
 
@@ -16,6 +17,7 @@ use super::rows::state;
 use super::tape::Load;
 use super::write::{check_key_length, check_row};
 use super::{Cursor, Executor, Frame, RowStore, TableReader};
+use crate::answers::{Hash, Hasher};
 use crate::catalog::{Object, Path, Table};
 use crate::plan::{Action, CopyIn, Expression, Modify, Node, Plan};
 use crate::stop::{Flow, Stop, not_serializable};
@@ -125,7 +127,7 @@ impl Executor<'_> {
             inputs.push(self.catalog().table(&key.parent)?.clone());
         }
         let paths: Vec<_> = table.paths().collect();
-        if let Some(load) = self.earlier_load(&inputs) {
+        if let Some(load) = self.earlier_load(&inputs).await? {
             self.switch_trees(Table::clone(table), &paths, load.trees).await?;
             return Ok(Staged::Loaded(load.count));
         }
@@ -140,20 +142,16 @@ impl Executor<'_> {
             return Ok(Staged::Rows(staged));
         }
         self.hold(&inputs).await?;
-        let is_repeatable = plan.uses.routines.is_empty() && self.may_keep_load(&inputs);
+        // What a routine reads is not among the inputs.
+        let basis = if plan.uses.routines.is_empty() { self.basis(&inputs).await? } else { None };
         let (trees, count) = self.load(modify, staged, &mut cursor, frame).await?;
         let loaded = self.switch_trees(Table::clone(table), &paths, trees.clone()).await?;
         for key in &loaded.foreign_keys {
             self.verify_references(&loaded, key).await?;
         }
-        if is_repeatable {
+        if let Some(basis) = basis {
             self.work.tape.draws.forget_since(&draws);
-            self.work.tape.loads.push(Load {
-                statement: self.work.statement,
-                inputs,
-                trees,
-                count,
-            });
+            self.work.tape.loads.push(Load { statement: self.work.statement, basis, trees, count });
         }
         Ok(Staged::Loaded(count))
     }
@@ -199,21 +197,40 @@ impl Executor<'_> {
         Ok(self.work.transaction.confirm().await?)
     }
 
-    /// Whether trees built from these tables by this statement would be the same in a later run.
-    fn may_keep_load(&self, inputs: &[Arc<Table>]) -> bool {
-        self.depth == 0 && inputs.iter().all(|table| self.is_still(table))
+    /// A hash of all that decides what this statement builds from these tables, if it has one. That
+    /// is their definitions, which name their trees; and the rows of those that do not stand still.
+    async fn basis(&mut self, inputs: &[Arc<Table>]) -> Flow<Option<Hash>> {
+        if self.depth > 0 {
+            return Ok(None);
+        }
+        let (mut hasher, mut buffer) = (Hasher::default(), Vec::new());
+        for table in inputs {
+            hasher.add(&codec::encode(table));
+            if self.is_still(table) {
+                continue;
+            }
+            let mut reader = TableReader::whole(table);
+            while let Some(row) = reader.next(self).await? {
+                buffer.clear();
+                // An opaque key differs from run to run, and nothing depends on it.
+                codec::encode_into(&row[..table.columns.len()], &mut buffer);
+                hasher.add(&buffer);
+            }
+        }
+        Ok(Some(hasher.finish()))
     }
 
-    fn earlier_load(&self, inputs: &[Arc<Table>]) -> Option<Load> {
-        let is_same = |load: &&Load| {
-            load.statement == self.work.statement
-                && load.inputs.len() == inputs.len()
-                && load.inputs.iter().zip(inputs).all(|(then, now)| then.is_identical(now))
-        };
-        let load =
-            self.work.tape.loads.iter().find(is_same).filter(|_| self.may_keep_load(inputs))?;
-        self.engine.runtime().probe("sql: kept a bulk load for a later run");
-        Some(load.clone())
+    async fn earlier_load(&mut self, inputs: &[Arc<Table>]) -> Flow<Option<Load>> {
+        let statement = self.work.statement;
+        if self.work.tape.loads.iter().all(|load| load.statement != statement) {
+            return Ok(None);
+        }
+        let basis = self.basis(inputs).await?;
+        let mut loads = self.work.tape.loads.iter();
+        let load = loads.find(|load| load.statement == statement && Some(load.basis) == basis);
+        Ok(load
+            .cloned()
+            .inspect(|_| self.engine.runtime().probe("sql: kept a bulk load for a later run")))
     }
 
     /// Gives the table these trees in place of those it has, and puts it in the catalog.
@@ -244,8 +261,10 @@ impl Executor<'_> {
         mut filler: Option<(&Expression, &mut Frame)>,
     ) -> Flow<()> {
         self.steady(std::slice::from_ref(old)).await?;
-        let inputs = vec![old.clone(), Arc::new(new.clone())];
-        if let Some(load) = self.earlier_load(&inputs) {
+        // An index on rows that this transaction has added would lead to opaque keys of this run.
+        let is_kept = filler.is_none() && self.is_still(old);
+        let inputs = [old.clone(), Arc::new(new.clone())];
+        if is_kept && let Some(load) = self.earlier_load(&inputs).await? {
             return self.switch_trees(new, paths, load.trees).await.map(drop);
         }
         let (mut loader, mut reader) =
@@ -270,13 +289,9 @@ impl Executor<'_> {
             loader.push(&row, &self.work.context).await?;
         }
         let trees = loader.finish(&self.work.context).await?;
-        if filler.is_none() && self.may_keep_load(&inputs) {
-            self.work.tape.loads.push(Load {
-                statement: self.work.statement,
-                inputs,
-                trees: trees.clone(),
-                count: 0,
-            });
+        if is_kept && let Some(basis) = self.basis(&inputs).await? {
+            let (statement, trees) = (self.work.statement, trees.clone());
+            self.work.tape.loads.push(Load { statement, basis, trees, count: 0 });
         }
         self.switch_trees(new, paths, trees).await.map(drop)
     }

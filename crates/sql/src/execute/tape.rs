@@ -3,13 +3,11 @@
 //! A run that draws the same random numbers and sequence values is more likely to give the same
 //! answers. Nothing rests on that: the answers themselves are compared.
 
-use std::sync::Arc;
-
 use conclave_transaction::{FreshTree, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::hold::Holds;
-use crate::catalog::Table;
+use crate::answers::Hash;
 
 /// Of each source. Later draws are not repeated.
 const DRAWS_MAX: usize = 1 << 19;
@@ -52,12 +50,12 @@ pub(super) struct CopyData {
     pub is_spent: bool,
 }
 
-/// Trees that were built from tables that stood still, and hold for as long as those are the same.
+/// Trees that a later run may take as they are, if it would build them from the same.
 #[derive(Clone)]
 pub(super) struct Load {
     pub statement: u32,
-    /// The definitions of what was built and of what was read.
-    pub inputs: Vec<Arc<Table>>,
+    /// Of the tables that were built and read.
+    pub basis: Hash,
     pub trees: Vec<FreshTree>,
     pub count: u64,
 }

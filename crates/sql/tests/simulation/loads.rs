@@ -180,3 +180,21 @@ fn a_writer_can_read_more_than_a_transaction_holds() {
         assert_eq!(connection.refusal("UPDATE t SET n = 0 WHERE n < 1500").await, "54000");
     });
 }
+
+#[test]
+fn a_load_is_kept_for_a_later_run_only_if_the_rows_before_it_are_the_same() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&(table("a") + &table("b") + "CREATE TABLE seed AS SELECT -1 AS id")).await;
+        for (change, outcome) in [("UPDATE seed SET id = -2", Err("40001")), ("SELECT", Ok(()))] {
+            a.run("BEGIN; DELETE FROM a; INSERT INTO a SELECT id FROM seed").await;
+            copy(&mut a, "a", 0..1000).await.unwrap();
+            // The second hold makes the transaction run again.
+            copy(&mut a, "b", 0..1000).await.unwrap();
+            b.run(change).await;
+            assert_eq!(a.query("COMMIT").await.map(drop), outcome.map_err(str::to_owned));
+        }
+        assert_eq!(b.run("SELECT min(id), count(*) FROM a").await, "-2|1001");
+        assert_sound(&cluster, 2).await;
+    });
+}
