@@ -53,6 +53,7 @@ impl Generator {
         match slot {
             "column" => self.column("k|i|j"),
             "n" | "t" => self.column(slot),
+            "key" => format!("{} = {}", self.column("k"), self.random.below(10)),
             "compare" => self.random.pick(COMPARISONS).into(),
             "constant" => self.expand(0, "#|#|#|#|-1|1#|#.5|#.00|3000000000|null::int"),
             "integer" => self.expand(depth, "{column}|{column}|#||({integer} + {integer})|({integer} - #)|({integer} % 3)|coalesce({integer}, #)|\
@@ -130,6 +131,8 @@ impl Generator {
             distinct {column}, {text}, {integer} from FROM where {condition}|{column}, {aggregate}, {aggregate} from FROM where {condition} group by 1|\
             {t}, {column}, {aggregate} from FROM group by 1, 2 having count({column}) > 1|{aggregate}, {aggregate}, {aggregate} from FROM where {condition}|\
             {column}, {window}, {window} from FROM where {condition}";
+        // A table read by its whole key gives one row, which a planner may make too much of.
+        let forms = &forms.replace("where", self.random.pick("where|where|where {key} and"));
         let joins = self.random.pick("0|0|0|1|1|2").parse().unwrap();
         let depth = 1 + self.random.below(3);
         let query = self.within(joins, |it, from| {

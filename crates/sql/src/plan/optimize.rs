@@ -218,8 +218,22 @@ fn place_join(join: Join, conditions: &mut Vec<Expression>, order: Order) -> (No
     }
     let right_slots = right.slots();
     let on_left = conditions.extract_if(.., |c| is_movable(c) && !c.reads_any(&right_slots));
-    let (left, is_ordered) = place(left, on_left.collect(), order);
+    let (left, is_ordered) = place_leading(left, on_left.collect(), order);
     (attach(left, right, own, shape), is_ordered)
+}
+
+/// Places the first input of a join. The join keeps its order, but only as far as its own columns
+/// go: a single row is in every order, and yet its partners are in none.
+fn place_leading(input: Node, conditions: Vec<Expression>, order: Order) -> (Node, bool) {
+    let slots = input.slots();
+    let is_own = |key: &SortKey| {
+        is_movable(&key.expression) && !key.expression.reads(|slot| !slots.contains(&slot))
+    };
+    if order.keys.iter().all(is_own) {
+        place(input, conditions, order)
+    } else {
+        (place(input, conditions, Order::default()).0, false)
+    }
 }
 
 fn flatten(node: Node, inputs: &mut Vec<Node>, conditions: &mut Vec<Expression>) {
@@ -258,7 +272,7 @@ fn place_inner_joins(
         let ready = conditions.extract_if(.., |condition| is_ready(condition, next)).collect();
         let input = inputs.remove(next);
         joined = Some(match joined {
-            None => place(input, ready, order),
+            None => place_leading(input, ready, order),
             Some((left, is_ordered)) => {
                 (attach(left, input, ready, JoinShape::default()), is_ordered)
             }

@@ -22,6 +22,13 @@ select * from accounts a, (select a.id) s
 select * from accounts join entries using (nothing)
 select * from (select 1) s (a, b)
 
+-- One row's partners are in no order
+select amount from accounts join entries on account = id where id = 1 order by amount
+select amount from accounts left join entries on account = id where id = 2 order by amount desc limit 2
+select number % 2, count(*) from accounts join entries on account = id where id = 1 group by 1
+select max(amount) from accounts join entries on account = id where id = 1
+select row_number() over () r from accounts, entries where id = 1 order by r desc limit 1
+
 -- Grouping
 select branch, string_agg(holder, ', ' order by holder desc), count(*) filter (where id > 1) from accounts group by branch order by branch nulls first
 select date_trunc('day', booked) as day, sum(amount) from entries group by day having sum(amount) > 0 order by day
