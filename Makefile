@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor test lint compiler test-tools
+.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor test simulate lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -22,6 +22,13 @@ scenario-1 scenario-2 scenario-3: scenario-%: auditor
 
 auditor: compiler
 	cargo build --release --locked --package conclave --package conclave-audit
+
+# About a second of CPU for each seed. `make simulate SEEDS=17` replays one.
+SEEDS ?= 0..20000
+simulate: compiler
+	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \
+	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
+		--exact every_promise_is_kept --nocapture
 
 lint: compiler
 	@cargo fmt --version > /dev/null 2>&1 || rustup component add rustfmt

@@ -47,15 +47,21 @@ pub struct SimulatedCluster {
 impl SimulatedCluster {
     /// Starts and formats the disks, starts the instances, and waits until they all serve.
     pub async fn start(world: &World, instances: u16, disks: u16, settings: Settings) -> Self {
+        let layout = Layout { instances, disks, ..Layout::default() };
+        Self::start_with(world, layout, settings).await
+    }
+
+    /// As [`SimulatedCluster::start`], with the numbers and the disk size of `layout`.
+    pub async fn start_with(world: &World, layout: Layout, settings: Settings) -> Self {
         conclave_cluster::testing::install_checkers(world);
+        conclave_storage::testing::install_checkers(world);
         conclave_pages::testing::install_checkers(world);
+        let Layout { instances, disks, .. } = layout;
         let layout = Layout {
-            instances,
-            disks,
             instance_hosts: (1..=instances).map(|id| format!("node{id}")).collect(),
             disk_hosts: (1..=disks).map(|id| format!("disk{id}")).collect(),
             tls: Some(false),
-            ..Layout::default()
+            ..layout
         };
         let config = layout.plan(ClusterId(1)).expect("a valid shape");
         let credentials = Credentials::new(config.id, [7; 32]);

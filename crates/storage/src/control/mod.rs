@@ -49,6 +49,7 @@ impl Control {
         })?;
         tracing::info!(files = catalog.contents().files.len(), "took over the disk group");
         let shrinking: Vec<FileId> = catalog.contents().quarantine.keys().copied().collect();
+        node.runtime.observe(|| catalog.clone());
         let (queue, queued) = mpsc::channel(BATCH_RECORDS);
         let control = Arc::new(Self {
             node: node.clone(),
@@ -103,6 +104,7 @@ impl Control {
             log.append(self.catalog.read(|catalog| catalog.contents().sequence), &records).await?;
             self.node.runtime.probe("storage: step logged");
             self.catalog.update(|catalog| records.iter().for_each(|record| catalog.apply(record)));
+            self.node.runtime.observe(|| self.catalog.get());
             for waiter in waiters {
                 waiter.send(()).ok();
             }

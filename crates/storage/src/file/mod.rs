@@ -110,6 +110,11 @@ impl File {
         &self.cached.name
     }
 
+    #[cfg(feature = "testing")]
+    pub(crate) fn id(&self) -> FileId {
+        self.cached.id
+    }
+
     pub fn kind(&self) -> Kind {
         self.cached.kind
     }

@@ -119,6 +119,11 @@ impl Catalog {
         &self.contents
     }
 
+    #[cfg(feature = "testing")]
+    pub fn extent_size(&self) -> u64 {
+        self.extent_size
+    }
+
     pub fn space(&self) -> &Space {
         &self.space
     }

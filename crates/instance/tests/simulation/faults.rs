@@ -1,0 +1,349 @@
+//! Episodes of faults.
+//!
+//! Faults that destroy nothing strike in any number: the cluster may then wait, but never answer
+//! wrongly. Data is destroyed on one disk only, while all others are sound, and that disk is made
+//! good before another is harmed. That is what the interface promises to survive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_instance::Stack;
+use conclave_pages::{Event, Observation};
+use conclave_simulator::{
+    DeviceFailure, DeviceSpeed, Drive, Fault, Mayhem, Probe, Process, Snapshot, World,
+};
+use conclave_storage::{Error, Options};
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::files::inside;
+use crate::run::{MILLISECOND, PATIENCE, Run, SECOND};
+
+const EPISODES: u64 = 3;
+
+/// The beginnings of the names of the probes at which a process may be struck.
+const MOMENTS: &[&str] = &[
+    "cluster: step",
+    "storage: step",
+    "storage: a",
+    "redo: ",
+    "pages: ",
+    "pages: a dead log",
+    "pages: a section",
+    "tree: ",
+    "snapshot: ",
+    "placement: ",
+    "forward: ",
+    "bulk load",
+    "a writer waits",
+    "an ",
+    ADOPTION,
+];
+
+/// Stands for a change of membership, as the page layer takes it up.
+const ADOPTION: &str = "adoption";
+
+/// What the ambush waits for, and whom it tells of the process that it has paused.
+type Ambush = Arc<Mutex<Option<(&'static str, oneshot::Sender<Process>)>>>;
+
+pub struct Faults {
+    run: Run,
+    world: World,
+    nodes: Vec<Process>,
+    disks: Vec<Process>,
+    ambush: Ambush,
+    has_corrupted: bool,
+}
+
+impl Faults {
+    pub fn new(run: &Run) -> Self {
+        let (world, ambush) = (run.world.clone(), Ambush::default());
+        let spring = |ambush: &Ambush, name: &str, process: &Process| {
+            let sprung = ambush.lock().take_if(|(moment, _)| name.starts_with(*moment));
+            if let Some((_, sender)) = sprung {
+                process.pause();
+                drop(sender.send(process.clone()));
+            }
+        };
+        let (at_probes, at_adoptions) = (ambush.clone(), ambush.clone());
+        world.observe(move |origin, Probe(name)| spring(&at_probes, name, &origin.process));
+        world.observe(move |origin, observation: &Observation| {
+            if matches!(observation.event, Event::Adopted { .. }) {
+                spring(&at_adoptions, ADOPTION, &origin.process);
+            }
+        });
+        let (nodes, disks) = (run.cluster.nodes(), run.cluster.disks());
+        Self { run: run.clone(), world, nodes, disks, ambush, has_corrupted: false }
+    }
+
+    pub fn has_corrupted(&self) -> bool {
+        self.has_corrupted
+    }
+
+    /// Goes through a few episodes. The last one's faults are over, but not its consequences.
+    pub async fn strike(&mut self) {
+        self.run.sleep_up_to(2 * SECOND).await;
+        for _ in 0..EPISODES {
+            match self.run.below(12) {
+                0 => self.replace_a_disk().await,
+                1 => self.fill_the_group().await,
+                count => {
+                    let faults = (0..1 + count % 3).map(|_| self.any_passing_fault());
+                    join_all(faults).await;
+                }
+            }
+            self.run.sleep_up_to(*self.world.choose(&[10 * MILLISECOND, 3 * SECOND])).await;
+        }
+        if self.world.chance(0.15) {
+            self.corrupt_a_disk().await;
+        }
+        self.run.rush(50 * MILLISECOND);
+    }
+
+    async fn any_passing_fault(&self) {
+        self.run.sleep_up_to(*self.world.choose(&[MILLISECOND, 2 * SECOND])).await;
+        self.work_up_to_it().await;
+        let fault: BoxFuture<()> = match self.run.below(16) {
+            0..=3 => Box::pin(self.harm(self.any_node(), self.length())),
+            4 => Box::pin(self.harm(self.any_disk(), self.length())),
+            5 | 6 => Box::pin(self.deaths_in_a_row()),
+            7 | 8 => Box::pin(self.lie_in_ambush()),
+            9 => Box::pin(self.blackout()),
+            10 | 11 => Box::pin(self.split()),
+            12 => Box::pin(self.trouble_a_device()),
+            _ => Box::pin(self.mayhem()),
+        };
+        fault.await;
+    }
+
+    /// Returns at the height of a rush.
+    async fn work_up_to_it(&self) {
+        let lead = *self.world.choose(&[20, 50, 150]) * MILLISECOND;
+        self.run.rush(lead + 20 * MILLISECOND);
+        self.world.sleep(lead).await;
+    }
+
+    /// Some faults are too short to be noticed, and a few outlast every timeout.
+    fn length(&self) -> Duration {
+        let longest = *self.world.choose(&[20, 300, 1500, 4000, 4000, 6000, 6000, 16_000]);
+        self.world.random_duration(longest * MILLISECOND / 2..longest * MILLISECOND)
+    }
+
+    /// Often the control node, which is usually the hub as well.
+    fn any_node(&self) -> Process {
+        let stack = self.run.cluster.stack(self.run.any_instance());
+        match stack.filter(|_| self.world.chance(0.3)) {
+            Some(stack) => self.run.cluster.node(stack.membership.view().control.node.0),
+            None => self.world.choose(&self.nodes).clone(),
+        }
+    }
+
+    fn any_disk(&self) -> Process {
+        self.world.choose(&self.disks).clone()
+    }
+
+    fn drive_of(&self, disk: &Process) -> Drive {
+        self.world.drive(&*disk.name())
+    }
+
+    fn everyone(&self) -> Vec<Process> {
+        [&self.nodes[..], &self.disks].concat()
+    }
+
+    /// Stops `victim` in some way for a while.
+    async fn harm(&self, victim: Process, length: Duration) {
+        match self.run.below(8) {
+            0..=2 => victim.kill(),
+            3 => victim.cut_power(),
+            4 => victim.hang(),
+            _ => victim.pause(),
+        }
+        self.world.sleep(length).await;
+        if self.world.chance(0.3) {
+            self.work_up_to_it().await;
+        }
+        victim.revive();
+    }
+
+    /// Each death comes within moments of a change of membership, and so during a recovery.
+    async fn deaths_in_a_row(&self) {
+        for _ in 0..2 + self.run.below(4) {
+            let victim = if self.world.chance(0.8) { self.any_node() } else { self.any_disk() };
+            if victim.is_alive() && self.world.chance(0.6) {
+                victim.kill();
+            } else {
+                victim.restart();
+            }
+            if let Some(adopter) = self.catch(ADOPTION, SECOND).await {
+                adopter.resume();
+            }
+            self.run.rush(10 * MILLISECOND);
+            self.run.sleep_up_to(Duration::from_micros(100 << self.run.below(12))).await;
+        }
+        self.run.sleep_up_to(SECOND).await;
+        self.everyone().iter().for_each(Process::revive);
+    }
+
+    /// Pauses whichever process first comes to `moment`.
+    async fn catch(&self, moment: &'static str, patience: Duration) -> Option<Process> {
+        let (sender, mut receiver) = oneshot::channel();
+        *self.ambush.lock() = Some((moment, sender));
+        let caught = self.run.runtime.timeout(patience, &mut receiver).await;
+        self.ambush.lock().take();
+        caught.map_or_else(|_| receiver.try_recv().ok(), Result::ok)
+    }
+
+    /// Strikes a process on a rare path, to which another's death may have led it.
+    async fn lie_in_ambush(&self) {
+        let lure = async {
+            if self.world.chance(0.6) {
+                self.harm(self.any_node(), self.length()).await;
+            }
+        };
+        let strike = async {
+            if let Some(victim) = self.catch(self.world.choose::<&str>(MOMENTS), 3 * SECOND).await {
+                self.harm(victim, self.length()).await;
+            }
+        };
+        tokio::join!(biased; strike, lure);
+    }
+
+    pub fn cut_all_power(&self) {
+        self.everyone().iter().for_each(Process::cut_power);
+    }
+
+    /// All instances, all disks or everything goes down at once, and comes back bit by bit.
+    async fn blackout(&self) {
+        let groups = [self.nodes.clone(), self.disks.clone(), self.everyone(), self.everyone()];
+        let victims = self.world.choose(&groups);
+        let stop = self.world.choose(&[Process::kill, Process::cut_power, Process::cut_power]);
+        victims.iter().for_each(stop);
+        self.revive_within(victims, self.length()).await;
+    }
+
+    async fn revive_within(&self, victims: &[Process], longest: Duration) {
+        let revive = async |victim: &Process| {
+            self.run.sleep_up_to(longest).await;
+            victim.revive();
+        };
+        join_all(victims.iter().map(revive)).await;
+    }
+
+    /// Cuts some instances from the others, from disks, or from both. Clients still reach them all.
+    async fn split(&self) {
+        let (world, first) = (&self.world, self.any_node());
+        let (near, mut far): (Vec<_>, Vec<_>) =
+            self.nodes.iter().cloned().partition(|node| *node == first || world.chance(0.25));
+        if world.chance(0.2) {
+            far.clear();
+        }
+        let disk_share = *world.choose(&[0.0, 0.5, 1.0]);
+        far.extend(self.disks.iter().filter(|_| world.chance(disk_share)).cloned());
+        let links = || near.iter().flat_map(|near| far.iter().map(move |far| (near, far)));
+        match self.run.below(4) {
+            0 => links().for_each(|(near, far)| world.cut_one_way(near, far)),
+            1 => links().for_each(|(near, far)| world.cut_one_way(far, near)),
+            _ => world.partition(&near, &far),
+        }
+        world.sleep(self.length()).await;
+        links().for_each(|(near, far)| world.repair_link(near, far));
+    }
+
+    async fn trouble_a_device(&self) {
+        let drive = self.drive_of(&self.any_disk());
+        match self.run.below(8) {
+            0 => drive.fail(DeviceFailure::Frozen),
+            1 => drive.fail(DeviceFailure::Writes),
+            2 => drive.fail(DeviceFailure::Reads),
+            3 => drive.fail(DeviceFailure::Full),
+            4 => drive.fail(DeviceFailure::Everything),
+            _ => {
+                let latency = MILLISECOND..*self.world.choose(&[30, 400, 3000]) * MILLISECOND;
+                drive.set_speed(DeviceSpeed { service: MILLISECOND, latency });
+            }
+        }
+        self.world.sleep(self.length()).await;
+        drive.repair();
+    }
+
+    /// Short faults of every kind, among them slow links, broken connections and clock jumps.
+    async fn mayhem(&self) {
+        let victims = self.world.choose(&[self.nodes.clone(), self.everyone()]).clone();
+        let gentle = [Fault::SlowLink, Fault::BreakConnections, Fault::JumpClocks];
+        let faults = self.world.choose(&[Fault::ALL, &gentle]).to_vec();
+        let mayhem = Mayhem { faults, calm: Duration::ZERO..SECOND / 2, ..Mayhem::new(&victims) };
+        mayhem.run(&self.world, 4 * SECOND).await;
+    }
+
+    /// Leaves no free extent for a while, during which an instance may have to recover or rejoin.
+    async fn fill_the_group(&self) {
+        self.run.expect_full();
+        let fill = |Stack { group, .. }| async move {
+            group.create("filler", 0, Options::plain()).await?;
+            let (mut size, mut step) = (0, 1 << 28);
+            while step >= group.extent_size() {
+                match group.extend("filler", size + step).await {
+                    Ok(()) => size += step,
+                    Err(Error::NoSpace { .. }) => step /= 2,
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        };
+        let filled = async { inside(self.run.any_stack().await, fill).await };
+        self.world.within(PATIENCE, filled).await;
+        self.work_up_to_it().await;
+        self.run.sleep_up_to(3 * SECOND).await;
+        self.any_passing_fault().await;
+
+        let empty = |Stack { group, .. }| async move { group.delete("filler").await };
+        let emptied = async {
+            while !matches!(
+                inside(self.run.any_stack().await, empty).await,
+                Some(Ok(()) | Err(Error::NotFound(_)))
+            ) {
+                self.world.sleep(SECOND).await;
+            }
+        };
+        self.world.within(PATIENCE, emptied).await;
+    }
+
+    /// One disk comes back blank or as it was earlier, perhaps while all else is down too.
+    async fn replace_a_disk(&self) {
+        let disk = self.any_disk();
+        let drive = self.drive_of(&disk);
+        let mut old = if self.world.chance(0.4) { Snapshot::default() } else { drive.snapshot() };
+        self.world.within(PATIENCE, self.run.settle_down()).await;
+        if self.world.chance(0.3) {
+            old = drive.snapshot();
+        }
+        self.work_up_to_it().await;
+        let victims = match self.run.below(4) {
+            0 => self.everyone(),
+            1 => vec![disk.clone(), self.any_node()],
+            _ => vec![disk.clone()],
+        };
+        victims.iter().for_each(self.world.choose(&[Process::kill, Process::cut_power]));
+        drive.restore(old);
+        self.revive_within(&victims, self.length()).await;
+        self.world.within(PATIENCE, self.run.settle_down()).await;
+    }
+
+    /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
+    async fn corrupt_a_disk(&mut self) {
+        self.world.within(PATIENCE, self.run.settle_down()).await;
+        self.has_corrupted = true;
+        let drive = self.drive_of(&self.any_disk());
+        for _ in 0..2 {
+            self.work_up_to_it().await;
+            let share = *self.world.choose(&[0.02, 0.3]);
+            let blocks = drive.used_blocks().into_iter().filter(|_| self.world.chance(share));
+            blocks.for_each(|offset| drive.corrupt(offset));
+            let victims = self.world.choose(&[vec![self.any_node()], self.nodes.clone()]).clone();
+            victims.iter().for_each(Process::kill);
+            self.revive_within(&victims, SECOND).await;
+            self.run.sleep_up_to(2 * SECOND).await;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The whole stack, under SQL load and every kind of fault, from one seed.
+//!
+//! A run draws a cluster and its settings (`shape`), loads a ledger, and sets clients to work over
+//! PostgreSQL's protocol (`ledger`, `shelves`, `schema`) and on plain files (`files`). It then goes
+//! through a few episodes of faults (`faults`), heals everything, and demands progress, a history
+//! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
+//! watches every disk write, lock and extent.
+
+mod client;
+mod connection;
+mod coverage;
+mod faults;
+mod files;
+mod history;
+mod ledger;
+mod run;
+mod schema;
+mod shape;
+mod shelves;
+
+use conclave_runtime::Bug;
+use conclave_simulator::{catch_bug, simulate};
+
+use crate::run::scenario;
+
+/// `make simulate` runs this with 20,000 seeds.
+#[test]
+fn every_promise_is_kept() {
+    coverage::report_unreached(&simulate(0..32, scenario));
+}
+
+/// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.
+fn assert_caught(bug: Bug, symptoms: &[&str]) {
+    let failure = catch_bug(bug, 0..400, scenario);
+    assert!(symptoms.iter().any(|symptom| failure.contains(symptom)), "{bug:?} caused: {failure}");
+}
+
+#[test]
+fn a_missing_fence_is_caught() {
+    assert_caught(Bug::SkipFence, &["after its eviction"]);
+}
+
+#[test]
+fn acknowledging_before_the_flush_is_caught() {
+    // Whatever rested on the lost record may be the first thing to be missed.
+    let symptoms = ["is lost", "never true", "no serial order", "stale", "page", "after change"];
+    assert_caught(Bug::AcknowledgeBeforeDurable, &symptoms);
+}
+
+#[test]
+fn shipping_or_writing_a_page_before_its_redo_is_caught() {
+    assert_caught(Bug::ShipBeforeRedo, &["ahead of its redo"]);
+    assert_caught(Bug::WriteBeforeRedo, &["ahead of its redo"]);
+}
+
+#[test]
+fn reading_without_a_membership_check_is_caught() {
+    assert_caught(Bug::NoMembershipCheckOnReads, &["no serial order", "stale"]);
+}
+
+#[test]
+fn a_missing_quarantine_is_caught() {
+    assert_caught(Bug::NoQuarantine, &["went astray"]);
+}
+
+#[test]
+fn cutting_the_log_early_is_caught() {
+    assert_caught(Bug::CutLogEarly, &["cut early"]);
+}

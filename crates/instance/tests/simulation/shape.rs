@@ -1,0 +1,109 @@
+//! The sizes and timeouts of one seed's cluster and load.
+
+use std::time::Duration;
+
+use conclave_instance::Settings;
+use conclave_instance::config::{ByteSize, Layout};
+use conclave_simulator::World;
+
+const KIB: usize = 1 << 10;
+
+#[derive(Debug)]
+pub struct Shape {
+    pub layout: Layout,
+    pub settings: Settings,
+    pub accounts: i64,
+    /// Decides how many accounts share a page.
+    pub holder_bytes: i64,
+    /// How many accounts are busy, and the share of postings that they get.
+    pub busy_accounts: i64,
+    pub busy_share: f64,
+    /// The clients that pay.
+    pub banks: i64,
+    pub shelves: i64,
+    /// The longest break between two changes of the ledger's schema.
+    pub schema_pause: Duration,
+}
+
+impl Shape {
+    pub fn draw(world: &World) -> Self {
+        let layout = Layout {
+            instances: *world.choose(&[2, 2, 3, 3, 3, 4, 5]),
+            disks: *world.choose(&[3, 3, 4, 4, 5, 6]),
+            disk_size: ByteSize(64 << 20),
+            ..Layout::default()
+        };
+        let mut settings = Settings::varied(world, *world.choose(&[128, 256, 2048]));
+        vary_cluster(world, &mut settings.cluster);
+        vary_storage(world, &mut settings);
+        vary_transactions(world, &mut settings);
+        Self {
+            layout,
+            settings,
+            accounts: *world.choose(&[12, 100, 500]),
+            holder_bytes: *world.choose(&[8, 150, 600]),
+            busy_accounts: *world.choose(&[1, 2, 6]),
+            busy_share: *world.choose(&[0.0, 0.3, 0.8]),
+            banks: *world.choose(&[3, 6, 10]),
+            shelves: *world.choose(&[0, 1, 1, 2]),
+            schema_pause: Duration::from_secs(*world.choose(&[3, 10, 1000])),
+        }
+    }
+}
+
+fn millis(world: &World, choices: &[u64]) -> Duration {
+    Duration::from_millis(*world.choose(choices))
+}
+
+/// No timeout may matter for safety, so some are short enough to suspect the innocent.
+fn vary_cluster(world: &World, settings: &mut conclave_cluster::Settings) {
+    let haste = *world.choose(&[1, 1, 2, 3]);
+    for timeout in [
+        &mut settings.suspicion,
+        &mut settings.node_timeout,
+        &mut settings.disk_timeout,
+        &mut settings.cut_timeout,
+        &mut settings.hang_timeout,
+        &mut settings.failed_disk_rest,
+    ] {
+        *timeout /= haste;
+    }
+    settings.stagger = millis(world, &[20, 250]);
+    settings.gathering = millis(world, &[0, 500]);
+}
+
+fn vary_storage(world: &World, settings: &mut Settings) {
+    let storage = &mut settings.storage;
+    storage.extent_size = *world.choose(&[64, 256, 1024]) << 10;
+    storage.checkpoint_after_bytes = *world.choose(&[8, 64]) << 10;
+    storage.stamp_interval = millis(world, &[200, 5000]);
+    storage.resync_bytes_per_second = *world.choose(&[8, 128]) << 20;
+    let redo = &mut settings.pages.redo;
+    redo.capacity_bytes = *world.choose(&[512, 1024, 4096]) << 10;
+    redo.write_bytes = *world.choose(&[8, 256]) * KIB;
+    redo.writes_in_flight = *world.choose(&[1, 4]);
+    settings.pages.growth_bytes = *world.choose(&[64, 1024]) << 10;
+    settings.tree.growth_pages = *world.choose(&[8, 1024]);
+    settings.tree.spare_pages = *world.choose(&[4, 16]);
+    settings.tree.announce_delay = millis(world, &[1, 20, 500]);
+    settings.tree.upkeep_delay = millis(world, &[1, 100, 2000]);
+}
+
+fn vary_transactions(world: &World, settings: &mut Settings) {
+    let transaction = &mut settings.transaction;
+    transaction.forwarding = world.chance(0.8);
+    transaction.gathering = world.chance(0.5);
+    transaction.busy_touches_per_second = *world.choose(&[3, 10, 25]);
+    transaction.placement_interval = millis(world, &[50, 250]);
+    transaction.long_read_leaves = *world.choose(&[1, 3, 32]);
+    transaction.snapshot_memory_bytes = *world.choose(&[4, 1 << 16, 1 << 16]) * KIB;
+    transaction.snapshot_patience = millis(world, &[2, 50]);
+    transaction.turn_limit = millis(world, &[20, 1000]);
+    transaction.queue_lease = millis(world, &[100, 10_000]);
+    transaction.deadlock_wait = millis(world, &[20, 1000]);
+    let sql = &mut settings.sql;
+    sql.load_threshold_bytes = *world.choose(&[4, 8192]) * KIB;
+    sql.small_table_rows = *world.choose(&[5, 2000]);
+    sql.stream_chunk_bytes = *world.choose(&[1, 128]) * KIB;
+    sql.held_answer_bytes = *world.choose(&[1, 2048]) * KIB;
+}
