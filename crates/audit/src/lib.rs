@@ -60,6 +60,8 @@ pub struct Round {
     pub faults: Vec<Fault>,
     /// At least four.
     pub instances: u16,
+    /// Whether caches hold all the data. The hub may then gather quiet rows as well as busy ones.
+    pub large_caches: bool,
     pub load: Load,
     /// For showing that the audit can fail. The program must have been built with them.
     pub bugs: Vec<Bug>,
@@ -67,7 +69,13 @@ pub struct Round {
 
 impl Round {
     pub fn new(faults: &[Fault]) -> Self {
-        Self { faults: faults.to_vec(), instances: 4, load: Load::default(), bugs: Vec::new() }
+        Self {
+            faults: faults.to_vec(),
+            instances: 4,
+            large_caches: false,
+            load: Load::default(),
+            bugs: Vec::new(),
+        }
     }
 
     pub fn run(&self, program: &Path) -> Verdict {
@@ -78,13 +86,13 @@ impl Round {
         })
     }
 
-    /// Caches are smaller than the data and checkpoints are frequent, so that faults find pages on
+    /// Small caches and frequent checkpoints mean that faults find pages on
     /// their way to and from the disks, and logs being cut.
     fn cluster(&self) -> Options {
         let has = |fault| self.faults.contains(&fault);
         Options {
             instances: self.instances,
-            cache: 24 * MIB,
+            cache: if self.large_caches { 512 * MIB } else { 16 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning { redo_target: Some(ByteSize(48 * MIB)), ..Tuning::default() },
             threads: Some(3),

@@ -36,6 +36,9 @@ enum Command {
         faults: Vec<Fault>,
         #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=16))]
         instances: u16,
+        /// Give each instance room for all the data [default: in some rounds, if no faults are named]
+        #[arg(long)]
+        large_caches: bool,
         /// Plant a bug, in a program built with the feature planted-bugs
         #[arg(long, value_parser = |name: &str| Bug::named(name).context("there is no such bug"))]
         bug: Vec<Bug>,
@@ -87,11 +90,11 @@ fn main() -> Result<ExitCode> {
     let program = program
         .map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("conclave")), Ok)?;
     let passed = match command {
-        Command::Faults { faults, instances, bug, load } => {
-            let template = Round { faults: Vec::new(), instances, load: load.into(), bugs: bug };
-            let rounds = if faults.is_empty() { all_rounds() } else { vec![faults] };
-            let run = |faults| announce(&Round { faults, ..template.clone() }.run(&program));
-            rounds.into_iter().map(run).filter(|passed| !passed).count() == 0
+        Command::Faults { faults, instances, large_caches, bug, load } => {
+            let template = Round { faults, instances, large_caches, load: load.into(), bugs: bug };
+            let rounds =
+                if template.faults.is_empty() { all_rounds(&template) } else { vec![template] };
+            rounds.iter().filter(|round| !announce(&round.run(&program))).count() == 0
         }
         Command::Observe { dir, url, duration, patience, record, load } => {
             let cluster = match url {
@@ -113,13 +116,17 @@ fn main() -> Result<ExitCode> {
 }
 
 /// The faults that need a slowed or shrunken cluster go together, so as not to skew the others' stalls.
-fn all_rounds() -> Vec<Vec<Fault>> {
+fn all_rounds(template: &Round) -> Vec<Round> {
     let special =
         vec![Fault::KillWhileSealing, Fault::ClockJumps, Fault::FullLog, Fault::FullDisks];
     let mut faults = Fault::value_variants().to_vec();
     faults.retain(|fault| !special.contains(fault));
     faults.shuffle(&mut rand::rng());
-    faults.chunks(FAULTS_PER_ROUND).map(<[Fault]>::to_vec).chain([special]).collect()
+    let round = |(index, faults): (usize, &[Fault])| {
+        let large_caches = template.large_caches || index % 2 == 1;
+        Round { faults: faults.to_vec(), large_caches, ..template.clone() }
+    };
+    faults.chunks(FAULTS_PER_ROUND).chain([&special[..]]).enumerate().map(round).collect()
 }
 
 fn announce(verdict: &Verdict) -> bool {

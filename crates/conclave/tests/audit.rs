@@ -19,6 +19,7 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
         Fault::KillHub,
         Fault::PauseControl,
         Fault::Mute,
+        Fault::KillWithRedoUnwritten,
         Fault::Split,
         Fault::KillDuringRecovery,
         Fault::OldDisk,
@@ -42,5 +43,5 @@ fn answering_reads_without_being_a_member_is_caught() {
 
 #[test]
 fn acknowledging_before_the_flush_is_caught() {
-    assert_caught(Bug::AcknowledgeBeforeDurable, &[Fault::Mute, Fault::IsolateOne], Claim::Durable);
+    assert_caught(Bug::AcknowledgeBeforeDurable, &[Fault::KillWithRedoUnwritten], Claim::Durable);
 }

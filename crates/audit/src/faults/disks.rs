@@ -110,9 +110,11 @@ fn pause_for_long(stage: &mut Stage, disks: &[Process]) {
     disks.iter().for_each(|&disk| stage.cluster.resume(disk));
 }
 
-pub fn kill_all(stage: &mut Stage) {
+pub fn kill_all(stage: &mut Stage, disk: u16, returns: Return) {
+    photograph(stage, disk, returns);
     stage.strike(&[], None);
     stage.cluster.kill_all(&stage.cluster.disks());
+    swap(stage, disk, returns);
     sleep_up_to(4000);
     stage.repair();
     stage.cluster.disks().into_iter().for_each(|disk| stage.cluster.launch(disk));

@@ -35,6 +35,17 @@ pub fn kill(stage: &mut Stage, victims: &[u16]) {
     relaunch(stage, victims);
 }
 
+/// On one machine a killed process's last writes still land. These do not.
+pub fn kill_with_redo_unwritten(stage: &mut Stage, victim: u16) {
+    let (cluster, process) = (stage.cluster, Process::Instance(victim));
+    stage.strike(&[victim], None);
+    cluster.disks().into_iter().for_each(|disk| cluster.cut_one_way(process, disk));
+    sleep(Duration::from_millis(random_range(200..800)));
+    cluster.kill(process);
+    heal(stage, &[victim]);
+    cluster.launch(process);
+}
+
 pub fn kill_everything(stage: &mut Stage, times: usize) {
     let cluster = stage.cluster;
     let everything = [cluster.disks(), cluster.instances()].concat();

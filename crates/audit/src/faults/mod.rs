@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use rand::random_range;
 
 use self::disks::Return;
-use crate::stage::Stage;
+use crate::stage::{Stage, any};
 
 /// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
 const LINGER: Duration = Duration::from_millis(1500);
@@ -26,6 +26,8 @@ pub enum Fault {
     KillHub,
     /// All instances but one
     KillSeveral,
+    /// An instance's writes stop reaching the disks, and it dies while it still talks to its peers
+    KillWithRedoUnwritten,
     KillAllInstances,
     /// Every instance and every disk server
     KillEverything,
@@ -78,6 +80,8 @@ pub enum Fault {
     /// A vote disk is rolled back while everything is down
     OldDiskAtColdStart,
     BlankDiskAtColdStart,
+    /// A vote disk is rolled back while every disk is down, and the instances live on
+    OldDiskAmongRestarted,
     /// Blocks of one disk are overwritten, and then everything is read afresh
     CorruptBlocks,
     /// The disk group fills up, and the hub dies then
@@ -103,6 +107,9 @@ impl Fault {
             Self::KillControl => instances::kill(stage, &[control]),
             Self::KillHub => instances::kill(stage, &[hub]),
             Self::KillSeveral => instances::kill(stage, &several),
+            Self::KillWithRedoUnwritten => {
+                instances::kill_with_redo_unwritten(stage, any(&[one, hub]))
+            }
             Self::KillAllInstances => instances::kill(stage, &all),
             Self::KillEverything => instances::kill_everything(stage, 1),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
@@ -131,7 +138,8 @@ impl Fault {
             Self::PauseVoteDisk => disks::pause(stage, vote_disk),
             Self::PauseVoteMajority => disks::pause_vote_majority(stage),
             Self::PauseMirrors => disks::pause_mirrors(stage),
-            Self::KillAllDisks => disks::kill_all(stage),
+            Self::KillAllDisks => disks::kill_all(stage, vote_disk, Return::Intact),
+            Self::OldDiskAmongRestarted => disks::kill_all(stage, vote_disk, Return::Old),
             Self::BlankDisk => disks::kill(stage, vote_disk, Return::Blank),
             Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
             Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),
