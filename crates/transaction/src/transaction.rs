@@ -243,6 +243,10 @@ impl Transaction {
         !self.attempt.writes.is_empty()
     }
 
+    pub fn has_written(&self, tree: TreeId, key: &[u8]) -> bool {
+        self.attempt.writes.get(tree, key).is_some()
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         self.attempt.writes.savepoint()
     }
@@ -293,6 +297,8 @@ impl Transaction {
     /// interactive transactions only. Call it before reading the row, or read the row again.
     pub async fn queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
         self.will_write = true;
+        // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
+        self.attempt.unconfirmed = true;
         self.claim.release();
         self.database.0.queues.join(tree, key, &mut self.places).await
     }

@@ -68,6 +68,8 @@ pub(crate) struct Executor<'a> {
     pub open_statements: usize,
     /// Whether the client will see what is read for update, and go on from there.
     pub queues: bool,
+    /// Whether the client's statement is a query, and so shows what it reads.
+    pub is_query: bool,
     /// Whether even single rows of tables that stand still are read outside the transaction.
     is_loading: bool,
     ticks: u32,
@@ -133,6 +135,7 @@ impl<'a> Executor<'a> {
             depth: 0,
             open_statements: 0,
             queues: false,
+            is_query: false,
             is_loading: false,
             ticks: 0,
             deadline: None,

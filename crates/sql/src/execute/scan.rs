@@ -103,7 +103,10 @@ impl Executor<'_> {
             let Choices::One(value) = choices else { unreachable!("a point has one key") };
             key::encode(&self.value(value, frame).await?, &mut key);
         }
-        if scan.queues && self.queues {
+        // Showing a row that the transaction has updated is `UPDATE … RETURNING` in two statements.
+        let shows_own_write =
+            || self.is_query && self.work.transaction.has_written(scan.table.tree, &key);
+        if self.queues && (scan.queues || shows_own_write()) {
             Box::pin(self.queue(scan.table.tree, &key)).await?;
         }
         // No primary key holds a null, so looking one up finds nothing, as it should.

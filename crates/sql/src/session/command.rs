@@ -274,7 +274,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     let work = &mut *executor.work;
     run.bind(&work.catalog, &work.context, work.lasting.is_none())?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
-    executor.queues = work.is_interactive;
+    (executor.queues, executor.is_query) = (work.is_interactive, plan.is_plain_query());
     if !work.portals.is_empty() && !plan.is_plain_query() {
         Box::pin(executor.drain_portals()).await?;
     }

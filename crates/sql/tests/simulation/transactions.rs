@@ -116,6 +116,25 @@ fn readers_for_update_queue_and_none_fails() {
 }
 
 #[test]
+fn those_who_read_back_their_update_queue_too() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world, 3).await;
+        connect(&cluster, 1).await.run(COUNTERS).await;
+        let clients = (0..6).map(async |client| {
+            let mut connection = connect(&cluster, 1 + client % 3).await;
+            connection.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1").await;
+            let shown = connection.run("SELECT n FROM t WHERE id = 1").await;
+            world.sleep(Duration::from_millis(20)).await;
+            connection.run("COMMIT").await;
+            shown
+        });
+        let mut shown = join_all(clients).await;
+        shown.sort();
+        assert_eq!(shown, ["11", "12", "13", "14", "15", "16"]);
+    });
+}
+
+#[test]
 fn a_pipeline_is_one_transaction() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
