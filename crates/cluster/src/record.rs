@@ -66,6 +66,7 @@ impl Record {
             epoch: Epoch(0),
             members: Vec::new(),
             members_since: Epoch(0),
+            founded: Epoch(0),
             latest_lives: BTreeMap::new(),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,

@@ -18,6 +18,8 @@ pub struct View {
     pub members: Vec<Member>,
     /// The epoch in which `members` last changed.
     pub members_since: Epoch,
+    /// The epoch of the last cold start, which kept no member of the one before.
+    pub founded: Epoch,
     /// The latest life of each node that was ever admitted, member or not.
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// It keeps this role for as long as it is a member.
@@ -99,7 +101,7 @@ pub struct Disk {
     pub vote: bool,
     pub state: DiskState,
     /// The run of the disk server that this epoch trusts. If it changes while the disk stays
-    /// online, all its mirrors restarted too, and writes that were not flushed may be lost.
+    /// online, no mirror could stand in for it, and writes that were not flushed may be lost.
     pub boot: BootId,
     /// The epoch in which `state` or `boot` last changed.
     pub since: Epoch,
@@ -123,6 +125,9 @@ pub struct Behind {
     pub since: Epoch,
     /// It came back blank or old, so nothing on it can be trusted.
     pub rolled_back: bool,
+    /// The lowest stamp that it has restarted with meanwhile, if it has restarted. A stamp that was
+    /// raised just as it left can be missing from the record, so whoever raised it checks this.
+    pub lowest_stamp: Option<Stamp>,
 }
 
 impl Disk {
@@ -136,7 +141,7 @@ impl Disk {
             state: DiskState::Offline,
             boot: BootId::default(),
             since: epoch,
-            behind: Some(Behind { since: epoch, rolled_back: true }),
+            behind: Some(Behind { since: epoch, rolled_back: true, lowest_stamp: None }),
             held: Stamp::default(),
             joined: epoch,
             floor: Stamp::default(),
@@ -163,7 +168,11 @@ impl Disk {
         self.since = epoch;
         self.behind = match state {
             DiskState::Online => None,
-            _ => self.behind.or(Some(Behind { since: epoch, rolled_back: false })),
+            _ => self.behind.or(Some(Behind {
+                since: epoch,
+                rolled_back: false,
+                lowest_stamp: None,
+            })),
         };
     }
 

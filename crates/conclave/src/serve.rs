@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use conclave_disk::DiskServer;
+use conclave_disk::{DiskServer, RESERVED_BYTES};
 use conclave_instance::{Directory, Instance, Settings};
 use conclave_runtime::Runtime;
 use conclave_types::{DiskId, NodeId};
@@ -103,8 +103,23 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         let conclave_disk::Header { capacity, epoch, .. } = server.header();
         let epoch = epoch.map(|epoch| epoch.0);
         tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, "serving");
-        stop.await;
-        tracing::info!("stopping");
+        tokio::select! {
+            biased;
+            _ = stop => tracing::info!("stopping"),
+            () = server.replaced() => {
+                // Writes may have made an emptied file grow again, to a size too small to serve.
+                if is_file {
+                    let file = std::fs::OpenOptions::new().write(true).open(&path)?;
+                    file.set_len(file.metadata()?.len().max(RESERVED_BYTES + capacity))?;
+                }
+                anyhow::bail!(
+                    "the contents of {} were replaced while disk {} was running; start it again, \
+                     and it will be refilled from its mirrors",
+                    path.display(),
+                    disk.id
+                );
+            }
+        }
         Ok(())
     })?
 }

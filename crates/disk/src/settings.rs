@@ -15,6 +15,8 @@ pub struct Settings {
     /// How often a busy server tells a waiting client that its device is still getting work done,
     /// and how often a waiting control client tests its connection.
     pub keepalive: Duration,
+    /// How often a server looks whether its device's contents have been replaced.
+    pub contents_check: Duration,
     /// For making a connection, handshake included.
     pub connect_timeout: Duration,
     /// The longest pause between a data client's attempts to connect.
@@ -35,6 +37,7 @@ impl Default for Settings {
             read_depth: 32,
             background_depth: 8,
             keepalive: Duration::from_millis(200),
+            contents_check: Duration::from_millis(100),
             connect_timeout: Duration::from_secs(3),
             reconnect_pause: Duration::from_millis(100),
             data_silence: Duration::from_secs(3),

@@ -102,6 +102,12 @@ impl Header {
     }
 }
 
+/// Whether a block, sound or not, calls itself block `number` of `member`'s log.
+pub(crate) fn is_labelled(block: &[u8], member: Member, number: u64) -> bool {
+    let mut fields = &block[COMMON_BYTES..];
+    (fields.get_u64_le(), fields.get_u64_le()) == (member.incarnation.0, number)
+}
+
 pub(crate) fn encode<T: Serialize>(kind: Kind, node: NodeId, value: &T) -> Vec<u8> {
     let mut block = vec![0; COMMON_BYTES];
     codec::encode_into(value, &mut block);

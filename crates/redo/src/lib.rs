@@ -14,7 +14,7 @@
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
 //! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** Its
 //!    end is the first block that no copy has. If a later block shows that this one had been durable,
-//!    the log is damaged, and that is an error rather than a shorter log.
+//!    or its remains show that it was written, that is an error rather than a shorter log.
 //! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
 //!    fenced. It makes the copies equal and records the end before it tells anyone, and its successor
 //!    begins only when it too has been fenced.

@@ -166,6 +166,21 @@ impl Ring {
         Ok((found, pieces.iter().all(|copies| copies.agree())))
     }
 
+    /// Whether a block that no copy has was evidently written, and has rotted on all of them.
+    ///
+    /// Blocks cannot tear, so one that was not written holds zeros or a sound block of an earlier
+    /// log. Mere garbage proves nothing if the copies agree: a resync spreads the rot of one disk.
+    pub(crate) async fn has_rotted(&self, member: Member, number: u64) -> Result<bool, Error> {
+        let (offset, length) = self.pieces(number..number + 1).next().expect("one block");
+        let copies = self.file.read_copies(offset, length, Priority::Redo).await?.current;
+        let is_garbage = |copy: &Bytes| {
+            copy.iter().any(|&byte| byte != 0) && Header::read(copy, self.node).is_none()
+        };
+        let is_evidence =
+            |copy: &Bytes| *copy != copies[0] || block::is_labelled(copy, member, number);
+        Ok(copies.iter().all(is_garbage) && copies.iter().any(is_evidence))
+    }
+
     /// The offset and length in the file of each stretch of these blocks: two if they wrap.
     fn pieces(&self, numbers: Range<u64>) -> impl Iterator<Item = (u64, usize)> + use<> {
         let (start, count) = (numbers.start % self.blocks, numbers.end - numbers.start);

@@ -30,6 +30,9 @@ pub(crate) async fn find_span(
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
     let known_durable = search.find_late_block().await?.map_or(0, |header| header.durable);
     let end = search.scan(known_durable.max(start.next_block())).await?;
+    if search.lap.contains(&end) && ring.has_rotted(member, end).await? {
+        return Err(ring.damage(format!("its last block, {end}, is damaged on every copy")));
+    }
     Ok(LogSpan { member, start, end: LogPosition::at(end, 0) })
 }
 

@@ -20,7 +20,8 @@
 //! 4. **Only online disks are read, and a disk comes online only when it equals its mirrors.** Each
 //!    member remembers where it has written since it last raised the stamp, and a resync compares
 //!    those places. It compares everything if the disk is older than the stamp, or if a member has
-//!    left since, taking that memory along. A copy that a write may have raced with is done again.
+//!    left, taking that memory along, and may have written without the disk. A copy that a write may
+//!    have raced with is done again.
 //! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads go to the
 //!    first online copy, which is written last. Writers log their intent with the control node,
 //!    which lets overlapping ones take turns, and makes a dead writer's copies equal in its turn.

@@ -109,11 +109,7 @@ impl Node {
     fn adopt(self: &Arc<Self>, view: &Arc<View>, members_left: bool) -> Result<(), Error> {
         // A member that has left took along its memory of what it wrote. The control node speaks
         // for it: it cannot have missed that member, who needed maps from it to write at all.
-        let lose_track = members_left && view.control == self.membership.me();
-        self.disks.adopt(view.clone(), lose_track)?;
-        if lose_track {
-            drop(self.stamps.raise());
-        }
+        self.disks.adopt(view.clone(), members_left && view.control == self.membership.me())?;
         self.tell_all(view, MemberRequest::Adopted(view.epoch));
         Ok(())
     }

@@ -25,7 +25,7 @@ pub struct Settings {
     /// A disk that shows no sign of life for this long while requests wait is reported as failed.
     /// The cluster service normally acts first.
     pub disk_silence_limit: Duration,
-    /// The pause before the control node tries again what the disks would not let it do.
+    /// The pause before trying again what the disks would not allow.
     pub retry_pause: Duration,
     /// The most plain-file writes that one member has under way.
     pub plain_writes_max: usize,
@@ -38,7 +38,7 @@ impl Default for Settings {
             extent_size: 4 * MIB,
             metadata_size_max: 128 * MIB,
             checkpoint_after_bytes: MIB,
-            stamp_interval: Duration::from_secs(5),
+            stamp_interval: Duration::from_secs(2),
             resync_bytes_per_second: 128 * MIB,
             batch_extents: 4,
             resync_hold: Duration::from_millis(100),

@@ -28,6 +28,12 @@ impl Agent {
             let verdict = verdict::judge(&base, &evidence, self.settings(), || self.hindsight());
             wanting = wanting.filter(|&(epoch, _)| epoch == base.epoch() && verdict.is_some());
             if let Some(verdict) = verdict {
+                if verdict.needs_cold_start {
+                    self.runtime
+                        .probe("cluster: a member resigns since mirrors restarted together");
+                    return self
+                        .end("two mirrors restarted together, so every log must be replayed");
+                }
                 let &mut (_, since) = wanting.get_or_insert((base.epoch(), now));
                 if now - since >= self.turn(verdict.rank) {
                     self.put_to_vote(&base, &verdict.record, &evidence.disks).await;

@@ -7,7 +7,7 @@ use conclave_types::DiskId;
 use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown};
 use crate::record::Record;
 use crate::view::majority;
-use crate::{Disk, DiskEvent, DiskState, Settings, View};
+use crate::{Behind, Disk, DiskEvent, DiskState, Settings, View};
 
 /// A failed disk's rest doubles at most this often.
 const REST_DOUBLINGS: u8 = 6;
@@ -26,6 +26,9 @@ impl Move {
         let Some(shown) = self.shown else { return };
         if entry.boot != shown.boot {
             (entry.boot, entry.held, entry.capacity) = (shown.boot, shown.stamp, shown.capacity);
+            if let Some(Behind { lowest_stamp, .. }) = &mut entry.behind {
+                *lowest_stamp = Some(lowest_stamp.unwrap_or(shown.stamp).min(shown.stamp));
+            }
             if !shown.device_failed {
                 entry.failures = 0;
             }
@@ -56,6 +59,17 @@ pub(super) fn review(
         }
     }
     review.moves
+}
+
+/// Whether two mirrors of each other both stay online through a restart.
+///
+/// Either may have lost the writes since the last stamp, and no running disk is left to say which.
+/// Those writes are in the logs, but only a cold start replays every log onto every copy.
+pub(super) fn reopens_mirrors(view: &View, moves: &[Move]) -> bool {
+    let is_reopened = |disk: &&DiskId| {
+        moves.iter().any(|it| (it.disk, it.event) == (**disk, DiskEvent::Reopened))
+    };
+    view.mirror_sets.iter().any(|set| set.iter().filter(is_reopened).count() > 1)
 }
 
 struct Review<'a> {

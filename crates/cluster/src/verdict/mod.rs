@@ -21,6 +21,8 @@ pub(crate) struct Verdict {
     pub record: Record,
     /// How many of the nodes that should come to the same verdict go before this one.
     pub rank: usize,
+    /// The judge must resign instead, and so must every member. See [`disks::reopens_mirrors`].
+    pub needs_cold_start: bool,
 }
 
 /// The successor to `base` that the judge should propose, if any. Only a node that would be a
@@ -40,8 +42,10 @@ pub(crate) fn judge(
         return None;
     }
 
+    let needs_cold_start = !staying.is_empty() && disks::reopens_mirrors(&base.view, &moves);
     let mut record = base.successor(&hindsight());
     if staying.is_empty() {
+        record.view.founded = record.epoch();
         record.note(Event::ColdStart);
     }
     // The control node goes last, so that its role passes straight to a member that stays.
@@ -53,5 +57,5 @@ pub(crate) fn judge(
     }
     admitted.into_iter().for_each(|node| record.admit(node.seat.clone()));
     moves.into_iter().for_each(|disk_move| disk_move.apply(&mut record));
-    Some(Verdict { record, rank })
+    Some(Verdict { record, rank, needs_cold_start })
 }

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::Event;
 use super::gate::Gate;
-use super::superblock::{State, Superblock, check_member, check_size};
+use super::superblock::{Sentry, State, Superblock, check_member, check_size};
 use crate::protocol::{self, ControlRequest, DurableRequest, MemoryRequest, Reply, RequestId};
 use crate::{
     Ballot, BootId, Error, FenceRecord, Header, MAX_RECORD_BYTES, MAX_SLOT_BYTES, Register,
@@ -34,6 +34,7 @@ pub(super) struct ControlLane {
     gate: Gate,
     /// Held from reading the state until its successor is durable.
     superblock: tokio::sync::Mutex<Superblock>,
+    pub sentry: Sentry,
     memory: Mutex<Memory>,
     slow_requests: Arc<Semaphore>,
 }
@@ -73,6 +74,7 @@ impl ControlLane {
             runtime,
             settings,
             gate,
+            sentry: superblock.sentry(),
             superblock: tokio::sync::Mutex::new(superblock),
             memory: Mutex::new(memory),
             slow_requests: Arc::new(Semaphore::new(MAX_SLOW_REQUESTS)),
@@ -290,6 +292,17 @@ impl ControlLane {
         Ok(Vote { header: self.header(), granted, register })
     }
 
+    /// Closes the disk if its contents are replaced while nothing is being stored.
+    pub async fn watch_contents(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(self.settings.contents_check).await;
+            if let Err(error) = self.sentry.check().await {
+                self.gate.device_failed(&error, true);
+                return;
+            }
+        }
+    }
+
     /// Applies `change` to the state, and returns once the result is durable.
     async fn change<T>(
         &self,
@@ -297,7 +310,7 @@ impl ControlLane {
         change: impl FnOnce(&mut State) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut superblock = self.superblock.lock().await;
-        if self.gate.status().boot != boot {
+        if self.gate.status().boot != boot || self.sentry.replaced.get() {
             return Err(Error::Rebooted);
         }
         let before = self.memory.lock().state.clone();

@@ -102,6 +102,7 @@ impl DiskServer {
             handshakes: Semaphore::new(MAX_HANDSHAKES),
         });
         let (address, control) = (listener.address().to_owned(), door.control.clone());
+        control_runtime.spawn(control.clone().watch_contents());
         control_runtime.spawn(door.accept_all(listener));
         Ok(Self { address, control, _scope: scope })
     }
@@ -113,6 +114,12 @@ impl DiskServer {
 
     pub fn header(&self) -> Header {
         self.control.header()
+    }
+
+    /// Waits until the device's contents are found to have been replaced by blank or older ones.
+    /// This server then serves nothing more. A new one shows the cluster what the device now holds.
+    pub async fn replaced(&self) {
+        self.control.sentry.replaced.wait_until(|&replaced| replaced).await;
     }
 }
 

@@ -11,9 +11,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, BufMut, Bytes};
-use conclave_runtime::{Device, Durability};
+use conclave_runtime::{Device, Durability, Watched};
 use conclave_types::{BLOCK_SIZE, ClusterId, DiskId, Epoch, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +31,7 @@ const FORMAT_VERSION: u32 = 1;
 const COPY_BYTES: usize = 256 << 10;
 const PREFIX_BYTES: usize = 28;
 const CHECKED_FROM: usize = 12;
+const SEQUENCE_AT: usize = 16;
 
 // A record, a base and a value, and under 64 bytes for each node in all the lists together.
 const _: () = assert!(3 * MAX_RECORD_BYTES + 64 * MAX_NODES as usize + BLOCK_SIZE <= COPY_BYTES);
@@ -151,6 +154,7 @@ fn check_record(record: &FenceRecord) -> Result<(), Error> {
 /// The two copies of a [`State`] on a device.
 pub(super) struct Superblock {
     device: Device,
+    sentry: Sentry,
     sequence: u64,
     /// The copy to overwrite first: the one that may be stale or torn, if either is.
     weaker: usize,
@@ -160,7 +164,9 @@ impl Superblock {
     /// Reads the newest sound copy and repairs the other, or writes `blank` to a blank device.
     pub async fn open(device: Device, blank: Label) -> Result<(Self, State), StartError> {
         let reserved = device.read(0, RESERVED_BYTES as usize).await?;
-        let mut superblock = Self { device, sequence: 0, weaker: 0 };
+        let (stored, replaced) = Default::default();
+        let sentry = Sentry { device: device.clone(), stored, replaced };
+        let mut superblock = Self { device, sentry, sequence: 0, weaker: 0 };
         if reserved.iter().all(|&byte| byte == 0) {
             // Claims the space now, so that a full file system cannot stop a fence later.
             superblock
@@ -182,22 +188,78 @@ impl Superblock {
         };
         check_label(&state.label, &blank)?;
         superblock.sequence = sequence;
+        superblock.sentry.stored.store(sequence, Ordering::Release);
         if sequences[0] != sequences[1] {
             superblock.store(&state).await?;
         }
         Ok((superblock, state))
     }
 
+    /// A way to look at the device that need not wait for [`Superblock::store`].
+    pub fn sentry(&self) -> Sentry {
+        self.sentry.clone()
+    }
+
     /// Durably writes both copies. If this fails, the device holds `state` or the one before it.
+    ///
+    /// Replaced contents must not be given a current header, whenever the replacement comes. So
+    /// while one copy is written the other is the witness, looked at before and after.
     pub async fn store(&mut self, state: &State) -> io::Result<()> {
-        self.sequence += 1;
-        let copy = encode(self.sequence, state);
-        for _ in 0..2 {
-            let offset = (self.weaker * COPY_BYTES) as u64;
-            self.device.write(offset, copy.clone(), Durability::Durable).await?;
+        let mut witnessed = self.sentry.stored.load(Ordering::Acquire);
+        if self.sentry.is_older(1 - self.weaker, witnessed).await {
+            self.sentry.check().await?;
             self.weaker = 1 - self.weaker;
         }
+        self.sequence += 1;
+        let (copy, device) = (encode(self.sequence, state), &self.device);
+        for _ in 0..2 {
+            let offset = (self.weaker * COPY_BYTES) as u64;
+            device.write(offset, copy.clone(), Durability::Durable).await?;
+            if self.sentry.is_older(1 - self.weaker, witnessed).await {
+                let undone = device.write(offset, vec![0; copy.len()].into(), Durability::Durable);
+                return undone.await.and(Err(self.sentry.raise_alarm()));
+            }
+            (self.weaker, witnessed) = (1 - self.weaker, self.sequence);
+        }
+        self.sentry.stored.store(self.sequence, Ordering::Release);
         Ok(())
+    }
+}
+
+/// Notices when someone puts blank or older contents on the device under a running server.
+#[derive(Clone)]
+pub(super) struct Sentry {
+    device: Device,
+    /// The sequence number of the newest state that is known to be on the device, or zero.
+    stored: Arc<AtomicU64>,
+    /// Once set, it stays so.
+    pub replaced: Watched<bool>,
+}
+
+impl Sentry {
+    /// Fails if both copies have gone back.
+    pub async fn check(&self) -> io::Result<()> {
+        let stored = self.stored.load(Ordering::Acquire);
+        if self.replaced.get() || self.is_older(0, stored).await && self.is_older(1, stored).await {
+            return Err(self.raise_alarm());
+        }
+        Ok(())
+    }
+
+    /// Whether a copy is from before `sequence`. Mere damage does not count: a store mends it.
+    async fn is_older(&self, copy: usize, sequence: u64) -> bool {
+        let found = match self.device.read((copy * COPY_BYTES) as u64, BLOCK_SIZE).await {
+            Ok(block) if block.starts_with(MAGIC) => (&block[SEQUENCE_AT..]).get_u64_le(),
+            Ok(block) if block.iter().all(|&byte| byte == 0) => 0,
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => 0,
+            _ => return false,
+        };
+        found < sequence
+    }
+
+    fn raise_alarm(&self) -> io::Error {
+        self.replaced.set(true);
+        io::Error::other("its contents were replaced while it was in use")
     }
 }
 

@@ -120,3 +120,38 @@ fn a_device_error_ends_the_boot_only_if_writes_may_be_lost() {
         assert!(rig.fence(2, &[ONE]).await.unwrap().open);
     });
 }
+
+#[test]
+fn contents_that_are_replaced_at_any_moment_never_get_a_current_header() {
+    simulate(0..60, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let stamp = |count| conclave_disk::Stamp { epoch: Epoch(1), count };
+        let old = if world.chance(0.5) { rig.drive.snapshot() } else { Default::default() };
+        rig.control.raise_stamps(boot, stamp(1), stamp(0)).await.unwrap();
+        let keep_storing = async {
+            let mut count = 2;
+            while rig.control.raise_stamps(boot, stamp(count), stamp(0)).await.is_ok() {
+                count += 1;
+            }
+        };
+        let replace = async {
+            world.sleep(world.random_duration(Duration::ZERO..SECOND / 50)).await;
+            rig.drive.restore(old);
+        };
+        world.within(SECOND, async { tokio::join!(keep_storing, replace) }).await;
+        assert!(!rig.header().await.open);
+        rig.server.restart();
+        assert!(rig.header().await.stamp < stamp(1));
+    });
+}
+
+#[test]
+fn one_blank_copy_of_the_header_is_mended_while_the_disk_serves() {
+    simulate(0..4, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        rig.drive.poke(world.seed() % 2 * (256 << 10), &[0; BLOCK_SIZE]);
+        world.sleep(SECOND).await;
+        assert_eq!(rig.fence(2, &[ONE]).await.unwrap().boot, boot);
+        assert_eq!(rig.drive.peek(0, BLOCK_SIZE), rig.drive.peek(256 << 10, BLOCK_SIZE));
+    });
+}

@@ -1,11 +1,12 @@
 //! Copies of pages that have gone bad on disk.
 
 use bytes::Bytes;
-use conclave_pages::testing::Setup;
+use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{CheckReport, Error, Flaw, PageId};
 use conclave_simulator::{Drive, World, simulate};
 use conclave_types::BLOCK_SIZE;
 
+use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change, quiet};
 
@@ -155,5 +156,47 @@ fn the_check_finds_nothing_wrong_with_pages_in_use() {
             assert_eq!(flaws(&check(&rig, false).await), []);
             world.sleep(SECOND / 10).await;
         }
+    });
+}
+
+#[test]
+fn no_page_is_stale_after_both_mirrors_restart_and_one_has_gone_back_a_moment() {
+    simulate(0..8, |world| async move {
+        let workload = Workload::new(300, 1, 5, 0);
+        let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
+        rig.run_clients();
+        world.sleep(SECOND + world.random_duration(SECOND / 100..SECOND)).await;
+        let drive = rig.cluster.drive(1 + world.seed() as u16 % 4);
+        let old = drive.snapshot();
+        world.sleep(SECOND / 3).await;
+        rig.cluster.disks().iter().for_each(|disk| disk.cut_power());
+        drive.restore(old);
+        rig.heal_and_verify().await;
+    });
+}
+
+#[test]
+fn nothing_is_lost_when_any_machines_restart_and_one_disk_returns_old_and_late() {
+    simulate(0..12, |world| async move {
+        let rig = Rig::varied(&world).await;
+        let (cluster, moment) = (&rig.cluster, || world.random_duration(SECOND / 100..SECOND));
+        for _ in 0..3 {
+            let number = world.random_in(0..cluster.disks().len() as u64) as u16 + 1;
+            let old = cluster.drive(number).snapshot();
+            world.sleep(moment()).await;
+            let mut victims = [cluster.nodes(), cluster.disks()].concat();
+            let share = *world.choose(&[0.3, 0.7, 1.0]);
+            victims.retain(|victim| *victim != cluster.disk(number) && world.chance(share));
+            victims.iter().for_each(|victim| victim.cut_power());
+            cluster.disk(number).cut_power();
+            cluster.drive(number).restore(old);
+            world.sleep(moment()).await;
+            victims.iter().for_each(|victim| victim.revive());
+            world.sleep(*world.choose(&[0, 1, 5]) * SECOND).await;
+            world.heal();
+            world.sleep(4 * SECOND).await;
+            world.within(60 * SECOND, cluster.whole()).await;
+        }
+        rig.heal_and_verify().await;
     });
 }

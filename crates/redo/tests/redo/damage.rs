@@ -125,3 +125,37 @@ fn blocks_beyond_a_torn_write_never_come_back() {
     });
     coverage.assert_reached(&["redo: sealing drops blocks beyond a hole"]);
 }
+
+#[test]
+fn even_the_last_block_is_missed_if_every_copy_of_it_has_rotted() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let (_, victim) = fill(&cluster).await.pop().unwrap();
+        for (drive, offset) in copies_of(&cluster, &victim) {
+            match world.seed() % 2 {
+                0 => drive.corrupt(offset),
+                _ => drive.poke(offset, &world.random_in(1..u64::MAX).to_le_bytes().repeat(512)),
+            }
+        }
+        cluster.node(2).kill();
+        cluster.members([1]).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        assert!(matches!(redo.sealed_logs().await, Err(Error::Corrupt { .. })));
+    });
+}
+
+#[test]
+fn rot_just_beyond_the_end_of_a_log_is_no_error() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        // On one copy, or the same on both, as a resync would spread it.
+        let copies = copies_of(&cluster, &written[RECORDS - 1].1);
+        for (drive, offset) in &copies[..=world.seed() as usize % 2] {
+            drive.poke(offset + BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]);
+        }
+        let redo = restart(&cluster, 2).await.layers.redo;
+        let span = redo.sealed_logs().await.unwrap()[0];
+        assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+    });
+}

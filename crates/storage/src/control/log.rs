@@ -107,7 +107,13 @@ impl Log {
         after: Sequence,
         records: &[Record],
     ) -> Result<(), Error> {
-        self.write_frame(&codec::encode(&(after, records))).await
+        self.write_frame(&codec::encode(&(after, records))).await?;
+        // The loss of the last frame cannot always be noticed, so a change to a file is never that.
+        if records.iter().any(Record::changes_a_file) {
+            let last = Sequence(after.0 + records.len() as u64);
+            self.write_frame(&codec::encode(&(last, &records[..0]))).await?;
+        }
+        Ok(())
     }
 
     pub(super) fn wants_checkpoint(&self) -> bool {

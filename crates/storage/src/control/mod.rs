@@ -101,7 +101,8 @@ impl Control {
             if log.wants_checkpoint() || self.node.runtime.buggify("storage: checkpoint early") {
                 self.checkpoint(&mut log).await?;
             }
-            log.append(self.catalog.read(|catalog| catalog.contents().sequence), &records).await?;
+            let after = self.catalog.read(|catalog| catalog.contents().sequence);
+            log.append(after, &records).await?;
             self.node.runtime.probe("storage: step logged");
             self.catalog.update(|catalog| records.iter().for_each(|record| catalog.apply(record)));
             self.node.runtime.observe(|| self.catalog.get());

@@ -19,6 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
 use super::Control;
+use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{Location, Mirrors};
 use crate::mirror::{Changes, ChunkMask, Chunks, Span};
 use crate::protocol::{MemberRequest, WatchId};
@@ -164,9 +165,11 @@ impl Resync<'_> {
         drop(changing.lock().await);
         let mut maps: Vec<Arc<FileMap>> = self.control.list();
         maps.push(Arc::new(node.root.metadata_file()));
-        let everything = if changes.anywhere { node.disks.grain.whole_extent() } else { 0 };
         let mut suspects = Vec::new();
         for map in maps {
+            // A dead control node may have left a record on this disk alone, beyond the log's end.
+            let is_in_full = changes.anywhere || map.id == METADATA_FILE;
+            let everything = if is_in_full { node.disks.grain.whole_extent() } else { 0 };
             let found: Vec<_> = (map.extents.on_disk(self.disk))
                 .map(|(index, extent)| (index, extent, everything | changes.chunks.of(extent)))
                 .filter(|(_, _, chunks)| *chunks != 0)

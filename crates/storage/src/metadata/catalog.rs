@@ -71,6 +71,12 @@ pub(crate) enum Record {
     EndWrite(RequestId),
 }
 
+impl Record {
+    pub fn changes_a_file(&self) -> bool {
+        !matches!(self, Self::Release { .. } | Self::BeginWrite(_) | Self::EndWrite(_))
+    }
+}
+
 /// What a checkpoint holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Contents {

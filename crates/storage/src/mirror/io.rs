@@ -242,17 +242,22 @@ impl Disks {
         }
     }
 
-    /// Waits until it is worth trying again what failed by `routes`. Every error but one ends with
-    /// a new view: the disk is taken offline or opened afresh, or this member is evicted.
+    /// Waits until it is worth trying again what failed by `routes`. Most errors end with a new
+    /// view: the disk is taken offline or opened afresh, or this member is evicted.
     async fn before_retry(
         &self,
         routes: &Arc<Routes>,
         error: Option<DiskError>,
     ) -> Result<(), Error> {
+        let changed = self.routes_when(|now| !Arc::ptr_eq(now, routes));
         match error {
             Some(DiskError::Overloaded) => self.runtime.sleep(OVERLOAD_PAUSE).await,
             Some(DiskError::Invalid(problem)) => panic!("a disk refused a request: {problem}"),
-            _ => drop(self.routes_when(|now| !Arc::ptr_eq(now, routes)).await?),
+            // The last copy of some data is never taken offline, but may recover.
+            Some(DiskError::Device(_) | DiskError::Full) => {
+                self.runtime.timeout(self.settings.retry_pause, changed).await.ok().transpose()?;
+            }
+            _ => drop(changed.await?),
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Change, Disk, DiskState, Membership, View};
+use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View};
 use conclave_disk::{DataClient, Endpoint};
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
@@ -22,7 +22,7 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Disks {
     pub(super) runtime: Runtime,
     membership: Membership,
-    settings: Settings,
+    pub(super) settings: Settings,
     pub grain: Grain,
     state: Watched<State>,
 }
@@ -87,6 +87,18 @@ impl State {
     }
 }
 
+/// Notes what `disk` may lack of the finished writes of members that have left. Their unfinished
+/// ones are written again by whoever tidies up, and so are tracked like any other.
+fn inherit_writes(view: &View, disk: DiskId, tracker: &Tracker) {
+    match view.disks[&disk].behind {
+        // The fence that shut them out was a stamp.
+        None => tracker.rely_on(Stamp { epoch: view.epoch, count: 0 }),
+        // It was online until the cold start, which replays whatever followed the last stamp.
+        Some(behind) if behind.since >= view.founded && view.members_since == view.founded => {}
+        Some(_) => tracker.lose_track(),
+    }
+}
+
 impl Disks {
     /// Knows no disk until it has adopted a view.
     pub fn new(
@@ -106,16 +118,17 @@ impl Disks {
         }
     }
 
-    /// Sends all later I/O by `view`. With `lose_track`, every disk may differ anywhere.
-    pub fn adopt(&self, view: Arc<View>, lose_track: bool) -> Result<(), Error> {
+    /// Sends all later I/O by `view`. With `inherit`, this member answers from now on for the writes
+    /// of those that have left.
+    pub fn adopt(&self, view: Arc<View>, inherit: bool) -> Result<(), Error> {
         let old = self.routes()?;
         let link = |(id, disk): (&DiskId, &Disk)| (*id, self.link(*id, disk, old.links.get(id)));
         let links: BTreeMap<DiskId, Link> = view.disks.iter().map(link).collect();
         for removed in old.links.iter().filter(|(id, _)| !links.contains_key(id)) {
             removed.1.client.iter().for_each(DataClient::close);
         }
-        if lose_track {
-            links.values().for_each(|link| link.tracker.lose_track());
+        if inherit {
+            links.iter().for_each(|(id, link)| inherit_writes(&view, *id, &link.tracker));
         }
         self.state.update(|state| {
             if let Some(routes) = &mut state.routes {
@@ -214,7 +227,8 @@ impl Disks {
         if client.ready().await.is_err() {
             return Ok(None);
         }
-        Ok(Some(tracker.drain().await))
+        let lowest_stamp = routes.view.disks[&disk].behind.and_then(|behind| behind.lowest_stamp);
+        Ok(Some(tracker.drain(lowest_stamp).await))
     }
 
     /// Asks the cluster for `change`, unless a complaint about `disk` was made a moment ago.

@@ -56,11 +56,11 @@ impl Stamps {
                 continue;
             }
             online().for_each(|(_, link)| link.tracker.before_stamp());
-            membership.raise_stamp().await?;
+            let stamp = membership.raise_stamp().await?;
             let view = membership.view();
             for (disk, link) in online() {
                 if view.disks.get(disk).is_some_and(|disk| disk.since == link.since) {
-                    link.tracker.after_stamp();
+                    link.tracker.after_stamp(stamp);
                 }
             }
             self.0.update(|rounds| rounds.served = requested);

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use conclave_cluster::Stamp;
 use conclave_runtime::{Instant, Runtime, Watched};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -42,6 +43,8 @@ struct State {
     recent: Changes,
     /// Those that ended earlier, and that no stamp is known to cover.
     older: Changes,
+    /// A disk that holds this stamp has all the writes that have been forgotten.
+    relied_on: Stamp,
     watch: Option<Watch>,
 }
 
@@ -73,8 +76,8 @@ impl State {
 
 impl Tracker {
     pub fn new(grain: Grain) -> Self {
-        let (recent, older, writes) = Default::default();
-        Self(Watched::new(State { grain, writes_begun: 0, writes, recent, older, watch: None }))
+        let (writes_begun, writes, recent, older, relied_on, watch) = Default::default();
+        Self(Watched::new(State { grain, writes_begun, writes, recent, older, relied_on, watch }))
     }
 
     /// Notes that `bytes` are about to be written, first giving way to a resync that asked for it.
@@ -98,13 +101,15 @@ impl Tracker {
         }
     }
 
-    /// Waits for the writes now under way, and returns all that the disk may lack.
-    pub async fn drain(&self) -> Changes {
+    /// Waits for the writes now under way, and returns all that the disk may lack, given the lowest
+    /// stamp that it has restarted with.
+    pub async fn drain(&self, lowest_stamp: Option<Stamp>) -> Changes {
         let last = self.0.read(|state| state.writes_begun);
         let drained = |state: &State| state.writes.iter().all(|(_, write)| write.number > last);
         let all = |state: &State| {
             let mut changes = state.older.clone();
             changes.merge(&state.recent);
+            changes.anywhere |= lowest_stamp.is_some_and(|stamp| stamp < state.relied_on);
             changes
         };
         self.0.wait_for(|state| drained(state).then(|| all(state))).await
@@ -124,9 +129,15 @@ impl Tracker {
         self.0.update(|state| state.older.merge(&std::mem::take(&mut state.recent)));
     }
 
-    /// Forgets them: any image of the disk that lacks them is now recognised as rolled back.
-    pub fn after_stamp(&self) {
+    /// Forgets them: any image of the disk that lacks them also lacks `stamp`.
+    pub fn after_stamp(&self, stamp: Stamp) {
+        self.rely_on(stamp);
         self.0.update(|state| std::mem::take(&mut state.older));
+    }
+
+    /// Notes that the disk may differ anywhere if it ever shows a lower stamp than this.
+    pub fn rely_on(&self, stamp: Stamp) {
+        self.0.update(|state| state.relied_on = state.relied_on.max(stamp));
     }
 
     /// Starts to note writes to `chunks`. Until `held_until` new ones wait, and so does this call

@@ -5,6 +5,7 @@ mod mayhem;
 mod metadata;
 mod mirrors;
 mod quarantine;
+mod rollbacks;
 mod takeover;
 
 use std::ops::Deref;

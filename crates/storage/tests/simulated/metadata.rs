@@ -31,6 +31,11 @@ fn the_log_stays_within_its_space_however_much_is_done() {
 
 /// Makes three files, and returns where the copies of the second one's record are.
 async fn three_files(world: &World) -> (Cluster, Vec<(DiskId, u64)>) {
+    files_named(world, ["first", "second", "third"]).await
+}
+
+/// Makes three files, and returns where the copies of the record of the one named "second" are.
+async fn files_named(world: &World, names: [&str; 3]) -> (Cluster, Vec<(DiskId, u64)>) {
     world.configure(|settings| settings.buggify = false);
     let cluster = Cluster::small(world, 2, 4).await;
     let copies = Arc::new(Mutex::new(Vec::new()));
@@ -42,7 +47,7 @@ async fn three_files(world: &World) -> (Cluster, Vec<(DiskId, u64)>) {
             found.lock().push((*disk, RESERVED_BYTES + offset));
         }
     });
-    for name in ["first", "second", "third"] {
+    for name in names {
         cluster.group(1).await.create(name, BLOCK, Options::plain()).await.unwrap();
     }
     let copies = copies.lock().clone();
@@ -85,8 +90,17 @@ fn a_check_finds_damaged_metadata_and_repairs_it_from_memory() {
 
 #[test]
 fn a_record_damaged_in_every_copy_is_an_error_and_not_a_shorter_log() {
+    damage_every_copy(["first", "second", "third"]);
+}
+
+#[test]
+fn so_is_the_very_last_record() {
+    damage_every_copy(["first", "third", "second"]);
+}
+
+fn damage_every_copy(names: [&'static str; 3]) {
     simulate(0..4, |world| async move {
-        let (cluster, copies) = three_files(&world).await;
+        let (cluster, copies) = files_named(&world, names).await;
         cluster.stop_everything();
         let within = [0, 22][world.seed() as usize % 2];
         let poke = |bytes: &[u8]| {

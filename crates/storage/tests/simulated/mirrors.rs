@@ -15,24 +15,24 @@ use crate::*;
 
 const BLOCKS: u64 = 256;
 
-async fn cluster_with_file(world: &World, options: Options) -> (Cluster, File) {
+pub async fn cluster_with_file(world: &World, options: Options) -> (Cluster, File) {
     let cluster = Cluster::small(world, 3, 4).await;
     let file = cluster.group(1).await.create("file", BLOCKS * BLOCK, options).await.unwrap();
     fill(&file, 1).await;
     (cluster, file)
 }
 
-async fn fill(file: &File, value: u64) {
+pub async fn fill(file: &File, value: u64) {
     file.write(0, block_of(value).repeat(BLOCKS as usize).into(), Priority::Read).await.unwrap();
 }
 
-async fn assert_filled(file: &File, value: u64) {
+pub async fn assert_filled(file: &File, value: u64) {
     let copies = file.read_copies(0, (BLOCKS * BLOCK) as usize, Priority::Read).await.unwrap();
     assert!(copies.agree(), "the copies differ");
     assert!(read_all(file).await.chunks(BLOCK_SIZE).all(|block| value_of(block) == value));
 }
 
-async fn until_state(cluster: &Cluster, disk: u16, state: DiskState, limit: Duration) {
+pub async fn until_state(cluster: &Cluster, disk: u16, state: DiskState, limit: Duration) {
     let membership = cluster.next_life(1).await.membership;
     cluster.world.until(limit, || membership.view().disks[&DiskId(disk)].state == state).await;
 }
@@ -73,7 +73,7 @@ fn all_readers_agree_after_a_writer_dies_between_its_mirror_writes() {
 }
 
 /// The disks of the file's first extent, the one that is read first.
-async fn first_mirrors(cluster: &Cluster) -> [u16; 2] {
+pub async fn first_mirrors(cluster: &Cluster) -> [u16; 2] {
     let map = map_of(&cluster.group(1).await, "file").await.unwrap();
     let mirrors = map.extents().next().unwrap();
     [mirrors[0].disk.0, mirrors[1].disk.0]
@@ -343,5 +343,22 @@ fn a_check_finds_copies_that_differ_and_repairs_them_by_majority() {
         assert!(!report.is_sound() && report.problems[0].description.contains("from extent 5"));
         assert!(group.check(true).await.unwrap().is_sound());
         assert_filled(&file, 1).await;
+    });
+}
+
+#[test]
+fn a_write_to_the_last_copy_goes_on_once_its_device_has_room_again() {
+    simulate(0..4, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let [dead, last] = first_mirrors(&cluster).await;
+        cluster.disk(dead).kill();
+        until_state(&cluster, dead, DiskState::Offline, PATIENCE).await;
+        cluster.drive(last).fail(DeviceFailure::Full);
+        let make_room = async {
+            world.sleep(Duration::from_millis(500)).await;
+            cluster.drive(last).repair();
+        };
+        let write = async { tokio::join!(write_block(&file, 0, 2), make_room) };
+        world.within(Duration::from_secs(3), write).await;
     });
 }
