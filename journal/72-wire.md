@@ -14,6 +14,10 @@ to bound the memory of 3,000 connections, and the transaction then goes on as an
 watched cell. Every wait for a message would then join and leave one list of waiters, under one lock, from all cores
 (reasoned, not measured). Instead each connection has its own signal, and the rare change walks the list of sessions.
 
+**Measured** with pgbench and strace: 1,000 transfers on 4 connections took 1,025 reads and 1,020 writes as simple
+queries, and 1,045 and 1,040 as pipelines, logins and preparation included. 3,000 connections that had each been used
+added 31 MB to an instance, about 10 KB each, sessions and the pages that they touched included.
+
 **Logins.** A cap on unauthenticated connections alone would let idlers lock everyone out, so at the cap the oldest
 login is dropped. Messages above the batch size draw on one budget for the whole instance.
 
