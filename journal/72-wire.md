@@ -21,6 +21,10 @@ added 31 MB to an instance, about 10 KB each, sessions and the pages that they t
 **Logins.** A cap on unauthenticated connections alone would let idlers lock everyone out, so at the cap the oldest
 login is dropped. Messages above the batch size draw on one budget for the whole instance.
 
+**A mistake.** The time limits on stalled clients were first timers inside the futures that wait. Once the executor
+began to drop and remake those futures five times a second, to look for cancellation, the limits never ran out. The
+simulated test of them failed, and the deadlines now live in the socket.
+
 **psql's `\d` commands** send queries that need a dozen system catalogs, `regclass`, arrays and regular expressions.
 A partial `pg_catalog` would answer other tools' queries wrongly, which is worse than refusing them. So psql's own
 queries are recognised and translated to the views of the schema `conclave`, and everything else gets 0A000.

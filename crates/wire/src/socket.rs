@@ -1,11 +1,12 @@
 //! A stream with its buffers: cuts what arrives into messages, and sends what is queued.
 //!
-//! Every future here may be dropped at any point without losing a byte.
+//! Every future here may be dropped at any point without losing a byte, and without giving a
+//! stalled client more time: the deadlines are kept in the socket.
 
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use conclave_runtime::{Runtime, Stream};
+use conclave_runtime::{Instant, Runtime, Stream};
 use conclave_sql::{Client, CopyInput, Disconnected, Response, TransactionStatus};
 use conclave_value::{SqlError, SqlState};
 use futures::future::BoxFuture;
@@ -64,6 +65,9 @@ pub(crate) struct Socket {
     pub output: Vec<u8>,
     /// How much of `output` has been written.
     written: usize,
+    /// Set while a message is awaited that may not take for ever, and while output is stuck.
+    read_deadline: Option<Instant>,
+    write_deadline: Option<Instant>,
 }
 
 impl Socket {
@@ -77,6 +81,8 @@ impl Socket {
             budget: None,
             output: Vec::new(),
             written: 0,
+            read_deadline: None,
+            write_deadline: None,
         }
     }
 
@@ -124,13 +130,26 @@ impl Socket {
         } else {
             self.fill(size).await?;
         }
+        self.read_deadline = None;
         let tag = self.input[0];
         self.input.advance(HEADER_BYTES);
         Ok(Message { tag, body: self.input.split_to(size - HEADER_BYTES).freeze() })
     }
 
+    fn read_deadline(&mut self) -> Instant {
+        *self
+            .read_deadline
+            .get_or_insert_with(|| self.runtime.now() + self.shared.settings.stall_timeout)
+    }
+
+    fn write_deadline(&mut self) -> Instant {
+        *self
+            .write_deadline
+            .get_or_insert_with(|| self.runtime.now() + self.shared.settings.stall_timeout)
+    }
+
     async fn fill_large(&mut self, size: usize) -> Result<(), End> {
-        let (runtime, limit) = (self.runtime.clone(), self.shared.settings.stall_timeout);
+        let (runtime, deadline) = (self.runtime.clone(), self.read_deadline());
         let receive = async {
             if self.budget.is_none() {
                 let bytes = size.min(self.shared.settings.message_bytes_max) as u32;
@@ -142,12 +161,13 @@ impl Socket {
         let stalled = || {
             SqlError::new(SqlState::CONNECTION_FAILURE, "a large message took too long to receive")
         };
-        runtime.timeout(limit, receive).await.map_err(|_| stalled())?
+        runtime.timeout_at(deadline, receive).await.map_err(|_| stalled())?
     }
 
     /// Gives back the memory that the messages so far have taken. To be called between messages,
     /// and in particular after a large one, so that nobody waits for budget while holding some.
     pub fn release(&mut self) {
+        self.read_deadline = None;
         let has_grown = self.read_bytes > BUFFER_BYTES_IDLE && self.input.is_empty();
         if self.budget.take().is_some() || has_grown {
             self.input = BytesMut::from(&self.input[..]);
@@ -159,22 +179,24 @@ impl Socket {
     }
 
     pub async fn write_out(&mut self) -> Result<(), Disconnected> {
-        let limit = self.shared.settings.stall_timeout;
-        while self.written < self.output.len() {
-            match self.runtime.timeout(limit, self.stream.write(&self.output[self.written..])).await
-            {
-                Ok(Ok(count @ 1..)) => self.written += count,
-                _ => return Err(Disconnected),
-            }
+        if self.output.is_empty() {
+            return Ok(());
         }
+        while self.written < self.output.len() {
+            let deadline = self.write_deadline();
+            let write = self.stream.write(&self.output[self.written..]);
+            let Ok(Ok(count @ 1..)) = self.runtime.timeout_at(deadline, write).await else {
+                return Err(Disconnected);
+            };
+            (self.written, self.write_deadline) = (self.written + count, None);
+        }
+        let deadline = self.write_deadline();
+        let Ok(Ok(())) = self.runtime.timeout_at(deadline, self.stream.flush()).await else {
+            return Err(Disconnected);
+        };
         self.output.clear();
-        self.written = 0;
-        self.runtime
-            .timeout(limit, self.stream.flush())
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or(Disconnected)
+        (self.written, self.write_deadline) = (0, None);
+        Ok(())
     }
 
     /// Says why the connection ends, if there is a reason to give.
@@ -213,9 +235,9 @@ impl Client for Socket {
     }
 
     fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {
-        let (runtime, limit) = (self.runtime.clone(), self.shared.settings.stall_timeout);
         Box::pin(async move {
             self.write_out().await?;
+            let (runtime, deadline) = (self.runtime.clone(), self.read_deadline());
             let stalled = || {
                 SqlError::new(
                     SqlState::CONNECTION_FAILURE,
@@ -224,7 +246,7 @@ impl Client for Socket {
                 .into()
             };
             match runtime
-                .timeout(limit, self.next_copy_input())
+                .timeout_at(deadline, self.next_copy_input())
                 .await
                 .unwrap_or_else(|_| Err(stalled()))
             {
