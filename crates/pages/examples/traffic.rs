@@ -137,7 +137,7 @@ async fn transact(pages: &Pages, mut ids: SmallVec<[PageId; 8]>, fill: u8) -> Re
 async fn connection(pages: Pages, options: Options, start: Instant, done: Arc<Mutex<Vec<u32>>>) {
     let (runtime, node) = (pages.runtime(), pages.membership().me().node.0);
     let mut due = start;
-    while !options.hub || node <= 2 {
+    loop {
         let workers = options.workers(node, (due - start).as_secs());
         let gap = 1_000_000 * options.connections() * workers.unwrap_or(1) / options.rate;
         due += Duration::from_micros(runtime.random_in(0..2 * gap));
@@ -175,7 +175,8 @@ async fn run_node(runtime: Runtime, options: Options, node: u16, is_idle: bool) 
         + Duration::from_micros(line.parse().unwrap()).saturating_sub(wall_clock(&runtime));
 
     let done = Arc::new(Mutex::new(Vec::new()));
-    for _ in 0..options.connections() {
+    let has_traffic = !options.hub || node <= 2;
+    for _ in (0..options.connections()).filter(|_| has_traffic) {
         runtime.spawn(connection(pages.clone(), options.clone(), start, done.clone()));
     }
     for second in 1.. {
