@@ -94,8 +94,8 @@ pub(crate) struct Rounds {
     pub unfinished: Arc<tokio::sync::RwLock<()>>,
     /// The last round finished here, and the end of the log when it began.
     finished: Watched<(Round, LogPosition)>,
-    /// Somebody is waiting for a round later than this one to finish.
-    awaited: parking_lot::Mutex<Option<Round>>,
+    /// Somebody is waiting for this round, or a later one, to finish.
+    awaited: AtomicU64,
 }
 
 impl Rounds {
@@ -116,18 +116,19 @@ impl Rounds {
 impl Pages {
     /// Returns once everything that this instance has logged is on disk, and cut from its log.
     pub async fn checkpoint(&self) -> Result<(), Error> {
-        let rounds = &self.0.rounds;
-        let (end, current) = (self.log_end(), rounds.current());
-        {
-            let mut awaited = rounds.awaited.lock();
-            *awaited = (*awaited).max(Some(current));
-        }
-        tokio::select! {
-            biased;
-            _ = rounds.finished.wait_until(|&(round, covered)| round > current && covered >= end) => {
-                Ok(())
+        let (rounds, end) = (&self.0.rounds, self.log_end());
+        loop {
+            let current = rounds.current();
+            rounds.awaited.fetch_max(current.next().0, Ordering::SeqCst);
+            let (_, covered) = tokio::select! {
+                biased;
+                finished = rounds.finished.wait_until(|&(round, _)| round > current) => finished,
+                () = self.0.membership.evicted() => return Err(Error::Evicted),
+            };
+            // A round notes the end of the log a moment before it becomes the current one.
+            if covered >= end {
+                return Ok(());
             }
-            () = self.0.membership.evicted() => Err(Error::Evicted),
         }
     }
 }
@@ -153,7 +154,7 @@ impl Instance {
         loop {
             let (finished, covered) = self.rounds.finished.get();
             let log = self.redo.usage();
-            let is_awaited = self.rounds.awaited.lock().is_some_and(|round| round >= finished);
+            let is_awaited = self.rounds.awaited.load(Ordering::SeqCst) > finished.0;
             let usage = Usage {
                 finished,
                 used: log.used,

@@ -72,6 +72,10 @@ impl Instance {
                 self.holder(page).feed(&self, page);
             }
             eviction.is_anyone_starved.store(!starved.is_empty(), Ordering::Relaxed);
+            if !starved.is_empty() && self.cache.free_count() > 0 {
+                // Freed before the store, so without a wake-up.
+                continue;
+            }
 
             let cleaning = eviction.cleaning.load(Ordering::Relaxed);
             let may_write =
