@@ -156,6 +156,19 @@ impl Work {
         Ok(())
     }
 
+    /// Improves the guess at the catalog, if it is still only a guess. Returns whether it was old.
+    pub async fn adopt_newer_catalog(&mut self, engine: &Engine) -> Flow<bool> {
+        let mut catalog = engine.latest_catalog();
+        if catalog.version == self.catalog.version {
+            catalog = engine.current_catalog().await?;
+        }
+        let is_newer = !self.is_catalog_read && catalog.version > self.catalog.version;
+        if is_newer {
+            self.catalog = catalog;
+        }
+        Ok(is_newer)
+    }
+
     pub fn expect_writes(&mut self) {
         if !self.expects_writes {
             self.expects_writes = true;

@@ -15,6 +15,10 @@ use crate::execute::{Executor, Origin, Work};
 use crate::stop::{Flow, Stop};
 use crate::{Client, Engine, Response};
 
+/// A hub declines work that was planned for an older schema. It is planned and sent again, so many
+/// times at most: run here, all such work at once would pull the busy pages away from the hub.
+const SCHEMAS_MAX: usize = 4;
+
 pub(super) struct Script {
     pub work: Work,
     pub block: Block,
@@ -105,12 +109,18 @@ impl Script {
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
         if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
-            let is_forwardable = self.foresee(footprint);
-            if is_forwardable
-                && let Some(hub) = self.route(engine, footprint).await?
-                && let Some(ended) = self.forward(engine, hub, footprint).await?
-            {
-                return Ok(ended);
+            for _ in 0..SCHEMAS_MAX {
+                let is_forwardable = self.foresee(footprint);
+                let hub = if is_forwardable { self.route(engine, footprint).await? } else { None };
+                let Some(hub) = hub else { break };
+                if let Some(ended) = self.forward(engine, hub, footprint).await? {
+                    return Ok(ended);
+                }
+                if self.first > 0 || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
+                    break;
+                }
+                engine.runtime().probe("sql: forwarded again after a change of schema");
+                footprint.clear();
             }
         }
         self.run(engine, Some(origin), footprint).await
