@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor test simulate lint compiler test-tools
+.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor model test simulate lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -29,6 +29,10 @@ simulate: compiler
 	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \
 	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
 		--exact every_promise_is_kept --nocapture
+
+# The model check of epochs and fences, at bounds that take minutes.
+model: compiler
+	cargo test --release --locked --package conclave-cluster --lib -- --ignored
 
 lint: compiler
 	@cargo fmt --version > /dev/null 2>&1 || rustup component add rustfmt
