@@ -57,3 +57,11 @@ cached pages, so that the traffic after a bulk load finds them in place.
 - **Sending rows instead of pages** (the origin keeps its quiet leaves locked while the hub commits). It
   is the next step: with data larger than the caches, *customers* moves 2.4 pages for each transfer, half
   of all transfers are forwarded, and at 62,000 a second the hub's link is full at 450 MB/s out.
+
+## A change of schema at peak
+
+Running the audit's clients beside the benchmark, on real machines, cut 40,000 transfers a second to
+between 1,500 and 8,000. They change the schema several times a second, and after each change the hub
+declined everything in flight, which the origins then ran themselves, dragging the busy pages away. Now
+an origin reads the new catalog and sends the transaction again: 40,000 a second in the same test, with
+a p99 of 103 ms. Any path that says "then the origin runs it" is a way back into the collapse.

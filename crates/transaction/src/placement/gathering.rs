@@ -40,7 +40,7 @@ const LONGEST_MOVE: Duration = Duration::from_secs(10);
 const QUIET_TRANSACTIONS: u64 = 20;
 
 /// Fewer pages than this are moved in a moment.
-const PAGES_WORTH_FOLLOWING: u64 = 10_000;
+const PAGES_WORTH_FOLLOWING: u64 = 3_000;
 
 /// What one instance did in one interval, or since it began.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
