@@ -51,19 +51,22 @@ impl SimulatedCluster {
         Self::start_with(world, layout, settings).await
     }
 
-    /// As [`SimulatedCluster::start`], with the numbers and the disk size of `layout`.
+    /// As [`SimulatedCluster::start`], with the disk size and the failure groups of `layout`.
     pub async fn start_with(world: &World, layout: Layout, settings: Settings) -> Self {
         conclave_cluster::testing::install_checkers(world);
         conclave_storage::testing::install_checkers(world);
         conclave_pages::testing::install_checkers(world);
-        let Layout { instances, disks, .. } = layout;
-        let layout = Layout {
-            instance_hosts: (1..=instances).map(|id| format!("node{id}")).collect(),
-            disk_hosts: (1..=disks).map(|id| format!("disk{id}")).collect(),
-            tls: Some(false),
-            ..layout
-        };
-        let config = layout.plan(ClusterId(1)).expect("a valid shape");
+        let instances = layout.instances;
+        let layout = Layout { tls: Some(false), ..layout };
+        let mut config = layout.plan(ClusterId(1)).expect("a valid shape");
+        for disk in &mut config.disks {
+            disk.address.host = format!("disk{}", disk.id);
+        }
+        for it in &mut config.instances {
+            for address in [&mut it.sql, &mut it.mesh, &mut it.heartbeat, &mut it.admin] {
+                address.host = format!("node{}", it.id);
+            }
+        }
         let credentials = Credentials::new(config.id, [7; 32]);
         let deployment =
             Deployment { config, credentials, password: "password".into(), server_identity: None };

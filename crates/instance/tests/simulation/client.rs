@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use crate::connection::{Connection, Reply, Row, Statement};
-use crate::run::{MILLISECOND, Run, SECOND};
+use crate::run::{MILLISECOND, Run, SECOND, Trouble};
 
 /// No request may be left unanswered for this long by an instance that runs all the while.
 const HANG: Duration = Duration::from_secs(40);
@@ -49,6 +49,8 @@ pub struct Client {
     connection: Option<(u16, Connection)>,
     /// When it hangs up on a silent instance. Most wait for as long as it takes.
     patience: Duration,
+    /// Whether it asks the server to give up on statements that take long.
+    has_timeout: bool,
     /// The errors that its own statements may earn.
     expected: &'static [&'static str],
     /// The rows of each statement of the last transaction, as far as it got.
@@ -58,11 +60,12 @@ pub struct Client {
 impl Client {
     pub fn new(run: &Run, home: Option<u16>, expected: &'static [&'static str]) -> Self {
         let patience = *run.world.choose(&[SECOND, 5 * SECOND, Duration::MAX, Duration::MAX]);
-        Self { run: run.clone(), home, connection: None, patience, expected, results: Vec::new() }
+        let (run, has_timeout) = (run.clone(), run.world.chance(0.15));
+        Self { run, home, connection: None, patience, has_timeout, expected, results: Vec::new() }
     }
 
     pub fn patient(self) -> Self {
-        Self { patience: Duration::MAX, ..self }
+        Self { patience: Duration::MAX, has_timeout: false, ..self }
     }
 
     /// Waits until some instance lets it in. Now and then it changes instance for no reason.
@@ -71,7 +74,8 @@ impl Client {
         self.connection.take_if(|_| self.home.is_none() && world.chance(0.01));
         while self.connection.is_none() {
             let instance = self.home.unwrap_or_else(|| self.run.any_instance());
-            let opening = Connection::open(&self.run.runtime, deployment, instance);
+            let timeout = if self.has_timeout { *world.choose(&[2, 20, 500]) } else { 0 };
+            let opening = Connection::open(&self.run.runtime, deployment, instance, timeout);
             match self.run.runtime.timeout(SECOND / 2, opening).await {
                 Ok(Ok(connection)) => self.connection = Some((instance, connection)),
                 _ => self.run.sleep_up_to(100 * MILLISECOND).await,
@@ -161,7 +165,8 @@ impl Client {
         let is_expected = match code.as_str() {
             "08007" => return Outcome::Unknown,
             "40001" | "40P01" | "57P03" => true,
-            "53100" => self.run.has_been_full(),
+            "53100" => self.run.expects(Trouble::FullGroup),
+            "57014" => self.has_timeout,
             code => self.expected.contains(&code),
         };
         assert!(is_expected, "error {code} ({message}) in answer to {statements:?}");

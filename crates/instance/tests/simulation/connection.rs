@@ -67,6 +67,7 @@ impl Connection {
         runtime: &Runtime,
         deployment: &Deployment,
         instance: u16,
+        statement_timeout_millis: u32,
     ) -> io::Result<Self> {
         const VERSION_3_0: u32 = 3 << 16;
         let address = deployment.config.instances[usize::from(instance) - 1].sql.to_string();
@@ -78,7 +79,7 @@ impl Connection {
             copy_data: String::new(),
             in_transaction: false,
         };
-        let options = format!("user\0{}\0\0", deployment.config.user);
+        let options = format!("user\0{}\0statement_timeout\0{statement_timeout_millis}\0\0", deployment.config.user);
         connection.output.put_u32(8 + options.len() as u32);
         connection.output.put_u32(VERSION_3_0);
         connection.output.put(options.as_bytes());

@@ -1,8 +1,8 @@
 //! Episodes of faults.
 //!
 //! Faults that destroy nothing strike in any number: the cluster may then wait, but never answer
-//! wrongly. Data is destroyed on one disk only, while all others are sound, and that disk is made
-//! good before another is harmed. That is what the interface promises to survive.
+//! wrongly. Data is destroyed in one failure group only, while the others are sound, and is made
+//! good before they are harmed. That is what the interface promises to survive.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::files::inside;
-use crate::run::{MILLISECOND, PATIENCE, Run, SECOND};
+use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble};
 
 const EPISODES: u64 = 3;
 
@@ -53,7 +53,6 @@ pub struct Faults {
     nodes: Vec<Process>,
     disks: Vec<Process>,
     ambush: Ambush,
-    has_corrupted: bool,
 }
 
 impl Faults {
@@ -74,19 +73,15 @@ impl Faults {
             }
         });
         let (nodes, disks) = (run.cluster.nodes(), run.cluster.disks());
-        Self { run: run.clone(), world, nodes, disks, ambush, has_corrupted: false }
-    }
-
-    pub fn has_corrupted(&self) -> bool {
-        self.has_corrupted
+        Self { run: run.clone(), world, nodes, disks, ambush }
     }
 
     /// Goes through a few episodes. The last one's faults are over, but not its consequences.
-    pub async fn strike(&mut self) {
+    pub async fn strike(&self) {
         self.run.sleep_up_to(2 * SECOND).await;
         for _ in 0..EPISODES {
             match self.run.below(12) {
-                0 => self.replace_a_disk().await,
+                0 => self.replace_disks().await,
                 1 => self.fill_the_group().await,
                 count => {
                     let faults = (0..1 + count % 3).map(|_| self.any_passing_fault());
@@ -104,14 +99,15 @@ impl Faults {
     async fn any_passing_fault(&self) {
         self.run.sleep_up_to(*self.world.choose(&[MILLISECOND, 2 * SECOND])).await;
         self.work_up_to_it().await;
-        let fault: BoxFuture<()> = match self.run.below(16) {
+        let fault: BoxFuture<()> = match self.run.below(18) {
             0..=3 => Box::pin(self.harm(self.any_node(), self.length())),
             4 => Box::pin(self.harm(self.any_disk(), self.length())),
             5 | 6 => Box::pin(self.deaths_in_a_row()),
             7 | 8 => Box::pin(self.lie_in_ambush()),
             9 => Box::pin(self.blackout()),
             10 | 11 => Box::pin(self.split()),
-            12 => Box::pin(self.trouble_a_device()),
+            12 | 13 => Box::pin(self.trouble_devices()),
+            14 => Box::pin(self.leave()),
             _ => Box::pin(self.mayhem()),
         };
         fault.await;
@@ -250,21 +246,38 @@ impl Faults {
         links().for_each(|(near, far)| world.repair_link(near, far));
     }
 
-    async fn trouble_a_device(&self) {
-        let drive = self.drive_of(&self.any_disk());
-        match self.run.below(8) {
-            0 => drive.fail(DeviceFailure::Frozen),
-            1 => drive.fail(DeviceFailure::Writes),
-            2 => drive.fail(DeviceFailure::Reads),
-            3 => drive.fail(DeviceFailure::Full),
-            4 => drive.fail(DeviceFailure::Everything),
-            _ => {
-                let latency = MILLISECOND..*self.world.choose(&[30, 400, 3000]) * MILLISECOND;
-                drive.set_speed(DeviceSpeed { service: MILLISECOND, latency });
-            }
+    /// Devices that share a controller or a file system go wrong together.
+    async fn trouble_devices(&self) {
+        let disks = if self.world.chance(0.3) { self.disks.clone() } else { vec![self.any_disk()] };
+        let drives = Vec::from_iter(disks.iter().map(|disk| self.drive_of(disk)));
+        let failures = [
+            DeviceFailure::Frozen,
+            DeviceFailure::Writes,
+            DeviceFailure::Reads,
+            DeviceFailure::Full,
+            DeviceFailure::Everything,
+        ];
+        if self.world.chance(0.7) {
+            let failure = *self.world.choose(&failures);
+            drives.iter().for_each(|drive| drive.fail(failure));
+        } else {
+            let latency = MILLISECOND..*self.world.choose(&[30, 400, 3000]) * MILLISECOND;
+            let speed = DeviceSpeed { service: MILLISECOND, latency };
+            drives.iter().for_each(|drive| drive.set_speed(speed.clone()));
         }
         self.world.sleep(self.length()).await;
-        drive.repair();
+        drives.iter().for_each(Drive::repair);
+    }
+
+    /// An instance leaves of its own accord, as when it is stopped, and joins again.
+    async fn leave(&self) {
+        let Some(stack) = self.run.cluster.stack(self.run.any_instance()) else { return };
+        let patience = self.length();
+        stack.runtime.clone().spawn(async move {
+            drop(stack.runtime.timeout(patience, stack.pages.checkpoint()).await);
+            stack.membership.leave().await;
+        });
+        self.world.sleep(patience).await;
     }
 
     /// Short faults of every kind, among them slow links, broken connections and clock jumps.
@@ -278,7 +291,7 @@ impl Faults {
 
     /// Leaves no free extent for a while, during which an instance may have to recover or rejoin.
     async fn fill_the_group(&self) {
-        self.run.expect_full();
+        self.run.expect(Trouble::FullGroup);
         let fill = |Stack { group, .. }| async move {
             group.create("filler", 0, Options::plain()).await?;
             let (mut size, mut step) = (0, 1 << 28);
@@ -309,31 +322,38 @@ impl Faults {
         self.world.within(PATIENCE, emptied).await;
     }
 
-    /// One disk comes back blank or as it was earlier, perhaps while all else is down too.
-    async fn replace_a_disk(&self) {
-        let disk = self.any_disk();
-        let drive = self.drive_of(&disk);
-        let mut old = if self.world.chance(0.4) { Snapshot::default() } else { drive.snapshot() };
+    /// A failure group comes back blank or as it was earlier, perhaps while all else is down too.
+    async fn replace_disks(&self) {
+        let all = &self.run.cluster.deployment.config.disks;
+        let group = self.world.choose(all).failure_group;
+        let ids = all.iter().filter(|disk| disk.failure_group == group).map(|disk| disk.id.0);
+        let mut victims = Vec::from_iter(ids.map(|id| self.run.cluster.disk(id)));
+        let drives = Vec::from_iter(victims.iter().map(|disk| self.drive_of(disk)));
+        let blank_or_old = |drive: &Drive| match self.world.chance(0.4) {
+            true => Snapshot::default(),
+            false => drive.snapshot(),
+        };
+        let mut contents = Vec::from_iter(drives.iter().map(blank_or_old));
         self.world.within(PATIENCE, self.run.settle_down()).await;
         if self.world.chance(0.3) {
-            old = drive.snapshot();
+            contents = drives.iter().map(Drive::snapshot).collect();
         }
         self.work_up_to_it().await;
-        let victims = match self.run.below(4) {
-            0 => self.everyone(),
-            1 => vec![disk.clone(), self.any_node()],
-            _ => vec![disk.clone()],
-        };
+        match self.run.below(4) {
+            0 => victims = self.everyone(),
+            1 => victims.push(self.any_node()),
+            _ => {}
+        }
         victims.iter().for_each(self.world.choose(&[Process::kill, Process::cut_power]));
-        drive.restore(old);
+        drives.iter().zip(contents).for_each(|(drive, contents)| drive.restore(contents));
         self.revive_within(&victims, self.length()).await;
         self.world.within(PATIENCE, self.run.settle_down()).await;
     }
 
     /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
-    async fn corrupt_a_disk(&mut self) {
+    async fn corrupt_a_disk(&self) {
         self.world.within(PATIENCE, self.run.settle_down()).await;
-        self.has_corrupted = true;
+        self.run.expect(Trouble::Corruption);
         let drive = self.drive_of(&self.any_disk());
         for _ in 0..2 {
             self.work_up_to_it().await;

@@ -6,7 +6,7 @@ use conclave_storage::testing::signed_block;
 use conclave_storage::{Error, Options, Priority};
 use conclave_types::BLOCK_SIZE;
 
-use crate::run::{Run, SECOND};
+use crate::run::{Run, SECOND, Trouble};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const EXTENTS: u64 = 3;
@@ -25,7 +25,7 @@ where
 /// An error is a finding unless a race or a fault accounts for it.
 fn excuse(run: &Run, outcome: Option<Result<(), Error>>) {
     match outcome {
-        Some(Err(Error::NoSpace { .. })) => assert!(run.has_been_full(), "there is no space"),
+        Some(Err(Error::NoSpace { .. })) => assert!(run.expects(Trouble::FullGroup), "there is no space"),
         None | Some(Ok(())) => {}
         Some(Err(error)) => assert!(
             matches!(

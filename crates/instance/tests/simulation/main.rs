@@ -1,7 +1,7 @@
 //! The whole stack, under SQL load and every kind of fault, from one seed.
 //!
 //! A run draws a cluster and its settings (`shape`), loads a ledger, and sets clients to work over
-//! PostgreSQL's protocol (`ledger`, `shelves`, `schema`) and on plain files (`files`). It then goes
+//! PostgreSQL's protocol (`ledger`, `shelves`, `pegs`, `schema`) and on plain files (`files`). It then goes
 //! through a few episodes of faults (`faults`), heals everything, and demands progress, a history
 //! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
 //! watches every disk write, lock and extent.
@@ -13,6 +13,7 @@ mod faults;
 mod files;
 mod history;
 mod ledger;
+mod pegs;
 mod run;
 mod schema;
 mod shape;

@@ -1,18 +1,21 @@
 //! One seed's course, and what its clients and faults share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::pin::pin;
 use std::time::Duration;
 
 use conclave_instance::Stack;
 use conclave_instance::admin::Session;
+use conclave_instance::check::CheckReport;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Runtime, Task, Watched};
 use conclave_simulator::World;
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
+use parking_lot::Mutex;
 
 use crate::faults::Faults;
 use crate::ledger::Ledger;
+use crate::pegs::Board;
 use crate::shape::Shape;
 use crate::shelves::Shelf;
 use crate::{files, schema};
@@ -31,25 +34,10 @@ pub async fn scenario(world: World) {
     let run = Run::new(cluster, shape);
     let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
     let shelves = world.within(PATIENCE, Shelf::put_up(&run)).await;
+    let board = world.within(PATIENCE, Board::set_up(&run)).await;
+    let clients = start_clients(&ledger, &shelves, &board);
 
-    let runtime = &run.runtime;
-    let mut clients = Vec::new();
-    for bank in 0..run.shape.banks {
-        clients.push(runtime.spawn_owned(ledger.clone().pay(bank)));
-    }
-    for instance in run.instances() {
-        clients.push(runtime.spawn_owned(ledger.clone().watch(instance)));
-        clients.push(runtime.spawn_owned(files::scribble(run.clone(), instance)));
-    }
-    for shelf in &shelves {
-        clients.push(runtime.spawn_owned(shelf.clone().keep()));
-        clients.push(runtime.spawn_owned(shelf.clone().browse()));
-    }
-    clients.push(runtime.spawn_owned(ledger.clone().report()));
-    clients.push(runtime.spawn_owned(schema::alter(ledger.clone())));
-    clients.push(runtime.spawn_owned(files::resize(run.clone())));
-
-    let mut faults = Faults::new(&run);
+    let faults = Faults::new(&run);
     faults.strike().await;
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     world.within(PATIENCE, ledger.pay_through_every_instance()).await;
@@ -62,10 +50,44 @@ pub async fn scenario(world: World) {
 
     world.within(PATIENCE, ledger.verify()).await;
     world.within(PATIENCE, join_all(shelves.iter().map(Shelf::verify))).await;
-    if faults.has_corrupted() {
+    world.within(PATIENCE, board.verify()).await;
+    if run.expects(Trouble::Corruption) {
         world.within(PATIENCE, run.check(true)).await;
     }
     world.within(PATIENCE, run.check(false)).await;
+}
+
+fn start_clients(ledger: &Ledger, shelves: &[Shelf], board: &Board) -> Vec<Task<()>> {
+    let (run, runtime) = (&ledger.run, &ledger.run.runtime);
+    let mut clients = vec![
+        runtime.spawn_owned(ledger.clone().report()),
+        runtime.spawn_owned(schema::alter(ledger.clone())),
+        runtime.spawn_owned(files::resize(run.clone())),
+        runtime.spawn_owned(run.clone().keep_checking()),
+    ];
+    for bank in 0..run.shape.banks {
+        clients.push(runtime.spawn_owned(ledger.clone().pay(bank)));
+    }
+    for instance in run.instances() {
+        clients.push(runtime.spawn_owned(ledger.clone().watch(instance)));
+        clients.push(runtime.spawn_owned(files::scribble(run.clone(), instance)));
+    }
+    for shelf in shelves {
+        clients.push(runtime.spawn_owned(shelf.clone().keep()));
+        clients.push(runtime.spawn_owned(shelf.clone().browse()));
+    }
+    for _ in 0..run.shape.players {
+        clients.push(runtime.spawn_owned(board.clone().play()));
+    }
+    clients.extend((run.shape.players > 0).then(|| runtime.spawn_owned(board.clone().count())));
+    clients
+}
+
+/// A fault that clients and checks are meant to notice.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trouble {
+    FullGroup,
+    Corruption,
 }
 
 /// Cheap to clone.
@@ -76,7 +98,7 @@ pub struct Run {
     pub cluster: SimulatedCluster,
     pub shape: Arc<Shape>,
     pace: Watched<Pace>,
-    has_been_full: Arc<AtomicBool>,
+    troubles: Arc<Mutex<Vec<Trouble>>>,
 }
 
 /// Work costs real time, so clients mostly dawdle, and rush around the moments that matter.
@@ -90,7 +112,7 @@ impl Run {
     fn new(cluster: SimulatedCluster, shape: Shape) -> Self {
         let (world, runtime) = (cluster.world.clone(), cluster.world.runtime());
         let (shape, pace) = (Arc::new(shape), Watched::new(Pace::default()));
-        Self { world, runtime, cluster, shape, pace, has_been_full: Arc::default() }
+        Self { world, runtime, cluster, shape, pace, troubles: Arc::default() }
     }
 
     pub fn instances(&self) -> impl Iterator<Item = u16> + use<> {
@@ -141,13 +163,12 @@ impl Run {
         self.pace.update(|pace| pace.is_stopped = true);
     }
 
-    /// From now on, running out of space is no surprise.
-    pub fn expect_full(&self) {
-        self.has_been_full.store(true, Ordering::Relaxed);
+    pub fn expect(&self, trouble: Trouble) {
+        self.troubles.lock().push(trouble);
     }
 
-    pub fn has_been_full(&self) -> bool {
-        self.has_been_full.load(Ordering::Relaxed)
+    pub fn expects(&self, trouble: Trouble) -> bool {
+        self.troubles.lock().contains(&trouble)
     }
 
     /// Waits until the cluster has been whole, in one epoch, for longer than it takes to notice a
@@ -166,17 +187,33 @@ impl Run {
     }
 
     /// Runs `conclave check` until it gets to the end, and demands that all is sound.
-    pub async fn check(&self, repair: bool) {
+    async fn check(&self, repair: bool) {
         loop {
-            if let Ok(mut session) =
-                Session::attach(&self.runtime, &self.cluster.deployment, None).await
-            {
-                match session.check(repair).await {
-                    Ok(report) => return assert!(report.sound, "the check found {report:?}"),
-                    Err(error) => tracing::info!(%error, "the check did not finish"),
-                }
+            match self.try_to_check(repair).await {
+                Some(report) => return assert!(report.sound, "the check found {report:?}"),
+                None => self.runtime.sleep(SECOND).await,
             }
-            self.runtime.sleep(SECOND).await;
         }
+    }
+
+    /// Neither load nor a passing fault may make a check cry wolf.
+    async fn keep_checking(self) {
+        while !self.pace.get().is_stopped {
+            let stopped = self.pace.wait_until(|pace| pace.is_stopped);
+            let check = async {
+                self.sleep_up_to(30 * SECOND).await;
+                self.try_to_check(self.world.chance(0.3)).await
+            };
+            if let Either::Right((Some(report), _)) = select(pin!(stopped), pin!(check)).await {
+                let is_sound = report.sound || self.expects(Trouble::Corruption);
+                assert!(is_sound, "a check under load found {report:?}");
+            }
+        }
+    }
+
+    async fn try_to_check(&self, repair: bool) -> Option<CheckReport> {
+        let session = Session::attach(&self.runtime, &self.cluster.deployment, None).await;
+        let report = session.ok()?.check(repair).await;
+        report.inspect_err(|error| tracing::info!(%error, "a check did not finish")).ok()
     }
 }

@@ -21,18 +21,24 @@ pub struct Shape {
     /// The clients that pay.
     pub banks: i64,
     pub shelves: i64,
+    /// The clients that move pegs.
+    pub players: i64,
     /// The longest break between two changes of the ledger's schema.
     pub schema_pause: Duration,
 }
 
 impl Shape {
     pub fn draw(world: &World) -> Self {
-        let layout = Layout {
+        vary_machines(world);
+        let mut layout = Layout {
             instances: *world.choose(&[2, 2, 3, 3, 3, 4, 5]),
             disks: *world.choose(&[3, 3, 4, 4, 5, 6]),
             disk_size: ByteSize(64 << 20),
             ..Layout::default()
         };
+        if layout.disks == 6 && world.chance(0.5) {
+            layout.disk_hosts = ["rack1", "rack2", "rack3"].map(String::from).into();
+        }
         let mut settings = Settings::varied(world, *world.choose(&[128, 256, 2048]));
         vary_cluster(world, &mut settings.cluster);
         vary_storage(world, &mut settings);
@@ -46,6 +52,7 @@ impl Shape {
             busy_share: *world.choose(&[0.0, 0.3, 0.8]),
             banks: *world.choose(&[3, 6, 10]),
             shelves: *world.choose(&[0, 1, 1, 2]),
+            players: *world.choose(&[0, 0, 2, 4]),
             schema_pause: Duration::from_secs(*world.choose(&[3, 10, 1000])),
         }
     }
@@ -53,6 +60,18 @@ impl Shape {
 
 fn millis(world: &World, choices: &[u64]) -> Duration {
     Duration::from_millis(*world.choose(choices))
+}
+
+/// Slow disks, slow links and busy processors each widen different windows.
+fn vary_machines(world: &World) {
+    let (device, link) = (millis(world, &[1, 1, 8]), millis(world, &[0, 0, 0, 3]));
+    let (hiccup_chance, hiccup) = *world.choose(&[(0.01, 2), (0.1, 1), (0.005, 40)]);
+    world.configure(|settings| {
+        settings.device.latency.end = device;
+        settings.link.delay.end += link;
+        settings.hiccup_chance = hiccup_chance;
+        settings.longest_hiccup = Duration::from_millis(hiccup);
+    });
 }
 
 /// No timeout may matter for safety, so some are short enough to suspect the innocent.
