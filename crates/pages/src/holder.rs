@@ -474,6 +474,7 @@ impl Holder {
             }
             _ => {
                 assert!(self.backlog.insert(page, redo).is_none(), "page {page} was not lost");
+                instance.runtime.probe("pages: a lost page was inherited");
                 self.advance(instance, page);
             }
         }

@@ -1,8 +1,9 @@
 //! Reading pages from disk, and rebuilding lost ones.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use conclave_storage::Priority;
+use conclave_storage::{Copies, Priority};
 use conclave_types::BLOCK_SIZE;
 use tokio::sync::oneshot;
 
@@ -15,6 +16,8 @@ use crate::{Error, Event, Instance};
 const READ_PAGES_MAX: u64 = 32;
 /// The most unwanted pages that are read to join two reads into one.
 const GAP_PAGES_MAX: u64 = 3;
+/// The pause before a page is read again, when the disks may yet come up with a sound copy.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Where a page comes from if no cache has it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,14 +80,17 @@ impl Instance {
     }
 
     async fn read_all_copies(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
-        let copies = match self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await
-        {
+        let copies = match self.copies_of(page).await {
             Ok(copies) => copies,
             Err(conclave_storage::Error::Evicted) => return Err(Error::Evicted),
+            Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
             Err(error) => return self.fail(page, job, None, error.into()).await,
         };
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
         let Some((version, body)) = Block::best(&blocks) else {
+            if !copies.complete && matches!(job, Job::Rebuild(_)) {
+                return self.retry(page, job).await;
+            }
             return self.fail(page, job, None, Error::Corrupt(page)).await;
         };
         let is_dirty = blocks.iter().any(|block| *block != blocks[0]);
@@ -130,15 +136,35 @@ impl Instance {
         job: Job,
         stuck: PageCopy,
     ) -> Result<(), Error> {
-        let copies = self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await?;
+        let copies = match self.copies_of(page).await {
+            Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
+            copies => copies?,
+        };
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
         match Block::best(&blocks).filter(|&(version, _)| version > stuck.version) {
             Some((version, body)) => {
                 self.finish(page, job, Loaded { version, body, is_dirty: true });
                 Ok(())
             }
+            None if !copies.complete => self.retry(page, job).await,
             None => self.fail(page, job, Some(stuck), Error::Corrupt(page)).await,
         }
+    }
+
+    async fn copies_of(&self, page: PageId) -> Result<Copies, conclave_storage::Error> {
+        self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await
+    }
+
+    /// A read error may pass, and a disk that is away may return. Giving a lost page up is for good,
+    /// so that is done only once every copy has been seen.
+    async fn retry(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
+        if !matches!(job, Job::Borrow(_)) {
+            tracing::error!(%page, "no sound copy of a page can be read just now; trying again");
+            self.runtime.probe("pages: a page was read again");
+            self.runtime.sleep(RETRY_PAUSE).await;
+            self.loads.push((page, job));
+        }
+        Ok(())
     }
 
     async fn fail(

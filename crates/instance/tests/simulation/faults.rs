@@ -33,11 +33,13 @@ const MOMENTS: &[&str] = &[
     "pages: a section",
     "tree: ",
     "snapshot: ",
+    "snapshot: an answer",
     "placement: ",
     "forward: ",
     "bulk load",
-    "a writer waits",
-    "an ",
+    "sql: waited",
+    "sql: turned",
+    "sql: forwarded",
     ADOPTION,
 ];
 
@@ -199,10 +201,23 @@ impl Faults {
         };
         let strike = async {
             if let Some(victim) = self.catch(self.world.choose::<&str>(MOMENTS), 3 * SECOND).await {
-                self.harm(victim, self.length()).await;
+                if self.world.chance(0.3) {
+                    victim.resume();
+                    self.isolate(&victim).await;
+                } else {
+                    self.harm(victim, self.length()).await;
+                }
             }
         };
         tokio::join!(biased; strike, lure);
+    }
+
+    /// Cuts `victim` from the instances, so that the disks are free to tell it of its eviction.
+    async fn isolate(&self, victim: &Process) {
+        let others = || self.nodes.iter().filter(|&node| node != victim);
+        others().for_each(|other| self.world.cut(victim, other));
+        self.world.sleep(self.length()).await;
+        others().for_each(|other| self.world.repair_link(victim, other));
     }
 
     pub fn cut_all_power(&self) {

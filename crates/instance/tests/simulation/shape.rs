@@ -116,7 +116,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     transaction.placement_interval = millis(world, &[50, 250]);
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);
     transaction.snapshot_memory_bytes = *world.choose(&[4, 1 << 16, 1 << 16]) * KIB;
-    transaction.snapshot_patience = millis(world, &[2, 50]);
+    transaction.snapshot_patience = millis(world, &[2, 50, 50, 5000]);
     transaction.turn_limit = millis(world, &[20, 1000]);
     transaction.queue_lease = millis(world, &[100, 10_000]);
     transaction.deadlock_wait = millis(world, &[20, 1000]);

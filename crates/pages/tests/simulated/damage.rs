@@ -1,9 +1,11 @@
 //! Copies of pages that have gone bad on disk.
 
+use std::mem::replace;
+
 use bytes::Bytes;
 use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{CheckReport, Error, Flaw, PageId};
-use conclave_simulator::{Drive, World, simulate};
+use conclave_simulator::{DeviceFailure, Drive, Probe, World, simulate};
 use conclave_types::BLOCK_SIZE;
 
 use crate::common::Workload;
@@ -131,6 +133,27 @@ fn a_page_with_no_sound_copy_fails_alone() {
         assert_eq!(flaws(&report), [(PAGE, Flaw::NoSoundCopy)]);
         assert!(!report.is_sound());
     });
+}
+
+#[test]
+fn a_page_that_cannot_be_read_for_a_while_is_waited_for_and_not_given_up() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        change(&rig, 3, PAGE).await.unwrap();
+        // The logs are read first, and then the page.
+        let drives = Vec::from_iter(mirrors.iter().map(|mirror| mirror.drive.clone()));
+        let mut has_failed = false;
+        world.observe(move |_, Probe(name)| {
+            if *name == "pages: a lost page was inherited" && !replace(&mut has_failed, true) {
+                drives.iter().for_each(|drive| drive.fail(DeviceFailure::Reads));
+            }
+        });
+        rig.cluster.node(3).kill();
+        world.sleep(5 * SECOND).await;
+        mirrors.iter().for_each(|mirror| mirror.drive.repair());
+        rig.verify_on(1).await;
+    })
+    .assert_reached(&["pages: a lost page was inherited"]);
 }
 
 #[test]
