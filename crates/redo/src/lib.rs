@@ -102,7 +102,7 @@ pub struct Settings {
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
-    /// How often a restarted node asks whether its earlier logs have been retired.
+    /// How often a restarted node asks whether its earlier logs have been read, or retired.
     pub retirement_poll: Duration,
 }
 
@@ -143,7 +143,16 @@ impl Redo {
     ) -> Result<Self, Error> {
         keeper::serve(&runtime, &membership, &group);
         let me = membership.me();
-        let logs = keeper::start(&membership, settings.capacity_bytes).await?;
+        let logs = loop {
+            match keeper::start(&membership, settings.capacity_bytes).await {
+                // A read error may pass, and an instance that gave up would stay down.
+                Err(error @ Error::Storage(conclave_storage::Error::Unreadable)) => {
+                    tracing::error!(%error, "cannot start the redo log; trying again");
+                    runtime.sleep(settings.retirement_poll).await;
+                }
+                logs => break logs?,
+            }
+        };
         let (own, earlier) =
             logs.split_last().filter(|(own, _)| own.member == me).expect("its log is the latest");
         let ring = Ring::open(&group, me.node).await?;

@@ -79,7 +79,10 @@ impl Connection {
             copy_data: String::new(),
             in_transaction: false,
         };
-        let options = format!("user\0{}\0statement_timeout\0{statement_timeout_millis}\0\0", deployment.config.user);
+        let options = format!(
+            "user\0{}\0statement_timeout\0{statement_timeout_millis}\0\0",
+            deployment.config.user
+        );
         connection.output.put_u32(8 + options.len() as u32);
         connection.output.put_u32(VERSION_3_0);
         connection.output.put(options.as_bytes());

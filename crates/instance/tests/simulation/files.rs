@@ -25,7 +25,9 @@ where
 /// An error is a finding unless a race or a fault accounts for it.
 fn excuse(run: &Run, outcome: Option<Result<(), Error>>) {
     match outcome {
-        Some(Err(Error::NoSpace { .. })) => assert!(run.expects(Trouble::FullGroup), "there is no space"),
+        Some(Err(Error::NoSpace { .. })) => {
+            assert!(run.expects(Trouble::FullGroup), "there is no space")
+        }
         None | Some(Ok(())) => {}
         Some(Err(error)) => assert!(
             matches!(

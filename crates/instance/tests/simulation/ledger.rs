@@ -91,7 +91,8 @@ impl Ledger {
 
     pub async fn pay_through_every_instance(&self) {
         for instance in self.run.instances() {
-            let mut client = Client::new(&self.run, Some(instance), &[INSUFFICIENT_FUNDS]).patient();
+            let mut client =
+                Client::new(&self.run, Some(instance), &[INSUFFICIENT_FUNDS]).patient();
             for reference in 0.. {
                 let transfer = self.any_transfer((-i64::from(instance), reference));
                 if self.attempt(&mut client, transfer).await == Outcome::Committed {

@@ -30,6 +30,13 @@ fn every_promise_is_kept() {
     coverage::report_unreached(&simulate(0..32, scenario));
 }
 
+/// Any change of the code changes a seed's course, so these guard less than they did when they
+/// failed. The journal says what each found.
+#[test]
+fn seeds_that_once_failed_pass() {
+    simulate([15, 21, 90, 95, 189, 227, 319, 363, 389], scenario);
+}
+
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.
 fn assert_caught(bug: Bug, symptoms: &[&str]) {
     let failure = catch_bug(bug, 0..400, scenario);

@@ -1,7 +1,7 @@
 //! One seed's course, and what its clients and faults share.
 
-use std::sync::Arc;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_instance::Stack;

@@ -112,14 +112,21 @@ impl Keeping {
     /// Bounded by the patience of the snapshots that were prepared before `stamp` was taken.
     pub async fn wait_for_release(&self, stamp: Stamp) {
         self.runtime.probe("snapshot: an answer was held back");
-        self.releases.wait_until(|()| !self.holds_back(stamp)).await;
+        tokio::select! {
+            biased;
+            () = self.releases.wait_until(|()| !self.holds_back(stamp)) => {}
+            // That ends the task that would lose patience. But this member then releases nothing
+            // more, so no snapshot that holds the answer back can ever be opened.
+            () = self.membership.evicted() => {}
+        }
     }
 
     fn answer(self: Arc<Self>, id: SnapshotId, request: Request) -> Reply {
         let mut state = self.state.lock();
         // A new member keeps no old rows, and can change no page until this one has heard of it.
         let members_since = self.membership.view().members_since;
-        let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since);
+        let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since)
+            && !self.membership.is_evicted();
         match request {
             Request::Prepare { members_since: theirs, coverage, patience } => {
                 if theirs != members_since {
