@@ -349,20 +349,37 @@ impl Faults {
             false => drive.snapshot(),
         };
         let mut contents = Vec::from_iter(drives.iter().map(blank_or_old));
+        self.world.within(PATIENCE, self.raise_stamp()).await;
         self.world.within(PATIENCE, self.run.settle_down()).await;
-        if self.world.chance(0.3) {
+        let is_recent = self.world.chance(0.3);
+        if is_recent {
             contents = drives.iter().map(Drive::snapshot).collect();
         }
         self.work_up_to_it().await;
-        match self.run.below(4) {
-            0 => victims = self.everyone(),
-            1 => victims.push(self.any_node()),
-            _ => {}
-        }
-        victims.iter().for_each(self.world.choose(&[Process::kill, Process::cut_power]));
+        let others = match self.run.below(4) {
+            0 => self.everyone(),
+            1 => vec![self.any_node()],
+            _ => Vec::new(),
+        };
+        let stop = self.world.choose(&[Process::kill, Process::cut_power]);
+        victims.iter().chain(&others).for_each(stop);
         drives.iter().zip(contents).for_each(|(drive, contents)| drive.restore(contents));
+        if is_recent {
+            // A copy made since the last stamp can be told from the disk only by its mirror. If that
+            // is given up for being late, two failure groups have been lost.
+            let mirrors = self.disks.iter().filter(|disk| !victims.contains(disk));
+            mirrors.for_each(Process::revive);
+        }
+        victims.extend(others);
         self.revive_within(&victims, self.length()).await;
         self.world.within(PATIENCE, self.run.settle_down()).await;
+    }
+
+    async fn raise_stamp(&self) {
+        let raise = |Stack { group, .. }| async move { group.raise_stamp().await };
+        while inside(self.run.any_stack().await, raise).await != Some(Ok(())) {
+            self.world.sleep(SECOND).await;
+        }
     }
 
     /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
