@@ -6,6 +6,7 @@ mod connection;
 mod ledger;
 mod limits;
 mod loads;
+mod mutations;
 mod plans;
 mod privileges;
 mod schema;
