@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use crate::catalog::{Catalog, SchemaVersion, read_version};
 use crate::execute::{MemoryPool, Stocks};
 use crate::statement::StatementCache;
-use crate::stop::{Flow, Stop};
+use crate::stop::{Flow, Stop, not_serving};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -95,13 +95,13 @@ impl Engine {
     /// The SCRAM verifier of a role made by `CREATE ROLE`, in PostgreSQL's notation, if it exists
     /// and may log in. The administrator's password is in the cluster's secrets, not here.
     pub async fn verifier(&self, role: &str) -> Result<Option<String>, SqlError> {
-        let catalog = self.current_catalog().await.map_err(Stop::into_error)?;
+        let catalog = self.serving(self.current_catalog()).await?;
         Ok(catalog.role(role).filter(|role| role.can_log_in).and_then(|role| role.verifier.clone()))
     }
 
     /// Checks every row against its table, and every index against its table. Returns what is wrong.
     pub async fn check(&self) -> Result<Vec<String>, SqlError> {
-        crate::check::check(self).await.map_err(Stop::into_error)
+        self.serving(crate::check::check(self)).await
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
@@ -130,6 +130,28 @@ impl Engine {
 
     pub(crate) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Runs `work`, but not past the end of this incarnation. Its tasks die with it, so whatever
+    /// `work` waits for may never come; a moment is left for a layer that can still give a reason.
+    pub(crate) async fn unless_evicted<T>(
+        &self,
+        work: impl Future<Output = Flow<T>>,
+    ) -> Option<Flow<T>> {
+        let end = async {
+            self.database().evicted().await;
+            self.runtime().sleep(Duration::from_millis(250)).await;
+            self.runtime().probe("sql: gave up a request after an eviction");
+        };
+        tokio::select! {
+            biased;
+            result = work => Some(result),
+            () = end => None,
+        }
+    }
+
+    async fn serving<T>(&self, work: impl Future<Output = Flow<T>>) -> Result<T, SqlError> {
+        self.unless_evicted(work).await.ok_or_else(not_serving)?.map_err(Stop::into_error)
     }
 
     /// It may be out of date.
@@ -175,5 +197,31 @@ impl Engine {
                 other => return other,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_simulator::simulate;
+    use conclave_transaction::testing;
+    use conclave_value::SqlState;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_that_nothing_will_end_ends_with_the_incarnation() {
+        simulate(0..2, |world| async move {
+            let open =
+                async |runtime, database| Engine::start(runtime, database, Settings::default());
+            let cluster = testing::start(&world, 2, Default::default(), open).await;
+            cluster.whole().await;
+            let engine = cluster.next_life(1).await.layers;
+            world.isolate(&cluster.node(1));
+            cluster.members([2]).await;
+            world.heal();
+            let wait = engine.serving(std::future::pending::<Flow<()>>());
+            let error = world.within(Duration::from_secs(30), wait).await.unwrap_err();
+            assert_eq!(error.state, SqlState::CANNOT_CONNECT_NOW);
+        });
     }
 }

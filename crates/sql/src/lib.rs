@@ -27,7 +27,8 @@
 //! 7. **Forwarded work runs at most once.** The origin runs it itself only after a reply that says
 //!    that nothing happened, or after the layer below has proved as much.
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and
-//!    every loop yields its thread and notices cancellation.
+//!    every loop yields its thread and notices cancellation. No request outlives its incarnation: it
+//!    ends with 57P03, or with 08007 if it may have committed.
 
 mod answers;
 mod bind;

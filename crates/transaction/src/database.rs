@@ -134,6 +134,11 @@ impl Database {
         Ok(!self.0.membership.view().has_evicted(member))
     }
 
+    /// Returns once this incarnation knows that it is no longer a member.
+    pub async fn evicted(&self) {
+        self.0.membership.evicted().await;
+    }
+
     /// A key for a row without one: never repeated in the cluster, and ascending on each instance.
     pub fn unique_key(&self) -> KeyBuffer {
         let Member { node, incarnation } = self.me();

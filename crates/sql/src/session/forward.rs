@@ -118,6 +118,7 @@ impl Script {
         footprint: &Footprint,
     ) -> Flow<Option<Ended>> {
         let (database, mut hubs, mut with_texts) = (engine.database(), 1, false);
+        self.is_in_doubt = true;
         loop {
             let request = self.request(with_texts);
             if request.len() > REQUEST_BYTES_MAX {

@@ -12,6 +12,7 @@ mod script;
 mod step;
 
 use std::mem::{replace, take};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -225,7 +226,12 @@ impl Session {
         };
         script.extend(steps, closes);
         let origin = Origin { client, identity: &self.identity };
-        let result = script.advance(engine, origin, &mut self.footprint).await;
+        let result = {
+            // Pinned here, so that it is not moved again with all that it holds.
+            let advance = pin!(script.advance(engine, origin, &mut self.footprint));
+            engine.unless_evicted(advance).await
+        };
+        let result = result.unwrap_or_else(|| Err(script.stop_when_evicted()));
         let has_copied = take(&mut script.work.has_copied);
         let (ending, failed) = match result {
             Ok(ended) => ended,

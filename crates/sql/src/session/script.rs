@@ -5,7 +5,7 @@
 //! has seen (see [`crate::answers`]), and fails with 40001 if it does not.
 
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::Footprint;
+use conclave_transaction::{Error, Footprint};
 use conclave_types::Member;
 
 use super::command::Block;
@@ -30,6 +30,8 @@ pub(super) struct Script {
     /// The memory that the earlier steps take. Beyond a limit they are dropped.
     bytes: usize,
     pub is_replayable: bool,
+    /// It is being committed with writes, or is with a hub.
+    pub is_in_doubt: bool,
     /// Set if this is another instance's transaction.
     pub errand: Option<Errand>,
 }
@@ -57,6 +59,7 @@ impl Script {
             closes: false,
             bytes: 0,
             is_replayable: true,
+            is_in_doubt: false,
             errand: None,
         }
     }
@@ -123,6 +126,7 @@ impl Script {
                 footprint.clear();
             }
         }
+        self.is_in_doubt = false;
         self.run(engine, Some(origin), footprint).await
     }
 
@@ -202,6 +206,7 @@ impl Script {
                 }
                 other => return other,
             }
+            self.is_in_doubt = false;
             if self.work.answers.given().is_some() {
                 engine.runtime().probe("sql: replayed an interactive transaction");
             }
@@ -244,6 +249,7 @@ impl Script {
         }
         self.work.answers.require_caught_up()?;
         let ending = self.block.ending(self.closes);
+        self.is_in_doubt = ending == Ending::Committed && self.work.transaction.has_writes();
         match (ending, &mut self.errand) {
             (Ending::Committed, Some(errand)) => errand.commit(&mut self.work).await?,
             (Ending::Committed, None) => self.work.transaction.commit().await?,
@@ -251,6 +257,11 @@ impl Script {
             _ => {}
         }
         Ok((ending, failed))
+    }
+
+    /// Why [`Script::advance`] has no result, if it was dropped at an eviction.
+    pub fn stop_when_evicted(&self) -> Stop {
+        if self.is_in_doubt { Error::Unknown } else { Error::Unavailable }.into()
     }
 
     /// For a transaction that cannot go on. Its client sees an error in place of all the answers

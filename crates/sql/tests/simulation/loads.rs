@@ -198,3 +198,28 @@ fn a_load_is_kept_for_a_later_run_only_if_the_rows_before_it_are_the_same() {
         assert_sound(&cluster, 2).await;
     });
 }
+
+#[test]
+fn a_load_ends_with_its_incarnation_at_whatever_point() {
+    simulate(0..12, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&table("t")).await;
+        let evict = async {
+            world.sleep(world.random_duration(Duration::ZERO..Duration::from_millis(600))).await;
+            if world.chance(0.5) {
+                world.isolate(&cluster.node(1))
+            } else {
+                cluster.node(1).pause()
+            }
+            cluster.members([2]).await;
+            world.heal();
+        };
+        let (outcome, ()) =
+            world.within(Duration::from_secs(30), join(copy(&mut a, "t", 0..3000), evict)).await;
+        let count = b.run("SELECT count(*) FROM t").await;
+        match (outcome.as_deref().map_err(String::as_str), &*count) {
+            (Ok(_) | Err("08007"), "3000") | (Err("57P03" | "08007"), "0") => {}
+            other => panic!("{other:?}"),
+        }
+    });
+}
