@@ -33,9 +33,7 @@ impl Settings {
         let (pages, tuning) = (&mut settings.pages, &config.tuning);
         pages.cache_bytes = instance.cache.0;
         pages.redo.capacity_bytes = instance.redo.0;
-        if let Some(target) = tuning.redo_target {
-            pages.redo_target_bytes = target.0;
-        }
+        pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {
             pages.checkpoint_interval = Duration::from_secs(seconds.into());
         }

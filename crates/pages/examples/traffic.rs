@@ -93,8 +93,8 @@ impl Options {
 
     fn setup(&self) -> Setup {
         let mut pages = Settings { cache_bytes: self.cache_mib << 20, ..Settings::default() };
-        pages.redo_target_bytes = self.redo_target_mib << 20;
-        pages.redo.capacity_bytes = pages.redo_target_bytes * 3 / 2;
+        pages.redo_target_bytes = Some(self.redo_target_mib << 20);
+        pages.redo.capacity_bytes = (self.redo_target_mib << 20) * 3 / 2;
         Setup { storage: conclave_storage::Settings::default(), pages }
     }
 

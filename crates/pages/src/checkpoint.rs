@@ -309,11 +309,8 @@ impl Policy {
     const END_AT: f64 = 0.7;
 
     fn new(settings: &Settings, member_count: usize) -> Self {
-        // What the survivors of one failure can recover in one pass.
-        let recoverable = settings.recovery_bytes.saturating_mul(member_count as u64 - 1);
-        let limit = if member_count > 1 { recoverable } else { u64::MAX };
         Self {
-            target_bytes: settings.redo_target_bytes.min(limit) as f64,
+            target_bytes: settings.redo_target(member_count) as f64,
             interval: settings.checkpoint_interval,
             duration: settings.checkpoint_duration,
         }

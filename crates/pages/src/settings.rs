@@ -10,6 +10,9 @@ const MIB: u64 = 1 << 20;
 const BYTES_PER_FRAME: u64 = BLOCK_SIZE as u64 + 256;
 const FRAME_COUNT_MIN: u64 = 16;
 
+/// About a second of reading; see journal/47-recovery.md.
+const REDO_TARGET_BYTES: u64 = 1024 * MIB;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Memory for cached pages and all that describes them.
@@ -26,8 +29,9 @@ pub struct Settings {
     /// How long a request may be blocked before it fails.
     pub blocked_limit: Duration,
 
-    /// The most redo that the cluster aims to keep, and so that a recovery has to read.
-    pub redo_target_bytes: u64,
+    /// The most redo that the cluster aims to keep, and so that a recovery has to read. Without
+    /// it: 1 GiB, or what the survivors of one failure can recover in one pass if that is less.
+    pub redo_target_bytes: Option<u64>,
     /// The longest that redo waits for a checkpoint round to begin.
     pub checkpoint_interval: Duration,
     /// The longest that a round spreads its writes.
@@ -62,14 +66,14 @@ impl Default for Settings {
             patience: Duration::from_millis(40),
             requests_max: 16_384,
             blocked_limit: Duration::from_secs(10),
-            redo_target_bytes: 1024 * MIB,
+            redo_target_bytes: None,
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_duration: Duration::from_secs(30),
             checkpoint_tick: Duration::from_millis(25),
             write_batch_pages: 256,
             write_batches: 4,
             section_pages: 256,
-            recovery_bytes: 320 * MIB,
+            recovery_bytes: 384 * MIB,
             image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,
@@ -82,6 +86,13 @@ impl Settings {
     /// The `cache_bytes` that gives room for `pages` pages.
     pub const fn cache_bytes_for(pages: u64) -> u64 {
         pages * BYTES_PER_FRAME
+    }
+
+    pub(crate) fn redo_target(&self, member_count: usize) -> u64 {
+        self.redo_target_bytes.unwrap_or(match member_count as u64 - 1 {
+            0 => REDO_TARGET_BYTES,
+            survivors => REDO_TARGET_BYTES.min(survivors * self.recovery_bytes),
+        })
     }
 
     pub(crate) fn frame_count(&self) -> u32 {

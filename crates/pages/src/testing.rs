@@ -50,7 +50,7 @@ impl Setup {
         let pages = Settings {
             turn: millis(&[0, 4, 20]),
             patience: millis(&[2, 40, 200]),
-            redo_target_bytes: *world.choose(&[64, 1024, 16_384]) * KIB,
+            redo_target_bytes: *world.choose(&[Some(64 * KIB), Some(1024 * KIB), None]),
             checkpoint_interval: millis(&[100, 2000, 300_000]),
             checkpoint_duration: millis(&[1, 300, 5000]),
             checkpoint_tick: millis(&[10, 50]),
