@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -29,22 +28,6 @@ impl Stream {
     /// Joins two halves into a stream.
     pub fn from_halves(reader: ReadHalf, writer: WriteHalf) -> Self {
         Self(Socket::Halves(reader, writer))
-    }
-
-    /// Has a lost packet sent again after a few milliseconds instead of Linux's usual 200, for which
-    /// every commit behind it would wait. Both ends must do this, as it also makes acknowledgements
-    /// prompt. Kernels before 6.15 cannot, and carry on as they were.
-    pub fn resend_promptly(&self) {
-        const TCP_RTO_MIN_US: libc::c_int = 45;
-        const MICROSECONDS: libc::c_int = 10_000;
-        let Socket::Tcp(stream) = &self.0 else { return };
-        let (value, length) = (MICROSECONDS, size_of::<libc::c_int>() as libc::socklen_t);
-        #[expect(unsafe_code, reason = "no crate sets it; journal/64-real-machines.md measures it")]
-        // SAFETY: the descriptor is open, and the kernel only reads `length` bytes of `value`.
-        unsafe {
-            let value = (&raw const value).cast();
-            libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length);
-        }
     }
 
     /// Splits the stream into halves that two tasks can use without sharing a lock.

@@ -87,7 +87,6 @@ pub async fn connect(
 ) -> Result<Connection, Error> {
     within_deadline(runtime, async {
         let mut stream = runtime.connect(address).await?;
-        stream.resend_promptly();
         let greeting = greeting(runtime, credentials, purpose);
         stream.write_all(&greeting).await?;
         let mut challenge = [0; CHALLENGE_BYTES];
@@ -135,7 +134,6 @@ impl Incoming {
         mut stream: Stream,
         served: &[Purpose],
     ) -> Result<Self, Error> {
-        stream.resend_promptly();
         within_deadline(runtime, async {
             let mut greeting = [0; GREETING_BYTES];
             stream.read_exact(&mut greeting).await?;
