@@ -14,8 +14,8 @@ use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::transaction::check_key;
 use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result};
 
-/// The most runs merged at once. Each holds a batch of up to 1 MiB.
-const FAN_IN: usize = 48;
+/// The leaves in one batch of each of the runs that are being merged, together: 32 MiB.
+const MERGE_LEAVES: usize = 8192;
 
 /// How many rows go by between two chances for other tasks to run.
 const ROWS_PER_YIELD: usize = 1024;
@@ -72,7 +72,10 @@ impl BulkLoad {
         self.runs.push(last.finish().await?);
         while self.runs.len() > 1 {
             self.database.0.runtime.probe("bulk load: runs were merged");
-            let group: Vec<_> = self.runs.drain(..self.runs.len().min(FAN_IN)).collect();
+            // A merge before the last takes no more runs than it must.
+            let (count, fan_in) = (self.runs.len(), self.database.0.settings.merge_fan_in);
+            let width = if count <= fan_in { count } else { fan_in.min(count - fan_in + 1) };
+            let group: Vec<_> = self.runs.drain(..width).collect();
             self.runs.push(merge(&self.database, &group).await?);
         }
         Ok(self.runs.remove(0))
@@ -100,7 +103,8 @@ impl BulkLoad {
 
 async fn merge(database: &Database, runs: &[FreshTree]) -> Result<FreshTree> {
     let mut merged = Run::start(database).await?;
-    let mut readers: Vec<_> = runs.iter().map(Reader::new).collect();
+    let mut readers: Vec<_> =
+        runs.iter().map(|run| Reader::new(run, MERGE_LEAVES / runs.len())).collect();
     let mut heads = BinaryHeap::new();
     for (number, reader) in readers.iter_mut().enumerate() {
         heads.extend(reader.next_key(database).await?.map(|key| Reverse((key, number))));
@@ -141,9 +145,10 @@ impl Run {
 }
 
 impl Reader {
-    fn new(run: &FreshTree) -> Self {
+    fn new(run: &FreshTree, batch_leaves: usize) -> Self {
         let everything = KeyRange::new(&[], KeyRange::END);
-        let cursor = Cursor::over(run.id(), everything, Direction::Forward, Intent::Read);
+        let mut cursor = Cursor::over(run.id(), everything, Direction::Forward, Intent::Read);
+        cursor.max_read_ahead = batch_leaves.clamp(1, cursor.max_read_ahead);
         Self { cursor, batch: Rows::default(), index: 0 }
     }
 

@@ -162,6 +162,7 @@ pub struct Cursor {
     pub(crate) copies: VecDeque<LeafCopy>,
     /// How many leaves to fetch next time. It doubles, so that short scans fetch little.
     pub(crate) read_ahead: usize,
+    pub(crate) max_read_ahead: usize,
     pub(crate) next_batch: Option<Task<Result<Batch>>>,
     /// Rows that were looked at, of which the first `delivered` have been returned.
     pub(crate) ready: Rows,
@@ -197,6 +198,7 @@ impl Cursor {
             rest,
             copies,
             read_ahead: 1,
+            max_read_ahead: crate::scan::MAX_READ_AHEAD,
             next_batch,
             ready,
             delivered: 0,

@@ -11,7 +11,7 @@ use crate::snapshot::Coverage;
 use crate::{Database, Error, Intent, Result, Transaction};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
-const MAX_READ_AHEAD: usize = 256;
+pub(crate) const MAX_READ_AHEAD: usize = 256;
 
 /// The first few leaves that a scan misses are brought here with their locks, as the commit will
 /// need them. Beyond that, waiting for one after another would take too long.
@@ -192,7 +192,7 @@ impl Cursor {
     /// Another cursor for the keys that have not been looked at.
     fn fork(&self) -> Self {
         let fresh = Self::over(self.tree, self.rest.clone(), self.direction, self.intent);
-        Self { read_ahead: self.read_ahead, ..fresh }
+        Self { read_ahead: self.read_ahead, max_read_ahead: self.max_read_ahead, ..fresh }
     }
 
     /// Takes back the rows of the batch just delivered, from `index` on.
@@ -209,7 +209,7 @@ async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {
     let copies =
         forest.borrow_leaves(cursor.tree, low, Some(high), cursor.direction, cursor.read_ahead);
     cursor.copies = copies.await?.into();
-    cursor.read_ahead = (cursor.read_ahead * 2).min(MAX_READ_AHEAD);
+    cursor.read_ahead = (cursor.read_ahead * 2).min(cursor.max_read_ahead);
     Ok(())
 }
 
@@ -230,7 +230,7 @@ async fn next_batch(database: &Database, cursor: &mut Cursor) -> Result<(KeyRang
     };
     let before = std::mem::replace(&mut cursor.rest, rest);
     cursor.read_ahead = read_ahead;
-    if read_ahead == MAX_READ_AHEAD && !cursor.rest.is_empty() {
+    if read_ahead == cursor.max_read_ahead && !cursor.rest.is_empty() {
         cursor.next_batch = Some(runtime.spawn_owned(copy_batch(forest.clone(), cursor.fork())));
     }
     Ok((cursor.covered_since(before), rows))

@@ -10,6 +10,8 @@ pub struct Settings {
     pub snapshot_memory_bytes: usize,
     /// How much a bulk load sorts at a time.
     pub sort_memory_bytes: usize,
+    /// The most sorted runs that a bulk load merges at once. With more, it writes its rows again.
+    pub merge_fan_in: usize,
     /// A read-only transaction that scans more leaves than this moves to a snapshot.
     pub long_read_leaves: usize,
     /// How long answers may be held back while a snapshot is being opened, at the first attempt.
@@ -40,6 +42,7 @@ impl Default for Settings {
             transaction_memory_bytes: 128 << 20,
             snapshot_memory_bytes: 128 << 20,
             sort_memory_bytes: 16 << 20,
+            merge_fan_in: 512,
             long_read_leaves: 32,
             snapshot_patience: Duration::from_millis(50),
             blocked_limit: Duration::from_secs(10),

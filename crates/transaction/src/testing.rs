@@ -40,6 +40,7 @@ impl Settings {
     pub fn small() -> Self {
         Self {
             sort_memory_bytes: 8 << 10,
+            merge_fan_in: 6,
             long_read_leaves: 3,
             placement_interval: Duration::from_millis(100),
             busy_touches_per_second: 10,
