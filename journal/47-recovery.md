@@ -41,7 +41,12 @@ The redo used to be copied again to group it by page; now it is indexed where it
 After a silent pause of the hub, 2.0 s and 3.3 s. At loads above 100, reading under 50 MB once took 0.8 s.
 
 **What bounds it.** Reading runs at about 1 GB/s on that machine, so the cluster aims to keep at most 1 GiB
-of redo, and less if the survivors could not hold it. More than fits is recovered in several passes.
+of redo, and less if the survivors could not hold it. More than fits is recovered in several passes. That
+needs free cores: at loads of 107 and 150 on 32 cores, 1.1 GB took 2.6 s and 1.7 GB took 3.0 s, both over the
+bound (f0f824c). With about 100 MB, 22 kills opened in 0.2 to 0.85 s; one other run, at load 96, had not
+opened when it ended 2 s after the kill, left no log, and could not be repeated. Chunks of 512 KiB instead of
+2 MiB changed neither time nor memory. With the allocator's huge pages off, a survivor's peak fell from about
+400 MB to 225 MB (one run).
 
 **Not solved.** When a director dies, all pages of its shares that the logs mention and nobody caches are
 read and written again, though most were written long ago. With data far larger than the caches, that adds
