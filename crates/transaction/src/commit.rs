@@ -10,7 +10,7 @@ use crate::reads::Verdict;
 use crate::snapshot::Stamp;
 use crate::transaction::Attempt;
 use crate::turns::Blocker;
-use crate::{Database, Error, KeyBuffer, Result, Transaction};
+use crate::{Database, Error, FreshTree, KeyBuffer, Result, Transaction};
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
@@ -39,11 +39,30 @@ enum Obstacle {
     Supplies(Needs),
 }
 
+/// Writes that have been applied, and of which nobody may be told yet.
+#[must_use]
+pub(crate) struct Commit {
+    happened: Happened,
+    /// Their handles stay alive until the outcome is known.
+    _attached: Vec<FreshTree>,
+    dropped_a_tree: bool,
+}
+
 impl Database {
     /// Waits until a client may hear of what happened.
-    async fn await_release(&self, Happened { logged_at, stamp }: Happened) -> Result<()> {
-        self.unless_blocked(self.0.pages.durable(logged_at)).await?;
+    async fn await_release(&self, &Happened { logged_at, stamp }: &Happened) -> Result<()> {
+        self.0.pages.durable(logged_at).await?;
         self.0.snapshots.may_answer(stamp).await;
+        Ok(())
+    }
+
+    /// Waits until a client may hear of `commit`. After an error its outcome is unknown.
+    pub(crate) async fn release(&self, commit: Commit) -> Result<()> {
+        self.await_release(&commit.happened).await?;
+        self.0.counters.commits.increment();
+        if commit.dropped_a_tree {
+            self.0.fresh.reclaim_soon();
+        }
         Ok(())
     }
 }
@@ -60,7 +79,7 @@ impl Transaction {
         // A snapshot reads durable copies only, and is checked batch by batch.
         if !self.is_on_snapshot() {
             let happened = self.happen(Goal::Check).await?;
-            self.database.await_release(happened).await?;
+            self.database.unless_blocked(self.database.await_release(&happened)).await?;
         }
         if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
             self.database.unless_blocked(self.database.0.pages.confirm()).await?;
@@ -74,33 +93,34 @@ impl Transaction {
     /// Commits, and returns when that is durable. Without writes it is [`Self::confirm`]. Whoever
     /// drops this future midway cannot know the outcome.
     pub async fn commit(&mut self) -> Result<()> {
-        self.commit_noting(&[]).await
+        let Some(commit) = self.commit_noting(&[]).await? else { return Ok(()) };
+        let released = self.database.unless_blocked(self.database.release(commit)).await;
+        released.map_err(|_| Error::Unknown)
     }
 
-    /// Commits forwarded work. `reply` goes into the redo record, so that the origin gets it even if
-    /// this instance dies. Keep it short.
+    /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns
+    /// before then, so the caller must tell nobody. `reply` also goes into the redo record, so that
+    /// the origin gets it even if this instance dies. Keep it short.
     pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
-        self.commit_noting(&ticket.note(reply)).await
+        match self.commit_noting(&ticket.note(reply)).await? {
+            Some(commit) => self.database.0.replies.owe(commit, ticket, reply),
+            None => self.database.0.forwarder.send_reply(ticket, reply),
+        }
+        Ok(())
     }
 
-    async fn commit_noting(&mut self, note: &[u8]) -> Result<()> {
+    /// Returns nothing if there were no writes, and so nothing is left to wait for.
+    async fn commit_noting(&mut self, note: &[u8]) -> Result<Option<Commit>> {
         if !self.has_writes() {
             self.confirm().await?;
             self.places.clear();
-            return Ok(());
+            return Ok(None);
         }
         let happened = self.happen(Goal::Apply { note }).await?;
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places.clear();
-        // The handles of attached trees stay alive until the outcome is known.
-        let Attempt { attached: _attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
-        let shared = &self.database.0;
-        self.database.await_release(happened).await.map_err(|_| Error::Unknown)?;
-        shared.counters.commits.increment();
-        if dropped_a_tree {
-            shared.fresh.reclaim_soon();
-        }
-        Ok(())
+        let Attempt { attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
+        Ok(Some(Commit { happened, _attached: attached, dropped_a_tree }))
     }
 
     fn let_go(&mut self) {

@@ -18,6 +18,7 @@ use crate::fresh::FreshTrees;
 use crate::memory::Budget;
 use crate::placement::Placement;
 use crate::queue::Queues;
+use crate::replies::Replies;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
 use crate::{
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub snapshots: Snapshots,
     pub queues: Arc<Queues>,
     pub forwarder: Arc<Forwarder>,
+    pub replies: Replies,
     pub placement: Arc<Placement>,
     pub fresh: FreshTrees,
     pub counters: Arc<Counters>,
@@ -108,12 +110,14 @@ impl Database {
                 runtime, membership, forest, &counters, &forwarder, &settings,
             ),
             forwarder,
+            replies: Replies::default(),
             fresh: FreshTrees::default(),
             counters,
             unique_keys: AtomicU64::new(0),
             settings,
         }));
         runtime.spawn(database.clone().reclaim_trees());
+        runtime.spawn(database.clone().send_owed_replies());
         database
     }
 
@@ -171,10 +175,11 @@ impl Database {
 
     /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
     /// commits at most once and by [`Transaction::commit_forwarded`], and does not route again.
+    /// It returns the reply, unless that commit has taken charge of it.
     /// Until it is set, this instance gets no replies to its own requests either.
     pub fn serve_forwarded(
         &self,
-        handler: impl Fn(Forwarded) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
+        handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
     ) {
         self.0.forwarder.serve(handler);
     }

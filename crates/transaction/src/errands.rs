@@ -3,7 +3,7 @@
 //! They come hundreds at a time. A task for each would overflow the scheduler's queues, which are
 //! then no longer first in, first out, and would finish each on a thread that has none of it cached.
 //! So they wait in one queue, and one worker for each thread takes a few at a time and sees them
-//! through to their replies.
+//! through to their commits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,13 +24,14 @@ pub(crate) struct Errands<T> {
 }
 
 impl<T: Send + 'static> Errands<T> {
-    pub fn start<F: Future<Output = ()> + Send + 'static>(
+    pub fn start<F: Future<Output: Send> + Send + 'static>(
         runtime: &Runtime,
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
+        finish: impl Fn(F::Output) + Clone + Send + 'static,
     ) -> Arc<Self> {
         let errands = Arc::new(Self { waiting: Mutex::default(), arrival: Notify::new() });
         for _ in 0..runtime.parallelism() {
-            runtime.spawn(errands.clone().work(runtime.clone(), run.clone()));
+            runtime.spawn(errands.clone().work(runtime.clone(), run.clone(), finish.clone()));
         }
         errands
     }
@@ -57,19 +58,29 @@ impl<T: Send + 'static> Errands<T> {
         }
     }
 
-    async fn work<F: Future<Output = ()>>(self: Arc<Self>, runtime: Runtime, run: impl Fn(T) -> F) {
+    async fn work<F: Future>(
+        self: Arc<Self>,
+        runtime: Runtime,
+        run: impl Fn(T) -> F,
+        finish: impl Fn(F::Output),
+    ) {
         let (mut running, mut helping) = (FuturesUnordered::new(), Vec::new());
         loop {
             self.take(&mut helping);
             if helping.is_empty() {
                 tokio::select! {
                     biased;
-                    Some(()) = running.next() => {}
+                    Some(outcome) = running.next() => finish(outcome),
                     () = self.arrival.notified() => continue,
                 }
             }
-            running.extend(helping.drain(..).map(&run));
-            while let Some(Some(())) = running.next().now_or_never() {}
+            // One at a time, so that each is given the memory that the last has just warmed.
+            for errand in helping.drain(..) {
+                running.push(run(errand));
+                while let Some(Some(outcome)) = running.next().now_or_never() {
+                    finish(outcome);
+                }
+            }
             runtime.yield_now().await;
         }
     }

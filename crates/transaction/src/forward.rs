@@ -146,13 +146,21 @@ impl Forwarder {
 
     pub fn serve(
         self: &Arc<Self>,
-        handler: impl Fn(Forwarded) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
+        handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
     ) {
         let (handler, replier) = (Arc::new(handler), self.clone());
-        let errands = Errands::start(&self.runtime, move |forwarded: Forwarded| {
-            let (ticket, replier) = (forwarded.ticket, replier.clone());
-            handler(forwarded).map(move |reply| replier.send_reply(ticket, &reply))
-        });
+        let errands = Errands::start(
+            &self.runtime,
+            move |forwarded: Forwarded| {
+                let ticket = forwarded.ticket;
+                handler(forwarded).map(move |reply| (ticket, reply))
+            },
+            move |(ticket, reply)| {
+                if let Some(reply) = reply {
+                    replier.send_reply(ticket, &reply);
+                }
+            },
+        );
         let weak = Arc::downgrade(self);
         self.membership.mesh().serve(Channel::Forward, move |from, message| {
             let Some(forwarder) = weak.upgrade() else { return };
@@ -169,7 +177,7 @@ impl Forwarder {
         });
     }
 
-    fn send_reply(&self, ticket: Ticket, reply: &[u8]) {
+    pub fn send_reply(&self, ticket: Ticket, reply: &[u8]) {
         // An evicted hub could only say "unknown". Its log will say more.
         if self.membership.is_evicted() {
             return;

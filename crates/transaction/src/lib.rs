@@ -17,7 +17,7 @@
 //!    change to a neighbouring row, or a split, is no conflict. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
 //!    and this instance has been a member since it looked: its own redo write proves both, and a
-//!    reader asks the vote disks.
+//!    reader asks the vote disks. The reply to a forwarded commit waits for the same. (`replies`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **Forwarded work is run at most once**, and is called "no effect" only on the word of the hub
@@ -40,6 +40,7 @@ mod memory;
 mod placement;
 mod queue;
 mod reads;
+mod replies;
 mod rows;
 mod scan;
 mod settings;

@@ -85,7 +85,6 @@ enum Reply<'a> {
 pub(super) struct Errand {
     ticket: Ticket,
     version: SchemaVersion,
-    reply: Vec<u8>,
 }
 
 impl Errand {
@@ -93,9 +92,9 @@ impl Errand {
         if catalog.version == self.version { Ok(()) } else { Err(Stop::Declined) }
     }
 
-    pub async fn commit(&mut self, work: &mut Work) -> Flow<()> {
-        self.reply = answered(work);
-        Ok(work.transaction.commit_forwarded(self.ticket, &self.reply).await?)
+    pub async fn commit(&self, work: &mut Work) -> Flow<()> {
+        let reply = answered(work);
+        Ok(work.transaction.commit_forwarded(self.ticket, &reply).await?)
     }
 }
 
@@ -212,13 +211,13 @@ impl Script {
     }
 }
 
-/// Runs a transaction that another instance has forwarded, and returns the reply.
-pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Vec<u8> {
+/// Runs a transaction that another instance has forwarded. Returns the reply, unless it committed.
+pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Option<Vec<u8>> {
     let (Some(engine), Ok(request)) = (engine, codec::decode(&forwarded.request)) else {
-        return codec::encode(&Reply::Declined);
+        return Some(codec::encode(&Reply::Declined));
     };
     let Some(mut script) = receive(&engine, request, forwarded.ticket) else {
-        return codec::encode(&Reply::Unacquainted);
+        return Some(codec::encode(&Reply::Unacquainted));
     };
     let mut footprint = Footprint::default();
     if script.errand.as_ref().is_some_and(|errand| errand.version == script.work.catalog.version) {
@@ -226,10 +225,8 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Vec<u
     }
     let began = engine.runtime().now();
     let error = match script.run(&engine, None, &footprint).await {
-        Ok((Ending::Committed, _)) => {
-            return script.errand.map_or(Vec::new(), |errand| errand.reply);
-        }
-        Ok((_, Some(_))) => return answered(&script.work),
+        Ok((Ending::Committed, _)) => return None,
+        Ok((_, Some(_))) => return Some(answered(&script.work)),
         Ok((_, None)) => {
             error!(INTERNAL_ERROR, "a forwarded transaction neither failed nor committed")
         }
@@ -241,11 +238,11 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Vec<u
     }
     // That this instance cannot serve does not mean that the origin cannot.
     let was_blocked = engine.runtime().now() - began >= BLOCKED_AFTER;
-    codec::encode(&if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked {
+    Some(codec::encode(&if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked {
         Reply::Declined
     } else {
         Reply::Lost(error)
-    })
+    }))
 }
 
 /// Returns nothing if a statement is not known here.
@@ -275,6 +272,6 @@ fn receive(engine: &Engine, request: Request, ticket: Ticket) -> Option<Script> 
     let mut work =
         Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
     (work.answers, work.tape.draws) = (Answers::owing(request.given), request.draws.into_owned());
-    let errand = Errand { ticket, version: request.version, reply: Vec::new() };
+    let errand = Errand { ticket, version: request.version };
     Some(Script::forwarded(work, steps, request.answered, errand))
 }

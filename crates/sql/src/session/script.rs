@@ -250,7 +250,7 @@ impl Script {
         self.work.answers.require_caught_up()?;
         let ending = self.block.ending(self.closes);
         self.is_in_doubt = ending == Ending::Committed && self.work.transaction.has_writes();
-        match (ending, &mut self.errand) {
+        match (ending, &self.errand) {
             (Ending::Committed, Some(errand)) => errand.commit(&mut self.work).await?,
             (Ending::Committed, None) => self.work.transaction.commit().await?,
             _ if self.work.has_read() => self.work.transaction.confirm().await?,

@@ -235,7 +235,7 @@ async fn serve(_: Runtime, database: Database) -> Database {
     database.serve_forwarded(move |work| {
         let payment: Payment = codec::decode(&work.request).unwrap();
         let outcome = payment.run(handle.begin_forwarded(work.ticket), Some(work.ticket));
-        outcome.map(|outcome| codec::encode(&outcome)).boxed()
+        outcome.map(|it| (it != Outcome::Committed).then(|| codec::encode(&it))).boxed()
     });
     database
 }
