@@ -33,6 +33,7 @@ pub struct Age {
 
 /// Threads may race on these, which at worst opens one cohort more.
 #[derive(Default)]
+#[repr(align(64))] // Often written, so it gets a cache line of its own.
 pub(crate) struct Cohorts {
     current: AtomicU64,
     opened_at_nanos: AtomicU64,

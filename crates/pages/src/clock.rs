@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 /// The clock lives in memory: what only a dead member had seen of it is lost. Compare readings only
 /// if no member has left between them.
 #[derive(Debug, Default)]
+#[repr(align(64))] // Often written, so it gets a cache line of its own.
 pub struct Clock(AtomicU64);
 
 impl Clock {

@@ -117,6 +117,7 @@ pub async fn format(group: &DiskGroup) -> Result<(), Error> {
 #[derive(Clone)]
 pub struct Pages(Arc<Instance>);
 
+#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 struct Instance {
     runtime: Runtime,
     settings: Settings,

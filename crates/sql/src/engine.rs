@@ -60,6 +60,7 @@ impl Default for Settings {
 #[derive(Clone)]
 pub struct Engine(Arc<Shared>);
 
+#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 struct Shared {
     runtime: Runtime,
     database: Database,

@@ -29,6 +29,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Database(pub(crate) Arc<Shared>);
 
+#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 pub(crate) struct Shared {
     pub runtime: Runtime,
     pub membership: Membership,

@@ -57,6 +57,7 @@ enum Header {
     Reply { number: u64, durable: LogPosition },
 }
 
+#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 pub(crate) struct Forwarder {
     runtime: Runtime,
     membership: Membership,

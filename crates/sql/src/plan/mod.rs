@@ -30,6 +30,7 @@ use crate::routine::Source;
 /// A position in the frame.
 pub(crate) type Slot = usize;
 
+#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 pub(crate) struct Plan {
     pub version: SchemaVersion,
     is_private: bool,
