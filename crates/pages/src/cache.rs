@@ -19,6 +19,10 @@ const NEVER: u64 = u64::MAX;
 /// it would be waiting out of page order, and could be part of a deadlock.
 const LATCH_RECHECK: Duration = Duration::from_millis(1);
 
+/// A latch is held for a few microseconds, and waking a thread takes longer than that. A sleeper
+/// also keeps the latches that it has, so one sleeper makes more. Hence waiters first spin this often.
+const LATCH_SPINS: u32 = 1000;
+
 /// A frame's place in the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FrameId(u32);
@@ -162,7 +166,7 @@ impl Frame {
 
     /// The shared latch, if the frame holds `page` and it may be read.
     pub fn read(&self, page: PageId) -> Option<RwLockReadGuard<'_, Contents>> {
-        let mut guard = self.contents.try_read();
+        let mut guard = spin(|| self.contents.try_read());
         while guard.is_none() && self.page() == Some(page) {
             guard = self.contents.try_read_for(LATCH_RECHECK);
         }
@@ -171,7 +175,8 @@ impl Frame {
 
     /// The exclusive latch, if the frame holds `page` and it may be changed.
     pub fn write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
-        let mut guard = self.contents.try_write();
+        let try_write = || if self.contents.is_locked() { None } else { self.contents.try_write() };
+        let mut guard = self.contents.try_write().or_else(|| spin(try_write));
         while guard.is_none() && self.page() == Some(page) {
             guard = self.contents.try_write_for(LATCH_RECHECK);
         }
@@ -186,6 +191,15 @@ impl Frame {
     pub fn allows(&self, page: PageId, mode: Mode) -> bool {
         self.access() >= Some(mode) && self.page() == Some(page)
     }
+}
+
+fn spin<Guard>(try_latch: impl Fn() -> Option<Guard>) -> Option<Guard> {
+    (0..LATCH_SPINS).find_map(|_| {
+        try_latch().or_else(|| {
+            std::hint::spin_loop();
+            None
+        })
+    })
 }
 
 pub(crate) struct Cache {
