@@ -4,41 +4,65 @@
 //! then no longer first in, first out, and would finish each on a thread that has none of it cached.
 //! So they wait in one queue, and one worker for each thread takes a few at a time and sees them
 //! through to their commits.
+//!
+//! This instance's own clients have a task each, and would crowd those few workers out. So while
+//! the queue is long, their transactions wait in it too.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_runtime::Runtime;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 /// How many a worker starts before it looks at its other work, and lets other tasks run.
 const HELPING: usize = 8;
 
+/// A queue that is no longer than this may be passed.
+const SHORT_QUEUE: usize = 64;
+
+/// The workers end with the incarnation, and then nobody moves the queue.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
 /// The queue needs no limit of its own: each entry stands for a client connection that is waiting.
 pub(crate) struct Errands<T> {
-    waiting: Mutex<VecDeque<T>>,
+    runtime: Runtime,
+    waiting: Mutex<VecDeque<Entry<T>>>,
     arrival: Notify,
 }
 
+enum Entry<T> {
+    Errand(T),
+    /// Keeps a place for local work, which goes ahead when this is dropped.
+    Place(#[expect(dead_code, reason = "it is only dropped")] oneshot::Sender<()>),
+}
+
 impl<T: Send + 'static> Errands<T> {
+    pub fn new(runtime: &Runtime) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            waiting: Mutex::default(),
+            arrival: Notify::new(),
+        })
+    }
+
+    /// Starts the workers, which `run` each errand and pass what comes of it to `finish`.
     pub fn start<F: Future<Output: Send> + Send + 'static>(
-        runtime: &Runtime,
+        self: &Arc<Self>,
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
         finish: impl Fn(F::Output) + Clone + Send + 'static,
-    ) -> Arc<Self> {
-        let errands = Arc::new(Self { waiting: Mutex::default(), arrival: Notify::new() });
-        for _ in 0..runtime.parallelism() {
-            runtime.spawn(errands.clone().work(runtime.clone(), run.clone(), finish.clone()));
+    ) {
+        for _ in 0..self.runtime.parallelism() {
+            self.runtime.spawn(self.clone().work(run.clone(), finish.clone()));
         }
-        errands
     }
 
     pub fn push(&self, errand: T) {
         let mut waiting = self.waiting.lock();
-        waiting.push_back(errand);
+        waiting.push_back(Entry::Errand(errand));
         let is_first = waiting.len() == 1;
         drop(waiting);
         if is_first {
@@ -46,8 +70,22 @@ impl<T: Send + 'static> Errands<T> {
         }
     }
 
+    /// Lets the errands that are waiting go first, if there are many.
+    pub async fn give_way(&self) {
+        let reached = {
+            let mut waiting = self.waiting.lock();
+            if waiting.len() <= SHORT_QUEUE {
+                return;
+            }
+            let (place, reached) = oneshot::channel();
+            waiting.push_back(Entry::Place(place));
+            reached
+        };
+        let _ = self.runtime.timeout(LONGEST_WAIT, reached).await;
+    }
+
     /// Whoever leaves some behind calls another worker, so no more are woken than are needed.
-    fn take(&self, helping: &mut Vec<T>) {
+    fn take(&self, helping: &mut Vec<Entry<T>>) {
         let mut waiting = self.waiting.lock();
         let count = waiting.len().min(HELPING);
         helping.extend(waiting.drain(..count));
@@ -58,12 +96,7 @@ impl<T: Send + 'static> Errands<T> {
         }
     }
 
-    async fn work<F: Future>(
-        self: Arc<Self>,
-        runtime: Runtime,
-        run: impl Fn(T) -> F,
-        finish: impl Fn(F::Output),
-    ) {
+    async fn work<F: Future>(self: Arc<Self>, run: impl Fn(T) -> F, finish: impl Fn(F::Output)) {
         let (mut running, mut helping) = (FuturesUnordered::new(), Vec::new());
         loop {
             self.take(&mut helping);
@@ -75,13 +108,15 @@ impl<T: Send + 'static> Errands<T> {
                 }
             }
             // One at a time, so that each is given the memory that the last has just warmed.
-            for errand in helping.drain(..) {
-                running.push(run(errand));
+            for entry in helping.drain(..) {
+                if let Entry::Errand(errand) = entry {
+                    running.push(run(errand));
+                }
                 while let Some(Some(outcome)) = running.next().now_or_never() {
                     finish(outcome);
                 }
             }
-            runtime.yield_now().await;
+            self.runtime.yield_now().await;
         }
     }
 }

@@ -64,6 +64,7 @@ pub(crate) struct Forwarder {
     pages: Pages,
     blocked_limit: Duration,
     state: Mutex<State>,
+    pub errands: Arc<Errands<Forwarded>>,
 }
 
 #[derive(Default)]
@@ -98,6 +99,7 @@ impl Forwarder {
             pages: pages.clone(),
             blocked_limit,
             state: Mutex::default(),
+            errands: Errands::new(runtime),
         });
         runtime.spawn(forwarder.clone().watch_hubs());
         forwarder
@@ -150,8 +152,7 @@ impl Forwarder {
         handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
     ) {
         let (handler, replier) = (Arc::new(handler), self.clone());
-        let errands = Errands::start(
-            &self.runtime,
+        self.errands.start(
             move |forwarded: Forwarded| {
                 let ticket = forwarded.ticket;
                 handler(forwarded).map(move |reply| (ticket, reply))
@@ -172,7 +173,7 @@ impl Forwarder {
                 (Header::Request { number }, request) => {
                     let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
-                    errands.push(Forwarded { origin: from, ticket, request });
+                    forwarder.errands.push(Forwarded { origin: from, ticket, request });
                 }
             }
         });

@@ -101,6 +101,7 @@ impl Transaction {
         if let Some(hub) = self.database.route(footprint) {
             return Ok(Some(hub));
         }
+        self.database.0.forwarder.errands.give_way().await;
         let placement = self.database.0.placement.clone();
         let hub = tokio::select! {
             biased;
