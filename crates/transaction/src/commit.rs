@@ -167,7 +167,10 @@ impl Transaction {
                 self.attempt.reads.cut_segments(cuts);
                 located.clear();
             }
-            Obstacle::Turn(blocker) => shared.turns.wait_for(blocker).await,
+            Obstacle::Turn(blocker) => {
+                self.attempt.waited_for_a_turn = true;
+                shared.turns.wait_for(blocker).await;
+            }
             Obstacle::Supplies(needs) => {
                 // Making room may need the very pages that are claimed.
                 self.claim.release();

@@ -24,9 +24,14 @@ use crate::{Result, fresh};
 /// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
 const WIDE_READS: usize = 12;
 
-/// A narrow transaction on a busy row soon gets through by chance, which is far cheaper than making
-/// the others wait for it.
-const CONFLICTS_BEFORE_TURN: u32 = 6;
+/// After this many conflicts, a narrow transaction too keeps other instances off its leaves.
+const CONFLICTS_BEFORE_INSISTING: u32 = 6;
+
+/// A small transaction on a busy row soon gets through by chance, which is far cheaper than making
+/// the others wait for it. So it takes a turn only when it has made this many reads in vain,
+const READS_LOST_BEFORE_TURN: usize = 128;
+/// of which each run counts for at least this many.
+const LEAST_READS_LOST: usize = 8;
 
 /// How long a transaction keeps other instances off its leaves. It doubles with each conflict,
 /// since nothing tells how long the transaction needs.
@@ -46,6 +51,7 @@ pub struct Transaction {
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
     conflicts: u32,
+    reads_lost: usize,
     /// When the present run of conflicts began.
     pub(crate) conflicting_since: Option<Instant>,
 }
@@ -59,6 +65,7 @@ pub(crate) struct Attempt {
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
     prefetched: bool,
+    pub waited_for_a_turn: bool,
     landmarks: Landmarks,
     pub leaves_scanned: usize,
     /// The most pieces that each long value has been seen to have.
@@ -92,6 +99,7 @@ impl Transaction {
             will_write: false,
             coverage: Coverage::All,
             conflicts: 0,
+            reads_lost: 0,
             conflicting_since: None,
         }
     }
@@ -312,6 +320,10 @@ impl Transaction {
         shared.memory.give_back(&mut self.memory);
         shared.counters.conflicts.increment();
         self.conflicts += 1;
+        // Whoever waits for a turn is bound to lose. If that counted, each turn would breed more.
+        if !failed.waited_for_a_turn {
+            self.reads_lost += failed.reads.len().max(LEAST_READS_LOST);
+        }
         let long = failed.snapshot.is_some() || self.is_long(&failed);
         let wide = failed.reads.len() > WIDE_READS;
         if self.conflicts == 1 && !long {
@@ -331,14 +343,16 @@ impl Transaction {
         if !self.will_write && (long || wide) {
             return self.use_snapshot().await;
         }
-        if wide || self.conflicts >= CONFLICTS_BEFORE_TURN {
+        if wide || self.conflicts >= CONFLICTS_BEFORE_INSISTING {
             let read = failed.reads.pages().map(|page| (page, Mode::Shared));
             let written = failed.writes.iter().filter_map(|write| write.near);
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
             let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
             self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await?;
-            self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
+            if self.reads_lost >= READS_LOST_BEFORE_TURN {
+                self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
+            }
         }
         Ok(())
     }
@@ -348,7 +362,7 @@ impl Transaction {
         let shared = &self.database.0;
         let now = shared.runtime.now();
         let elapsed = now.duration_since(*self.conflicting_since.get_or_insert(now));
-        if self.conflicts > 2 * CONFLICTS_BEFORE_TURN {
+        if self.conflicts > 2 * CONFLICTS_BEFORE_INSISTING {
             if elapsed > shared.settings.blocked_limit {
                 return Err(Error::Starved);
             }
@@ -362,6 +376,7 @@ impl Transaction {
     /// An interactive transaction that has got through starts afresh with its next statement.
     pub(crate) fn forget_conflicts(&mut self) {
         self.conflicts = self.conflicts.min(1);
+        self.reads_lost = 0;
         self.conflicting_since = None;
     }
 }
