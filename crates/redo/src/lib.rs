@@ -23,6 +23,7 @@
 //! 6. **An append cannot fail or wait.** Its [`Reservation`] covers the most blocks that the record
 //!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
 
+mod ahead;
 mod block;
 mod keeper;
 mod log;
@@ -102,6 +103,8 @@ pub struct Settings {
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
+    /// How far ahead of a ring's first lap zeros are written.
+    pub zeros_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
     pub retirement_poll: Duration,
 }
@@ -114,6 +117,7 @@ impl Default for Settings {
             write_bytes: 256 << 10,
             writes_in_flight: 4,
             write_interval: Duration::from_millis(1),
+            zeros_ahead_bytes: 8 << 20,
             retirement_poll: Duration::from_millis(100),
         }
     }

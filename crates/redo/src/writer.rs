@@ -2,13 +2,16 @@
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_cluster::Membership;
 use conclave_runtime::{Bug, Instant};
+use conclave_types::BLOCK_SIZE;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
+use crate::ahead::Ahead;
 use crate::log::Log;
 use crate::pacing::Pacer;
 use crate::tail::Batch;
@@ -17,7 +20,9 @@ use crate::{Error, LogPosition};
 /// Writes until the member is evicted. The log closes when this ends, or is dropped.
 pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output = ()> {
     let pacer = Pacer::new(log.settings.write_interval);
-    let mut writer = Writer { durable: log.durable_position().block(), log, pacer };
+    let (first, lead) = (log.durable_position().block(), log.settings.zeros_ahead_bytes);
+    let ahead = Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64);
+    let mut writer = Writer { durable: first, log, pacer, ahead };
     async move {
         tokio::select! {
             biased;
@@ -32,6 +37,7 @@ pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output =
 struct Writer {
     log: Arc<Log>,
     pacer: Pacer,
+    ahead: Ahead,
     /// The blocks before this one are durable.
     durable: u64,
 }
@@ -53,7 +59,7 @@ struct Written {
 impl Writer {
     async fn write_for_ever(&mut self) -> Result<Infallible, Error> {
         let log = self.log.clone();
-        let mut writes = FuturesOrdered::new();
+        let (mut writes, mut zeroing) = (FuturesOrdered::new(), FuturesOrdered::new());
         let mut timer_fired = false;
         loop {
             let now = log.runtime.now();
@@ -61,6 +67,7 @@ impl Writer {
             let due = match self.next(now, writes.len()) {
                 Next::Write(batch) => {
                     self.pacer.begin(now, after_silence);
+                    zeroing.extend(self.ahead.begin(batch.next()).map(|it| write_zeros(&log, it)));
                     writes.push_back(write(&log, batch, self.durable));
                     continue;
                 }
@@ -76,6 +83,7 @@ impl Writer {
             tokio::select! {
                 biased;
                 Some(written) = writes.next() => self.acknowledge(written?),
+                Some(zeroed) = zeroing.next() => zeroed.map(|()| self.ahead.finish())?,
                 () = log.work.notified() => {}
                 () = timer => timer_fired = true,
             }
@@ -85,7 +93,8 @@ impl Writer {
     fn next(&self, now: Instant, in_flight: usize) -> Next {
         let log = &self.log;
         let mut appended = log.appended.lock();
-        let room = (self.durable + log.ring.window() - appended.tail.first()) as usize;
+        let limit = self.ahead.limit().min(self.durable + log.ring.window());
+        let room = (limit - appended.tail.first()) as usize;
         if room == 0 || in_flight >= log.settings.writes_in_flight.max(1) {
             appended.wake_from = None;
             return Next::Wait;
@@ -121,4 +130,10 @@ async fn write(log: &Log, batch: Batch, durable: u64) -> Result<Written, Error> 
     }
     log.ring.write(batch.first, batch.finish(log.me, durable)).await?;
     Ok(written)
+}
+
+async fn write_zeros(log: &Log, blocks: Range<u64>) -> Result<(), Error> {
+    log.runtime.probe("redo: zeros are written ahead of the first lap");
+    let zeros = vec![0; (blocks.end - blocks.start) as usize * BLOCK_SIZE];
+    log.ring.write(blocks.start, zeros.into()).await
 }

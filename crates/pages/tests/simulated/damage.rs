@@ -223,3 +223,24 @@ fn nothing_is_lost_when_any_machines_restart_and_one_disk_returns_old_and_late()
         rig.heal_and_verify().await;
     });
 }
+
+#[test]
+fn every_machine_may_lose_power_and_return_in_any_order_even_twice() {
+    simulate(0..8, |world| async move {
+        let rig = Rig::varied(&world).await;
+        let longest = *world.choose(&[SECOND / 10, SECOND, 5 * SECOND]);
+        let moment = || world.sleep(world.random_duration(SECOND / 1000..longest));
+        let everyone = [rig.cluster.nodes(), rig.cluster.disks()].concat();
+        world.sleep(SECOND).await;
+        let flicker = everyone.iter().map(async |machine| {
+            for _ in 0..2 {
+                moment().await;
+                machine.cut_power();
+                moment().await;
+                machine.revive();
+            }
+        });
+        futures::future::join_all(flicker).await;
+        rig.heal_and_verify().await;
+    });
+}
