@@ -47,3 +47,4 @@ cluster service now takes both offline (ef60a12).
 **Not covered.** If all disks of a pair restart together and one was rolled back by less than a stamp,
 both stay online. Plain files and metadata raise the stamp before they answer, so they lose nothing.
 Database files rely on their logs, which are cut only after a stamp.
+This turned out to be wrong while instances stay alive; journal 35 has the fix.

@@ -34,4 +34,4 @@ other. It does cost a millisecond at light load. `write_interval: 0` gives the e
 **Not done: writing a new ring through once.** On its first lap a ring is a hole in a sparse file. In the
 calmer of two runs, the median at 40,000 and 120,000 a second was 1.8 and 2.3 ms on the first lap, and 1.3
 and 1.6 ms later; in the other, the machine's load swamped the first lap. That did not seem worth writing
-4 GiB at the first start.
+4 GiB at the first start. Zeros are now written a little ahead of the log instead (journal 35).
