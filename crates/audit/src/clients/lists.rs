@@ -115,7 +115,7 @@ pub async fn watch(mut home: Client, mut away: Client) {
 pub async fn shift_schema(mut client: Client) {
     let crowd = client.crowd.clone();
     while client.rest(Duration::from_millis(60) * crowd.instances().into()).await {
-        if random_bool(0.1) {
+        if crowd.load.changes_schema && random_bool(0.1) {
             let item = crowd.lists.next_item();
             let steps = vec![Step::Append(SCHEMA_LIST, item)];
             let mut request = request_for(any_of(&[Form::Message, Form::Interactive]), &steps);

@@ -42,12 +42,19 @@ pub struct Load {
     pub thinking: Duration,
     /// When a client gives up on an answer.
     pub patience: Duration,
+    /// Each change recalls the catalog from all instances, so all work then needs every one of them.
+    pub changes_schema: bool,
 }
 
 impl Default for Load {
     fn default() -> Self {
         // No fault lasts this long, so only a request that hangs outlasts it.
-        Self { clients: 8, thinking: Duration::from_millis(5), patience: Duration::from_secs(45) }
+        Self {
+            clients: 8,
+            thinking: Duration::from_millis(5),
+            patience: Duration::from_secs(45),
+            changes_schema: true,
+        }
     }
 }
 

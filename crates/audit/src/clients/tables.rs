@@ -45,7 +45,8 @@ async fn insert(client: &mut Client, table: &str, rows: Vec<String>) -> Result<(
     Ok(())
 }
 
-/// Work that needs nothing of any other instance, and so should not notice when one fails.
+/// Work that needs nothing of any other instance but the catalog, and so should not notice when one
+/// fails, unless the schema is being changed.
 pub async fn change_own_row(mut client: Client) {
     let sql =
         format!("UPDATE audit_own_{} SET changes = changes + 1 WHERE id = 1", client.instance);

@@ -47,7 +47,14 @@ impl Scenario {
             2 => (quarantine::cluster(cluster), quarantine::play),
             _ => (long_pause::cluster(cluster), long_pause::play),
         };
-        let load = Load { clients: 4, thinking: Duration::from_millis(50), ..Load::default() };
+        // Scenario 3 must have some work that needs nothing of the paused instance.
+        let changes_schema = self.number != 3;
+        let load = Load {
+            clients: 4,
+            thinking: Duration::from_millis(50),
+            changes_schema,
+            ..Load::default()
+        };
         perform(program, cluster, load, |stage| {
             stage.cluster.succeed([
                 "bench",
