@@ -11,10 +11,14 @@ demo: build
 test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast
 
-# Every fault of docs/guarantees.md, in about six minutes. `make test` runs a short form.
-audit: auditor
+# Every fault of docs/guarantees.md, in about ten minutes. `make test` runs a short form.
+# It stops processes at exact steps, which only a test build allows, so it has its own directory.
+audit: compiler
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
-	target/release/conclave-audit faults
+	cargo build --release --locked --package conclave --package conclave-audit \
+		--features conclave/planted-bugs --target-dir target/audit
+	target/audit/release/conclave-audit faults
+	cargo test --locked --package conclave --test audit -- --ignored
 
 # The customer's scenarios. Pass flags as in: make scenario-1 FLAGS="--duration 2m --rate 40000"
 scenario-1 scenario-2 scenario-3: scenario-%: auditor

@@ -117,8 +117,7 @@ fn main() -> Result<ExitCode> {
 
 /// The faults that need a slowed or shrunken cluster go together, so as not to skew the others' stalls.
 fn all_rounds(template: &Round) -> Vec<Round> {
-    let special =
-        vec![Fault::KillWhileSealing, Fault::ClockJumps, Fault::FullLog, Fault::FullDisks];
+    let special = [Fault::KillWhileSealing, Fault::ClockJumps, Fault::FullLog, Fault::FullDisks];
     let mut faults = Fault::value_variants().to_vec();
     faults.retain(|fault| !special.contains(fault));
     faults.shuffle(&mut rand::rng());

@@ -42,6 +42,7 @@ fn answering_reads_without_being_a_member_is_caught() {
 }
 
 #[test]
+#[ignore = "`make audit` runs it: giving up on a ruined cluster takes minutes"]
 fn acknowledging_before_the_flush_is_caught() {
     assert_caught(Bug::AcknowledgeBeforeDurable, &[Fault::KillWithRedoUnwritten], Claim::Durable);
 }

@@ -1,7 +1,5 @@
 //! The storage manager's promises, with real processes.
 
-#![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
-
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

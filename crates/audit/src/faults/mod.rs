@@ -44,7 +44,7 @@ pub enum Fault {
     PauseBriefly,
     /// The hub dies, and others at random moments of its recovery
     KillDuringRecovery,
-    /// The hub dies, and the control node while it seals the hub's log
+    /// The hub dies, and the control node while it seals the hub's log (needs planted-bugs)
     KillWhileSealing,
     /// The hub dies, and a disk during its recovery
     KillDiskDuringRecovery,
@@ -86,7 +86,7 @@ pub enum Fault {
     CorruptBlocks,
     /// The disk group fills up, and the hub dies then
     FullDisks,
-    /// The hub's log fills up, and it dies then
+    /// The hub's log fills up, and it dies then (needs planted-bugs)
     FullLog,
     /// Wall clocks jump by days, either way, and the hub dies then
     ClockJumps,
