@@ -16,7 +16,9 @@ If a checkpoint has already dropped that part, the answer is 08007 after all.
 Measured on real machines at 40,000 a second, with the hub killed: the only requests sent again were
 those of the hub's own 375 connections.
 
-**Running them on the hub.** At first each request was a task. In a closed loop on real machines that
-gave a p50 of 14 ms with a p99 of 137 ms, and left a fifth of the hub's cores idle. The suspected cause is
-that hundreds of tasks spawned at once overflow the scheduler's local queue into one that it looks at
-rarely. They now wait in one queue, and a worker for each thread takes eight at a time (4ad132e).
+**Running them on the hub: a wrong diagnosis.** At first each request was a task. A closed loop on real
+machines gave a p50 of 14 ms with a p99 of 137 ms, and I blamed the scheduler, whose local queue overflows
+into one that it looks at rarely. So requests now wait in one queue, and a worker for each thread takes eight
+at a time (4ad132e). The figures did not move: 13 and 147 ms. The limit was the one *client* machine; with
+two, the same cluster settled 160,000 a second at a p99 of 39 ms. The queue stays because it serves in order
+of arrival by construction, not because it was measured to be faster.

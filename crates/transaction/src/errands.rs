@@ -1,8 +1,7 @@
 //! Running the transactions that other instances have sent here.
 //!
 //! They come hundreds at a time. A task for each would overflow the scheduler's queues, which are
-//! then no longer first in, first out, and would finish each on a thread that has none of it cached.
-//! So they wait in one queue, and one worker for each thread takes a few at a time and sees them
+//! then no longer first in, first out. So they wait in one queue, and one worker for each thread takes a few at a time and sees them
 //! through to their commits.
 //!
 //! This instance's own clients have a task each, and would crowd those few workers out. So while
