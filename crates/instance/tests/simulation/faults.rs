@@ -21,6 +21,7 @@ use crate::files::inside;
 use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble};
 
 const EPISODES: u64 = 3;
+const SLOWEST_OPERATION: Duration = Duration::from_secs(3);
 
 /// The beginnings of the names of the probes at which a process may be struck.
 const MOMENTS: &[&str] = &[
@@ -276,7 +277,7 @@ impl Faults {
             let failure = *self.world.choose(&failures);
             drives.iter().for_each(|drive| drive.fail(failure));
         } else {
-            let latency = MILLISECOND..*self.world.choose(&[30, 400, 3000]) * MILLISECOND;
+            let latency = MILLISECOND..SLOWEST_OPERATION / *self.world.choose(&[1, 8, 100]);
             let speed = DeviceSpeed { service: MILLISECOND, latency };
             drives.iter().for_each(|drive| drive.set_speed(speed.clone()));
         }
@@ -350,7 +351,7 @@ impl Faults {
         };
         let mut contents = Vec::from_iter(drives.iter().map(blank_or_old));
         self.world.within(PATIENCE, self.raise_stamp()).await;
-        self.world.within(PATIENCE, self.run.settle_down()).await;
+        self.await_sound_disks().await;
         let is_recent = self.world.chance(0.3);
         if is_recent {
             contents = drives.iter().map(Drive::snapshot).collect();
@@ -375,6 +376,12 @@ impl Faults {
         self.world.within(PATIENCE, self.run.settle_down()).await;
     }
 
+    /// A device that was slow may yet be taken offline for the operations that it was given then.
+    async fn await_sound_disks(&self) {
+        self.world.sleep(SLOWEST_OPERATION).await;
+        self.world.within(PATIENCE, self.run.settle_down()).await;
+    }
+
     async fn raise_stamp(&self) {
         let raise = |Stack { group, .. }| async move { group.raise_stamp().await };
         while inside(self.run.any_stack().await, raise).await != Some(Ok(())) {
@@ -384,7 +391,7 @@ impl Faults {
 
     /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
     async fn corrupt_a_disk(&self) {
-        self.world.within(PATIENCE, self.run.settle_down()).await;
+        self.await_sound_disks().await;
         self.run.expect(Trouble::Corruption);
         let drive = self.drive_of(&self.any_disk());
         for _ in 0..2 {

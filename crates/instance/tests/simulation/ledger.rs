@@ -169,7 +169,7 @@ impl Ledger {
     pub async fn report(self) {
         let (run, accounts) = (&self.run, self.run.shape.accounts);
         let mut client = Client::new(run, None, &[]);
-        while run.think(4 * SECOND).await {
+        while run.think(run.shape.report_pause).await {
             let order = run.world.choose(&["", "DESC"]);
             let statements = [
                 format!(

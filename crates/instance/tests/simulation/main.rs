@@ -34,7 +34,7 @@ fn every_promise_is_kept() {
 /// failed. The journal says what each found.
 #[test]
 fn seeds_that_once_failed_pass() {
-    simulate([15, 21, 90, 95, 189, 227, 319, 363, 389, 470, 566], scenario);
+    simulate([15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566], scenario);
 }
 
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.

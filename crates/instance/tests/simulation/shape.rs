@@ -21,6 +21,8 @@ pub struct Shape {
     /// The clients that pay.
     pub banks: i64,
     pub shelves: i64,
+    /// The longest break between two reports.
+    pub report_pause: Duration,
     /// The clients that move pegs.
     pub players: i64,
     /// The longest break between two changes of the ledger's schema.
@@ -52,6 +54,7 @@ impl Shape {
             busy_share: *world.choose(&[0.0, 0.3, 0.8]),
             banks: *world.choose(&[3, 6, 10]),
             shelves: *world.choose(&[0, 1, 1, 2]),
+            report_pause: millis(world, &[1000, 4000, 4000]),
             players: *world.choose(&[0, 0, 2, 4]),
             schema_pause: Duration::from_secs(*world.choose(&[3, 10, 1000])),
         }

@@ -254,6 +254,9 @@ impl Snapshot {
     }
 
     async fn ask(&self, member: Member, request: &Request) -> Result<Reply> {
+        if self.runtime.buggify("snapshot: a member is asked late") {
+            self.runtime.sleep(Duration::from_millis(self.runtime.random_in(0..30))).await;
+        }
         let message = codec::encode(&(self.id, request));
         let call = self.membership.mesh().call(member, Channel::Transaction, &message);
         let reply = self.runtime.timeout(self.blocked_limit, call).await;
