@@ -78,7 +78,7 @@ impl Transaction {
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
         if !self.is_on_snapshot() {
-            let happened = self.happen(Goal::Check).await?;
+            let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
             self.database.unless_blocked(self.database.await_release(&happened)).await?;
         }
         if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {

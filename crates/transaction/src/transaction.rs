@@ -68,6 +68,7 @@ pub(crate) struct Attempt {
     pub waited_for_a_turn: bool,
     landmarks: Landmarks,
     pub leaves_scanned: usize,
+    is_outgrown: bool,
     /// The most pieces that each long value has been seen to have.
     pub piece_counts: HashMap<(TreeId, KeyBuffer), u32>,
     /// Holds a value that `get` returns, if nothing else does.
@@ -130,6 +131,8 @@ impl Transaction {
         match self.database.0.forest.acquire(&mut self.claim, &mut wants).await {
             // The footprint came from an old catalog, which the transaction is about to find out.
             Err(conclave_tree::Error::Destroyed(_)) => Ok(()),
+            // A reader will do without, on a snapshot.
+            Err(conclave_tree::Error::Pages(conclave_pages::Error::TooLarge)) => Ok(()),
             outcome => {
                 self.attempt.landmarks = Landmarks::of(&wants);
                 Ok(outcome?)
@@ -245,7 +248,17 @@ impl Transaction {
 
     pub(crate) fn account_for_memory(&mut self) -> Result<()> {
         let used = self.attempt.reads.memory_bytes() + self.attempt.writes.memory_bytes();
-        self.database.0.memory.cover(&mut self.memory, used)
+        self.database.0.memory.cover(&mut self.memory, used).map_err(|error| self.outgrow(error))
+    }
+
+    /// A reader whose reads are too many to keep, or to check at once, can still use a snapshot.
+    pub(crate) fn outgrow(&mut self, error: Error) -> Error {
+        if error != Error::TooLarge || self.will_write || self.is_on_snapshot() {
+            return error;
+        }
+        self.database.0.runtime.probe("transaction: a reader outgrew the memory or the cache");
+        self.attempt.is_outgrown = true;
+        Error::Conflict
     }
 
     pub fn has_writes(&self) -> bool {
@@ -333,7 +346,7 @@ impl Transaction {
     }
 
     pub(crate) fn is_long(&self, attempt: &Attempt) -> bool {
-        attempt.leaves_scanned > self.database.0.settings.long_read_leaves
+        attempt.is_outgrown || attempt.leaves_scanned > self.database.0.settings.long_read_leaves
     }
 
     async fn escalate(&mut self, mut failed: Attempt, long: bool, wide: bool) -> Result<()> {

@@ -275,6 +275,9 @@ impl Faults {
         ];
         if self.world.chance(0.7) {
             let failure = *self.world.choose(&failures);
+            if matches!(failure, DeviceFailure::Reads | DeviceFailure::Everything) {
+                self.run.expect(Trouble::ReadErrors);
+            }
             drives.iter().for_each(|drive| drive.fail(failure));
         } else {
             let latency = MILLISECOND..SLOWEST_OPERATION / *self.world.choose(&[1, 8, 100]);

@@ -28,6 +28,7 @@ fn excuse(run: &Run, outcome: Option<Result<(), Error>>) {
         Some(Err(Error::NoSpace { .. })) => {
             assert!(run.expects(Trouble::FullGroup), "there is no space")
         }
+        Some(Err(Error::Unreadable)) => assert!(run.expects(Trouble::ReadErrors), "a read failed"),
         None | Some(Ok(())) => {}
         Some(Err(error)) => assert!(
             matches!(

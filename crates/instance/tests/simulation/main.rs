@@ -34,7 +34,11 @@ fn every_promise_is_kept() {
 /// failed. The journal says what each found.
 #[test]
 fn seeds_that_once_failed_pass() {
-    simulate([15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566], scenario);
+    let seeds = [
+        15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566, 1088, 1208, 1619, 1634, 1756, 1781,
+        1831, 1975,
+    ];
+    simulate(seeds, scenario);
 }
 
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.

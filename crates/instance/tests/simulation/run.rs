@@ -88,6 +88,7 @@ fn start_clients(ledger: &Ledger, shelves: &[Shelf], board: &Board) -> Vec<Task<
 pub enum Trouble {
     FullGroup,
     Corruption,
+    ReadErrors,
 }
 
 /// Cheap to clone.

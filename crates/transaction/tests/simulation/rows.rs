@@ -121,3 +121,25 @@ fn what_is_too_large_is_refused() {
         assert_eq!(read_all(&database, tree).await.unwrap().len(), 1);
     });
 }
+
+#[test]
+fn a_reader_may_look_up_more_leaves_than_the_cache_holds() {
+    simulate(0..2, |world| async move {
+        let life = start(&world, 1).await.next_life(1).await;
+        let database = life.layers.clone();
+        let read = life.run(async move {
+            let (keys, mut load) = ((0..3000_u16).map(u16::to_be_bytes), database.bulk_load());
+            for key in keys.clone() {
+                load.push(&key, &[1; 1900]).await?;
+            }
+            let (tree, mut transaction) = (load.finish().await?, database.begin());
+            crate::committed!(transaction, {
+                for key in keys.clone() {
+                    assert!(transaction.get(tree.id(), &key, Intent::Read).await?.is_some());
+                }
+            })
+        });
+        assert_eq!(read.await, Some(Ok(())));
+    })
+    .assert_reached(&["transaction: a reader outgrew the memory or the cache"]);
+}
