@@ -12,20 +12,20 @@ test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast
 
 # Every fault of docs/guarantees.md, in about ten minutes. `make test` runs a short form.
-# It stops processes at exact steps, which only a test build allows, so it has its own directory.
-audit: compiler
+audit: auditor
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
-	cargo build --release --locked --package conclave --package conclave-audit \
-		--features conclave/planted-bugs --target-dir target/audit
-	target/audit/release/conclave-audit faults
+	target/sweep/conclave-audit faults
 	cargo test --locked --package conclave --test audit -- --ignored
 
 # The customer's scenarios. Pass flags as in: make scenario-1 FLAGS="--duration 2m --rate 40000"
-scenario-1 scenario-2 scenario-3: scenario-%: auditor
-	target/release/conclave-audit scenario $* $(FLAGS)
+scenario-1 scenario-2 scenario-3: scenario-%: build auditor
+	target/sweep/conclave-audit --program target/release/conclave scenario $* $(FLAGS)
 
+# Not a release build: the audit must unwind to judge a run that went wrong, and it stops processes
+# at exact steps, which only a test build allows.
 auditor: compiler
-	cargo build --release --locked --package conclave --package conclave-audit
+	cargo build --profile sweep --locked --package conclave --package conclave-audit \
+		--features conclave/planted-bugs
 
 # About a second of CPU for each seed. `make simulate SEEDS=17` replays one.
 SEEDS ?= 0..20000

@@ -67,7 +67,8 @@ none. That it was the same one is a guess.
 
 Two failures were the audit's own. `kill-disk-during-recovery` waited for payments from the instance that
 it had killed, and now waits for the survivors. `kill-while-sealing` waited at a step where only a test
-build can stop, and `make audit` now makes one.
+build can stop, and then died without a verdict, as a release build aborts on a panic. `make audit` now
+builds with neither fault.
 
 Scenario 3's bystander, a row that one instance alone touches, waited 2.2 s and 8.3 s while the schema was
 changing too, and 0.9 s without. Every transaction reads the catalog, which each change recalls, so I take
