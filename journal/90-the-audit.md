@@ -1,7 +1,7 @@
 # 90. The audit
 
 Written from the promises alone, by someone who had written none of the system. Every figure here is
-from a 32-core machine that other work kept at a load of 45 to 100.
+from a 32-core machine that other work kept at a load of 45 to 140.
 
 ## The problem
 
@@ -86,4 +86,4 @@ it that the row was no bystander then. The scenario now leaves the schema alone;
   block is read back. Both are as strict as the claims. **The unfinished format** tests all that its name says;
   the version before it was never committed.
 - **The model check** lost its two-epoch bound from the everyday tests, and nothing ran it any more.
-  `make model` now does. Taking only disk 1 as the victim is sound, as all its disks form one mirror set.
+  `make model` now does, and passed after 0aacc18 (6 minutes). Taking only disk 1 as the victim is sound, as all its disks form one mirror set.

@@ -44,7 +44,7 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
             }
         });
     };
-    scenario.under_load(stage, scenario.duration + Duration::from_secs(50), |stage| {
+    scenario.under_load(stage, scenario.duration + Duration::from_secs(90), |stage| {
         alongside(saturate, || {
             sleep(Duration::from_secs(2));
             watch(stage, scenario.duration);
