@@ -42,9 +42,14 @@ pub async fn start(world: &World, shape: Shape, settings: Settings) -> Cluster {
 
 /// A block that names `file`, so that the checker notices if it lands anywhere else.
 pub fn signed_block(file: &File) -> Bytes {
-    let mut block = [SIGNATURE, &file.id().0.to_le_bytes()].concat();
-    block.resize(BLOCK_SIZE, 0);
-    block.into()
+    let id = file.id().0.to_le_bytes();
+    SIGNATURE.iter().chain(id.iter().cycle()).copied().take(BLOCK_SIZE).collect()
+}
+
+/// The file that the first block of `data` names. A truncation or damage may have garbled the name.
+fn signer(data: &[u8]) -> Option<FileId> {
+    let (ids, _) = data.get(..BLOCK_SIZE)?.strip_prefix(SIGNATURE)?.as_chunks();
+    (ids[0] == ids[1] && ids[0] != [0; 8]).then(|| FileId(u64::from_le_bytes(ids[0])))
 }
 
 /// Watches that no extent has two owners, and that a [`signed_block`] lands only in an extent that
@@ -61,9 +66,9 @@ pub fn install_checkers(world: &World) {
     });
     world.observe(move |_, event: &conclave_disk::Event| {
         if let conclave_disk::Event::Written { disk, offset, data: Some(data), .. } = event
-            && let Some(id) = data.strip_prefix(SIGNATURE).and_then(<[u8]>::first_chunk)
+            && let Some(file) = signer(data)
         {
-            checker.lock().check_write(*disk, *offset, FileId(u64::from_le_bytes(*id)));
+            checker.lock().check_write(*disk, *offset, file);
         }
     });
 }

@@ -24,6 +24,13 @@ use conclave_simulator::{catch_bug, simulate};
 
 use crate::run::scenario;
 
+const ONCE_FAILED: &[u64] = &[
+    15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566, 1088, 1208, 1619, 1634, 1756, 1781,
+    1831, 1975, 2387, 2459, 2602, 2916, 3407, 3601, 4098, 4416, 4879, 4906, 5190, 5238, 5363, 5625,
+    6282, 6837, 6901, 6950, 7075, 7444, 7475, 7783, 7822, 8159, 8735, 9009, 9010, 9014, 9079, 9153,
+    9204, 9450, 9736, 9789, 9806, 10734, 10862, 10891, 11343, 11382, 11526,
+];
+
 /// `make simulate` runs this with 20,000 seeds.
 #[test]
 fn every_promise_is_kept() {
@@ -34,11 +41,7 @@ fn every_promise_is_kept() {
 /// failed. The journal says what each found.
 #[test]
 fn seeds_that_once_failed_pass() {
-    let seeds = [
-        15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566, 1088, 1208, 1619, 1634, 1756, 1781,
-        1831, 1975,
-    ];
-    simulate(seeds, scenario);
+    simulate(ONCE_FAILED.iter().copied(), scenario);
 }
 
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_instance::Stack;
 use conclave_instance::admin::Session;
-use conclave_instance::check::CheckReport;
+use conclave_instance::check::{CheckReport, Problem};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Runtime, Task, Watched};
 use conclave_simulator::World;
@@ -206,7 +206,12 @@ impl Run {
                 self.try_to_check(self.world.chance(0.3)).await
             };
             if let Either::Right((Some(report), _)) = select(pin!(stopped), pin!(check)).await {
-                let is_sound = report.sound || self.expects(Trouble::Corruption);
+                let unreadable = conclave_storage::Error::Unreadable.to_string();
+                let is_true = |problem: &Problem| {
+                    problem.description == unreadable && self.expects(Trouble::ReadErrors)
+                };
+                let is_sound = self.expects(Trouble::Corruption)
+                    || report.problems.iter().all(|problem| problem.repaired || is_true(problem));
                 assert!(is_sound, "a check under load found {report:?}");
             }
         }

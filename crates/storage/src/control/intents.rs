@@ -11,7 +11,7 @@ impl Control {
         if !self.catalog.read(|catalog| catalog.has_intent(intent.request)) {
             self.commit(Record::BeginWrite(intent.clone())).await?;
         }
-        self.turn_of(&intent).await;
+        self.catalog.wait_for(|catalog| catalog.is_turn_of(&intent).then_some(())).await;
         Ok(())
     }
 
@@ -19,33 +19,31 @@ impl Control {
         self.commit(Record::EndWrite(request)).await
     }
 
-    async fn turn_of(&self, intent: &Intent) {
-        self.catalog.wait_for(|catalog| catalog.is_turn_of(intent).then_some(())).await;
-    }
-
-    /// The oldest intent of a member that has been fenced.
-    pub(super) fn dead_intent(&self, catalog: &Catalog) -> Option<Intent> {
+    /// The intents of members that have been fenced, oldest first.
+    pub(super) fn dead_intents<'a>(
+        &self,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = &'a Intent> {
         // Every intent comes from a member of some view adopted by now, so absent means gone.
-        let view = self.node.disks.view().ok()?;
-        catalog
-            .contents()
-            .intents
-            .iter()
-            .find(|intent| !view.contains(intent.request.member))
-            .cloned()
+        let view = self.node.disks.view().ok();
+        let is_gone = move |member| view.as_ref().is_some_and(|view| !view.contains(member));
+        catalog.contents().intents.iter().filter(move |intent| is_gone(intent.request.member))
     }
 
     pub(super) async fn end_dead_turns(self: Arc<Self>) -> Result<(), Error> {
         let node = &self.node;
+        // Waiting for one intent's turn would not do: the writer ahead of it may die too.
+        let due = |catalog: &Catalog| {
+            self.dead_intents(catalog).find(|intent| catalog.is_turn_of(intent)).cloned()
+        };
         loop {
             let epoch = node.disks.view()?.epoch;
             let intent = tokio::select! {
                 biased;
-                intent = self.catalog.wait_for(|catalog| self.dead_intent(catalog)) => intent,
+                intent = self.catalog.wait_for(due) => intent,
                 _ = node.disks.view_when(|view| view.epoch > epoch) => continue,
             };
             node.runtime.probe("storage: a dead writer's mirrors were made equal");
-            self.turn_of(&intent).await;
             let file = File::from_id(node, intent.file).await?;
             persist(node, || file.make_equal(intent.bytes.clone())).await?;
             node.stamps.raise().await?;

@@ -115,7 +115,9 @@ impl Resync<'_> {
         self.copy_all(suspects, total_bytes).await?;
 
         // The disk may become the copy that is read, so it must not lack what a dead writer left.
-        catalog.wait_for(|catalog| self.control.dead_intent(catalog).is_none().then_some(())).await;
+        catalog
+            .wait_for(|catalog| self.control.dead_intents(catalog).next().is_none().then_some(()))
+            .await;
         match node.membership.propose(Change::Resynced { disk: self.disk, since: self.since }).await
         {
             Ok(view) => Ok(node.disks.view_when(|now| now.epoch >= view.epoch).await.map(drop)?),

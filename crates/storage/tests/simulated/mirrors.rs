@@ -72,6 +72,26 @@ fn all_readers_agree_after_a_writer_dies_between_its_mirror_writes() {
     coverage.assert_reached(&["storage: a dead writer's mirrors were made equal"]);
 }
 
+#[test]
+fn a_dead_writer_does_not_wait_for_ever_behind_one_that_dies_later() {
+    simulate(0..4, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::plain()).await;
+        let first = cluster.node(2);
+        world.observe(move |_, event: &Event| {
+            if matches!(event, Event::Written { data: Some(data), .. } if *data == block_of(2)) {
+                first.pause();
+            }
+        });
+        for node in [2, 3] {
+            let (life, file) = (cluster.next_life(node).await, cluster.file(node, "file").await);
+            life.runtime.spawn(async move { write_block(&file, 0, node.into()).await });
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        cluster.node(3).kill();
+        world.within(Duration::from_secs(10), write_block(&file, 0, 4)).await;
+    });
+}
+
 /// The disks of the file's first extent, the one that is read first.
 pub async fn first_mirrors(cluster: &Cluster) -> [u16; 2] {
     let map = map_of(&cluster.group(1).await, "file").await.unwrap();
