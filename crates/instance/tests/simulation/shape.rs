@@ -33,7 +33,7 @@ impl Shape {
     pub fn draw(world: &World) -> Self {
         vary_machines(world);
         let mut layout = Layout {
-            instances: *world.choose(&[2, 2, 3, 3, 3, 4, 5]),
+            instances: *world.choose(&[1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 8]),
             disks: *world.choose(&[3, 3, 4, 4, 5, 6]),
             disk_size: ByteSize(64 << 20),
             ..Layout::default()
@@ -120,6 +120,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);
     transaction.snapshot_memory_bytes = *world.choose(&[4, 1 << 16, 1 << 16]) * KIB;
     transaction.snapshot_patience = millis(world, &[2, 50, 50, 5000]);
+    transaction.merge_fan_in = *world.choose(&[2, 512]);
     transaction.turn_limit = millis(world, &[20, 1000]);
     transaction.queue_lease = millis(world, &[100, 10_000]);
     transaction.deadlock_wait = millis(world, &[20, 1000]);

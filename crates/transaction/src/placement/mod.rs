@@ -301,16 +301,29 @@ impl Placement {
         judge.hear(hub.member, own);
         judge.loads.retain(|&member, _| view.contains(member));
         let ranges = judge.census.close_interval(threshold);
-        if let Some(member) = better_hub(hub.member, &judge.loads) {
+        let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
+        if let Some(member) = heir {
             self.runtime.probe("placement: the hub handed its role on");
             *judge = Judge::default();
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
             return Routes { hub: Some(heir), ..Routes::default() };
         }
         let loads: Vec<Load> = judge.loads.values().copied().collect();
-        let gathered = judge.gathering.decide(own_load, &loads, interval);
+        let mut gathered = judge.gathering.decide(own_load, &loads, interval);
+        if self.runtime.buggify("placement: gather for no reason") {
+            gathered.share = 1.0;
+        }
         let gathered = if self.settings.gathering { gathered } else { Gathered::default() };
+        if gathered.share > 0.0 && !gathered.trees.is_empty() {
+            self.runtime.probe("placement: quiet transactions were gathered");
+        }
         Routes { hub: Some(hub), ranges, gathered }
+    }
+
+    fn heir_on_a_whim(&self, view: &View) -> Option<Member> {
+        let has_whim = self.runtime.buggify("placement: hand the role on for no reason");
+        let index = has_whim.then(|| self.runtime.random_in(0..8 * view.members.len() as u64))?;
+        view.members.get(index as usize).copied()
     }
 
     fn send(&self, to: Member, message: &[u8]) {
