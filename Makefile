@@ -27,7 +27,7 @@ auditor: compiler
 	cargo build --profile sweep --locked --package conclave --package conclave-audit \
 		--features conclave/planted-bugs
 
-# About a second of CPU for each seed. `make simulate SEEDS=17` replays one.
+# A second or two of CPU for each seed. `make simulate SEEDS=17` replays one.
 SEEDS ?= 0..20000
 simulate: compiler
 	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \

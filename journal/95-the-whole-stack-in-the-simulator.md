@@ -50,7 +50,8 @@ A seed's course changes with any change of the code, so the first, second and la
 ## Can it fail?
 
 Seven planted bugs are each caught by a test: no fence, acknowledging before the flush, shipping or writing a page before its redo, no
-membership check on reads, no quarantine, and cutting the log early. At c909ad3 the slowest needed 29 seeds.
+membership check on reads, no quarantine, and cutting the log early. At a8821a2 the missing membership check needed 168 seeds, which was
+too much like luck. With a fault made for it (an instance wakes from a pause to a request for a row that it has cached) it needed 12.
 
 Seven more were made by hand, and given about 100 s of one thread each. Five were caught: no check of scanned ranges, no old rows for
 snapshots, ignoring a dead hub's log, answering before what was read is durable, and writing to a held table. **Two were not:** not holding

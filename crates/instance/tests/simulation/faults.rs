@@ -17,7 +17,9 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::client::Client;
 use crate::files::inside;
+use crate::ledger::Ledger;
 use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble};
 
 const EPISODES: u64 = 3;
@@ -52,6 +54,7 @@ type Ambush = Arc<Mutex<Option<(&'static str, oneshot::Sender<Process>)>>>;
 
 pub struct Faults {
     run: Run,
+    ledger: Ledger,
     world: World,
     nodes: Vec<Process>,
     disks: Vec<Process>,
@@ -59,7 +62,8 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn new(run: &Run) -> Self {
+    pub fn new(ledger: &Ledger) -> Self {
+        let run = &ledger.run;
         let (world, ambush) = (run.world.clone(), Ambush::default());
         let spring = |ambush: &Ambush, name: &str, process: &Process| {
             let sprung = ambush.lock().take_if(|(moment, _)| name.starts_with(*moment));
@@ -76,7 +80,7 @@ impl Faults {
             }
         });
         let (nodes, disks) = (run.cluster.nodes(), run.cluster.disks());
-        Self { run: run.clone(), world, nodes, disks, ambush }
+        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, disks, ambush }
     }
 
     /// Goes through a few episodes. The last one's faults are over, but not its consequences.
@@ -102,7 +106,7 @@ impl Faults {
     async fn any_passing_fault(&self) {
         self.run.sleep_up_to(*self.world.choose(&[MILLISECOND, 2 * SECOND])).await;
         self.work_up_to_it().await;
-        let fault: BoxFuture<()> = match self.run.below(18) {
+        let fault: BoxFuture<()> = match self.run.below(20) {
             0..=3 => Box::pin(self.harm(self.any_node(), self.length())),
             4 => Box::pin(self.harm(self.any_disk(), self.length())),
             5 | 6 => Box::pin(self.deaths_in_a_row()),
@@ -111,6 +115,7 @@ impl Faults {
             10 | 11 => Box::pin(self.split()),
             12 | 13 => Box::pin(self.trouble_devices()),
             14 => Box::pin(self.leave()),
+            15 | 16 => Box::pin(self.ask_a_sleeper()),
             _ => Box::pin(self.mayhem()),
         };
         fault.await;
@@ -286,6 +291,28 @@ impl Faults {
         }
         self.world.sleep(self.length()).await;
         drives.iter().for_each(Drive::repair);
+    }
+
+    /// An instance caches an account and is paused. The others change the account, and the instance
+    /// wakes to a request for it, before it can have heard of its eviction.
+    async fn ask_a_sleeper(&self) {
+        let (instance, accounts) = (self.run.any_instance(), self.run.shape.accounts);
+        let (sleeper, account) = (self.run.cluster.node(instance), 1 + self.run.below(accounts));
+        let mut client = Client::new(&self.run, Some(instance), &[]).patient();
+        let course = async {
+            self.ledger.look(&mut client, &[account], None).await;
+            sleeper.pause();
+            self.ledger.pay_to(account).await;
+            let wake = async {
+                self.world.sleep(20 * MILLISECOND).await;
+                sleeper.resume();
+            };
+            let accounts = [account];
+            tokio::join!(biased; self.ledger.look(&mut client, &accounts, None), wake);
+        };
+        // Other faults may be in the way, or there may be no other instance.
+        let _ = self.run.runtime.timeout(6 * SECOND, course).await;
+        sleeper.resume();
     }
 
     /// An instance leaves of its own accord, as when it is stopped, and joins again.

@@ -17,6 +17,8 @@ const INSUFFICIENT_FUNDS: &str = "23514";
 /// Accounts from here on are opened in bulk during the run, and never used.
 pub const UNUSED_ACCOUNTS: i64 = 1_000_000;
 
+const BANK_OF_GIFTS: i64 = -1000;
+
 const BOOK: &str =
     "INSERT INTO transfers (bank, reference, payer, payee, amount) VALUES ($1, $2, $3, $4, $5)";
 const UPDATE: &str =
@@ -147,21 +149,42 @@ impl Ledger {
                 (_, 1) => vec![self.any_account(), self.any_account()],
                 _ => vec![run.shape.accounts],
             };
-            let mut statements = Vec::from_iter(accounts.iter().map(|&id| self.look_at(id)));
-            statements.extend(key.map(|(bank, reference)| {
-                let text = "SELECT amount FROM transfers WHERE bank = $1 AND reference = $2";
-                Statement::new(text, &[bank, reference])
-            }));
+            self.look(&mut client, &accounts, key).await;
+        }
+    }
 
-            let operation = self.history.lock().begin(None);
-            let outcome = client.transact(*world.choose(Form::ALL), &statements).await;
-            let looks = client.results.iter().take(accounts.len());
-            let mut saw = Vec::from_iter(looks.map(|rows| sighting_of(only_row(rows))));
-            if let (Some(key), true) = (key, outcome == Outcome::Committed) {
-                let is_free = client.results[accounts.len()].is_empty();
-                saw.push(if is_free { Sighting::Free(key) } else { Sighting::Taken(key) });
+    /// Asks what some accounts are at, and perhaps whether a key is taken.
+    pub async fn look(&self, client: &mut Client, accounts: &[i64], key: Option<Key>) {
+        let world = &self.run.world;
+        let mut statements = Vec::from_iter(accounts.iter().map(|&id| self.look_at(id)));
+        statements.extend(key.map(|(bank, reference)| {
+            let text = "SELECT amount FROM transfers WHERE bank = $1 AND reference = $2";
+            Statement::new(text, &[bank, reference])
+        }));
+
+        let operation = self.history.lock().begin(None);
+        let outcome = client.transact(*world.choose(Form::ALL), &statements).await;
+        let looks = client.results.iter().take(accounts.len());
+        let mut saw = Vec::from_iter(looks.map(|rows| sighting_of(only_row(rows))));
+        if let (Some(key), true) = (key, outcome == Outcome::Committed) {
+            let is_free = client.results[accounts.len()].is_empty();
+            saw.push(if is_free { Sighting::Free(key) } else { Sighting::Taken(key) });
+        }
+        self.history.lock().end(operation, outcome, saw);
+    }
+
+    /// Makes one payment to `payee`, through whichever instance will have it.
+    pub async fn pay_to(&self, payee: i64) {
+        let mut client = Client::new(&self.run, None, &[INSUFFICIENT_FUNDS]);
+        loop {
+            let key = (BANK_OF_GIFTS, self.run.below(i64::MAX));
+            let payer = 1 + payee % self.run.shape.accounts;
+            if self.attempt(&mut client, Transfer { key, payer, payee, amount: 1 }).await
+                == Outcome::Committed
+            {
+                return;
             }
-            self.history.lock().end(operation, outcome, saw);
+            self.run.sleep_up_to(100 * MILLISECOND).await;
         }
     }
 

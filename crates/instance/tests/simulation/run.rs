@@ -37,7 +37,7 @@ pub async fn scenario(world: World) {
     let board = world.within(PATIENCE, Board::set_up(&run)).await;
     let clients = start_clients(&ledger, &shelves, &board);
 
-    let faults = Faults::new(&run);
+    let faults = Faults::new(&ledger);
     faults.strike().await;
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     world.within(PATIENCE, ledger.pay_through_every_instance()).await;
