@@ -35,11 +35,12 @@ once the first hang below was gone. Nearly all the rest needed the second, which
 | 15, 21 | A request in flight at an eviction hung. Replays were clean after e8ea995, which was found independently and wakes forwarded requests. | |
 | 1088 and 20 more | A read-only query through an index failed with 54000 if it touched more leaves than half the cache. Only scans moved to a snapshot. | Any reader that outgrows the cache or its memory does. |
 
+The rarest showed in 2 seeds of 9,600 (da88a10). With all of them mended, seeds 0 to 19,999 ran clean (dd7b7a7).
 A seed's course changes with any change of the code, so the first, second and last of these also have a test of their own.
 
 ## Where the test was wrong
 
-- **470, 566: acknowledged commits were lost.** Everything lost power, one disk came back as it had been 100 ms earlier, and its mirror
+- **470, 566: acknowledged commits were lost.** Everything lost power, one disk came back as it had been a moment earlier, and its mirror
   was so late that the cluster started without it. Only the mirror knows of writes since the last stamp, and to wait for it would break the
   promise to serve with one disk dead. That is two failure groups lost, but **it is silent**, and nothing short of a stamp for each commit
   would make it loud. The test now starts the other disks first if the copy is younger than a stamp, and in any order if it is older.
