@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor model test simulate lint compiler test-tools
+.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor model test simulate fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -33,6 +33,12 @@ simulate: compiler
 	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \
 	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
 		--exact every_promise_is_kept --nocapture
+
+# Every decoder, as docs/security.md lists them. `make test` gives each a few thousand inputs.
+INPUTS ?= 10000000
+fuzz: compiler
+	PROPTEST_CASES=$(INPUTS) cargo test --workspace --locked --no-fail-fast \
+		--lib --test parsing --test properties -- --nocapture fuzz_
 
 # The model check of epochs and fences, at bounds that take minutes.
 model: compiler

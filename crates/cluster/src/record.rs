@@ -218,3 +218,18 @@ impl Record {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_records() {
+        let sound = crate::fixture::first_record(2, 3, &[&[1, 2]]).encode();
+        conclave_simulator::fuzz("epoch records", &[&sound], |input| {
+            let record = Record::decode(input).ok()?;
+            assert_eq!(Record::decode(&record.encode()).unwrap(), record);
+            Some(input.to_vec())
+        });
+    }
+}

@@ -50,3 +50,13 @@ impl Report {
         self.disks.get(&disk).copied().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_heartbeats() {
+        conclave_simulator::fuzz_codec!(Report);
+    }
+}

@@ -99,3 +99,26 @@ pub(crate) fn split<T: DeserializeOwned>(mut frame: Bytes) -> Result<(T, Bytes),
     let head_length = frame.len() - rest.len();
     Ok((head, frame.split_off(head_length)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_requests() {
+        conclave_simulator::fuzz_codec!(
+            Hello,
+            (RequestId, DataRequest),
+            (RequestId, ControlRequest)
+        );
+    }
+
+    #[test]
+    fn fuzz_answers() {
+        conclave_simulator::fuzz_codec!(
+            Reply,
+            crate::Survey,
+            (crate::Slots, crate::Confirmation, crate::Vote)
+        );
+    }
+}

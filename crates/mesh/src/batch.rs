@@ -122,4 +122,21 @@ mod tests {
             );
         }
     }
+
+    #[test]
+    fn fuzz_batches() {
+        let mut sound = Vec::new();
+        for kind in [Kind::Message, Kind::Request(1), Kind::Reply(2)] {
+            append(&mut sound, kind, |buffer| buffer.extend(b"abc"));
+        }
+        conclave_simulator::fuzz("mesh batches", &[&sound[FRAME_LENGTH_BYTES..]], |input| {
+            let (batch, mut again) = (Batch::parse(Bytes::copy_from_slice(input))?, Vec::new());
+            for (kind, payload) in batch.entries() {
+                append(&mut again, kind, |buffer| buffer.extend_from_slice(payload));
+            }
+            finish(&mut again, batch.number, batch.acknowledged);
+            assert_eq!(&again[FRAME_LENGTH_BYTES..], input);
+            Some(input.to_vec())
+        });
+    }
 }

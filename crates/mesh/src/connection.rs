@@ -12,10 +12,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Stream};
-use conclave_transport::{Connection, Error, FrameReader, FrameWriter, Purpose};
+use conclave_transport::{Connection, Error, FrameReader, FrameWriter, Lobby, Purpose};
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use crate::batch::{self, Batch};
 use crate::link::Link;
@@ -29,8 +28,7 @@ const LONGEST_REDIAL: Duration = Duration::from_millis(200);
 /// a link that is merely very slow gets somewhere.
 const MOST_PATIENCE: u32 = 4;
 
-/// Callers that have not yet said who they are: how many at once, and for how long.
-const MOST_STRANGERS: usize = 1024;
+/// How long a caller may take to say who it is.
 const GREETING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,19 +53,16 @@ pub(crate) struct Offer {
 
 pub(crate) async fn listen(mesh: Mesh, listener: Arc<Listener>) {
     let runtime = &mesh.0.runtime;
-    let strangers = Arc::new(Semaphore::new(MOST_STRANGERS));
+    let lobby = Lobby::default();
     loop {
-        let permit = strangers.clone().acquire_owned().await.expect("it is never closed");
         match listener.accept().await {
             Ok((stream, address)) => {
-                let mesh = mesh.clone();
+                let (mesh, lobby) = (mesh.clone(), lobby.clone());
                 runtime.spawn(async move {
-                    if let Ok(Err(error)) =
-                        mesh.0.runtime.timeout(GREETING_TIME, greet(&mesh, stream)).await
-                    {
+                    let greeting = lobby.admit(&address, greet(&mesh, stream));
+                    if let Ok(Err(error)) = mesh.0.runtime.timeout(GREETING_TIME, greeting).await {
                         tracing::debug!(address, %error, "a caller was turned away");
                     }
-                    drop(permit);
                 });
             }
             Err(error) => {
@@ -299,4 +294,14 @@ async fn stalled(link: &Link) {
         stall - since >= patience
     };
     link.stall.wait_until(is_exhausted).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Hello);
+    }
 }

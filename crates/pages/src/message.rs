@@ -185,3 +185,13 @@ impl Post {
         Envelope { generation, clock: self.clock.now(), message }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Envelope);
+    }
+}

@@ -183,4 +183,19 @@ mod tests {
         assert_eq!(best(&[Block::Zeros, Block::Zeros]), Some(0));
         assert_eq!(best(&[Block::Zeros, Block::Damaged]), None);
     }
+
+    #[test]
+    fn fuzz_pages() {
+        let (sound, zeros) = (block(5, 9), [0; BLOCK_SIZE]);
+        conclave_simulator::fuzz("pages", &[&sound, &zeros], |input| {
+            let mut block = input.to_vec();
+            block.resize(BLOCK_SIZE, 0);
+            match Block::parse(PageId(5), &block) {
+                Block::Sound(..) => assert_eq!(block, sound),
+                Block::Zeros => assert_eq!(block, zeros),
+                Block::Damaged => return None,
+            }
+            Some(block)
+        });
+    }
 }

@@ -157,4 +157,22 @@ mod tests {
             assert_eq!(Header::read(&damaged, member.node), None);
         }
     }
+
+    #[test]
+    fn fuzz_log_blocks() {
+        let member = Member { node: NodeId(3), incarnation: Incarnation(9) };
+        let marks = Marks { used: 100, first_start: 40, last_end: 100 };
+        let mut sound = [7; BLOCK_SIZE];
+        Header { member, number: 50, durable: 45, marks }.write(&mut sound);
+        conclave_simulator::fuzz("log blocks", &[&sound], |input| {
+            let mut block = input.to_vec();
+            block.resize(BLOCK_SIZE, 0);
+            // One change in 2^32 keeps its checksum, so this holds for these inputs, not for all.
+            assert_eq!(Header::read(&block, member.node).is_some(), block == sound);
+            stamp(&mut block, Kind::Log, member.node);
+            let Marks { used, first_start, .. } = Header::read(&block, member.node)?.marks;
+            assert!(first_start < used && used <= BLOCK_SIZE);
+            Some(block)
+        });
+    }
 }

@@ -241,3 +241,13 @@ impl Kept {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_directories_and_messages() {
+        conclave_simulator::fuzz_codec!((Directory, crate::ring::CutMark), (Epoch, Request), Reply);
+    }
+}

@@ -30,6 +30,10 @@ pub trait Host: Send + Sync {
     ) -> BoxFuture<'a, io::Result<Device>>;
     fn planted(&self, bug: Bug) -> bool;
 
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        work();
+    }
+
     fn probe(&self, _name: &'static str) {}
 
     fn buggify(&self, _name: &'static str) -> bool {

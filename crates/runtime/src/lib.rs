@@ -109,6 +109,19 @@ impl Runtime {
         tokio::task::yield_now().await;
     }
 
+    /// Runs a future that may compute for long between its awaits. Meanwhile another thread takes
+    /// over this one's other tasks, unless the handle has only one. Every poll pays for that, and
+    /// the caller must bound how many such futures there are.
+    pub async fn aside<F: Future>(&self, future: F) -> F::Output {
+        let mut future = std::pin::pin!(future);
+        std::future::poll_fn(|context| {
+            let mut outcome = std::task::Poll::Pending;
+            self.host.step_aside(&mut || outcome = future.as_mut().poll(context));
+            outcome
+        })
+        .await
+    }
+
     /// Starts a task that runs until it ends or this handle's scope is dropped.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.host.spawn(Box::pin(self.tasks.adopt(Box::pin(future))));

@@ -51,6 +51,7 @@
 
 mod device;
 mod executor;
+mod fuzz;
 mod host;
 mod mayhem;
 mod medium;
@@ -63,6 +64,7 @@ mod world;
 
 pub use device::{BlocksWritten, DeviceFailure, DeviceSpeed, Drive};
 pub use executor::Simulation;
+pub use fuzz::fuzz;
 pub use mayhem::{Fault, Mayhem};
 pub use medium::Snapshot;
 pub use network::LinkQuality;

@@ -100,3 +100,13 @@ pub struct ResyncProgress {
     pub done_bytes: u64,
     pub total_bytes: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Request, Result<(FileState, Status), crate::Error>);
+    }
+}

@@ -168,7 +168,7 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases.max(20_000), ..ProptestConfig::default() })]
 
     #[test]
-    fn a_template_with_its_literals_is_the_statement_it_came_from(text in mutants()) {
+    fn fuzz_a_template_with_its_literals_is_the_statement_it_came_from(text in mutants()) {
         let (original, mut lifter) = (parse(&text), Lifter::default());
         if lifter.lift(&text) && lifter.statements().all(|statement| parse(&statement.template().0).is_ok()) {
             let restored = lifter.statements().map(|statement| {

@@ -217,3 +217,13 @@ impl Drop for Place {
 fn send(mesh: &Mesh, to: Member, message: &Message) {
     mesh.send(to, Channel::Transaction, |buffer| codec::encode_into(message, buffer));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Message);
+    }
+}

@@ -125,3 +125,24 @@ impl FrameWriter {
         self.write_frames(&frame).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_frames() {
+        const LIMIT: usize = 40;
+        conclave_simulator::fuzz("frames", &[b"\x02\0\0\0ab\0\0\0\0\x01\0\0\0c"], |input| {
+            let source = Box::new(tokio::io::empty());
+            let mut reader = FrameReader { source, buffer: input.into(), limit: LIMIT };
+            let mut delivered = Vec::new();
+            while let Ok(Some(frame)) = reader.try_next() {
+                assert!(frame.len() <= LIMIT);
+                append_frame(&mut delivered, |buffer| buffer.extend_from_slice(&frame));
+            }
+            assert!(input.starts_with(&delivered));
+            (!delivered.is_empty()).then_some(delivered)
+        });
+    }
+}

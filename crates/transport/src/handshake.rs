@@ -268,3 +268,29 @@ async fn prove_as_callee<S: AsyncRead + AsyncWrite + Unpin>(
     stream.flush().await?;
     if proved { Ok(stream) } else { Err(Refusal::WrongSecret.into()) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_greetings() {
+        let credentials = Credentials::new(ClusterId(7), [1; 32]);
+        let sound = [
+            &MAGIC[..],
+            &PROTOCOL_VERSION.to_le_bytes(),
+            &[Purpose::Mesh as u8, 0],
+            &7_u64.to_le_bytes(),
+        ]
+        .concat();
+        conclave_simulator::fuzz("greetings and challenges", &[&sound], |input| {
+            let mut bytes = input.to_vec();
+            bytes.resize(GREETING_BYTES, 0);
+            _ = after_version(&bytes[..CHALLENGE_BYTES])
+                .map(|mut rest| Refusal::check(rest.get_u8()));
+            let verdict = judge(bytes.first_chunk().unwrap(), &credentials, &[Purpose::Mesh]);
+            assert_eq!(verdict.is_ok(), bytes.starts_with(&sound));
+            verdict.is_ok().then_some(bytes)
+        });
+    }
+}

@@ -7,7 +7,7 @@
 //!    replayed nor reflected.
 //! 2. Both ends speak the same protocol version, and agree on what the connection is for.
 //! 3. A stranger costs a fixed few bytes and a bounded time: the handshake has no length fields,
-//!    and has a deadline.
+//!    and has a deadline. In a [`Lobby`], no number of idle strangers keeps a member out.
 //! 4. A frame arrives whole and in order, or the connection fails. Its length is checked against
 //!    the reader's limit before any memory is set aside for it.
 //!
@@ -17,6 +17,7 @@
 mod credentials;
 mod frame;
 mod handshake;
+mod lobby;
 mod outbox;
 
 use std::io;
@@ -26,6 +27,7 @@ use conclave_types::codec::Malformed;
 pub use credentials::{Credentials, Secret, Tls, TlsError};
 pub use frame::{Connection, DEFAULT_FRAME_LIMIT, FrameReader, FrameWriter, append_frame};
 pub use handshake::{Incoming, PROTOCOL_VERSION, Purpose, Refusal, accept, connect};
+pub use lobby::Lobby;
 pub use outbox::Outbox;
 
 /// Why a connection could not be made, or cannot go on.

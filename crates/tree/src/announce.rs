@@ -111,3 +111,13 @@ impl Forest {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Vec<News>);
+    }
+}

@@ -171,7 +171,7 @@ proptest! {
     }
 
     #[test]
-    fn no_damage_makes_a_decoder_panic(
+    fn fuzz_no_damage_makes_a_decoder_panic(
         (base, values) in typed(1),
         target in any_type(),
         damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), select(b"0159-+:.e PT/\\\"".to_vec())], 0..3usize), 0..4),

@@ -1,5 +1,7 @@
 //! One client, from its login to its last message.
 
+use std::pin::pin;
+
 use conclave_runtime::{Runtime, Stream};
 use conclave_sql::{Engine, Request, Session};
 use conclave_value::{SqlError, SqlState};
@@ -70,7 +72,10 @@ impl Connection {
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
             next = self.gather().await?;
             if !self.batch.is_empty() {
-                self.session.run(self.engine.as_ref(), &mut self.batch, &mut self.socket).await?;
+                let may_hog = self.socket.may_hog();
+                let mut run =
+                    pin!(self.session.run(self.engine.as_ref(), &mut self.batch, &mut self.socket));
+                if may_hog { self.runtime.aside(&mut run).await? } else { run.await? }
             }
         }
         Ok(())

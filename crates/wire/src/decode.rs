@@ -169,7 +169,7 @@ mod tests {
     proptest! {
         /// Most bytes are tiny, so that strings end and counts fit often enough to reach every field.
         #[test]
-        fn any_message_that_awaits_an_answer_gets_one(
+        fn fuzz_any_message_that_awaits_an_answer_gets_one(
             tag in select(b"QPBDECSFHXdcf?".to_vec()),
             body in prop::collection::vec(prop_oneof![6 => Just(0), 2 => select(vec![1, 2, b'S', b'P', 0xFF]), 1 => any::<u8>()], 0..24),
         ) {

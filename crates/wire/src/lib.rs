@@ -10,7 +10,8 @@
 //!    session looks at, and a closed socket is noticed at the next read or write. No commit is
 //!    ever dropped halfway, short of the end of the process.
 //! 3. Until it has proved its password, a client can make us hold a few kilobytes for a few
-//!    seconds. Afterwards it can hold one batch; larger messages share one budget.
+//!    seconds. Afterwards it can hold one batch; larger messages share one budget, in which
+//!    a role's statement counts for what it takes once parsed.
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
 
@@ -30,7 +31,8 @@ pub use tls::{Tls, TlsError};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Of clients that have logged in. One more gets 53300.
+    /// Of clients that have logged in. One more gets 53300. So does a role, the administrator
+    /// apart, that already holds as many as are free: no role can take them all.
     pub connections_max: usize,
     /// Of clients that have not yet. One more closes the oldest, so that idlers lock nobody out.
     pub logins_max: usize,

@@ -116,10 +116,12 @@ async fn start_session(
     let is_administrator = name == registration.shared.administrator;
     let verifier = find_verifier(&registration.shared, &name, is_administrator).await?;
     authenticate(socket, &name, verifier).await?;
-    let session = Session::new(User { name: name.into(), is_administrator }, &database, &options)?;
+    let session =
+        Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
     let (process, secret) =
-        registration.admit(session.canceller(), socket.runtime.random() as u32)?;
+        registration.admit(&name, session.canceller(), socket.runtime.random() as u32)?;
 
+    socket.is_trusted = is_administrator;
     session.report_parameters(socket);
     encode::message(b'K', &mut socket.output, |output| {
         output.put_u32(process);
@@ -219,5 +221,23 @@ async fn ask(socket: &mut Socket, step: u32, data: &str) -> Result<Bytes, End> {
         // psql hangs up here to ask its user for the password.
         b'X' => Err(End::Closed),
         tag => Err(violation(format!("expected SASL response, got message type {tag}")).into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_startup_messages() {
+        let sound = b"\0\x03\0\x02user\0bank\0_pq_.new\0on\0options\0-c TimeZone=+01:30 --statement_timeout=5s\0DateStyle\0ISO, MDY\0\0";
+        conclave_simulator::fuzz("startup messages", &[sound], |input| {
+            let mut body = Body(Bytes::copy_from_slice(input));
+            let (version, mut options) = (body.u32().ok()?, startup_options(body).ok()?);
+            negotiate(version, &mut options, &mut Vec::new());
+            options.retain(|(name, _)| name != "user");
+            let user = User { name: "bank".into(), is_administrator: false };
+            Session::new(user, "conclave", &options).ok().map(|_| input.to_vec())
+        });
     }
 }

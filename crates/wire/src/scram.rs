@@ -159,4 +159,30 @@ mod tests {
         assert_eq!(answer("pencil").unwrap(), "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
         assert_eq!(answer("pen"), None);
     }
+
+    #[test]
+    fn fuzz_exchanges() {
+        let verifier =
+            Verifier::salted("pencil", BASE64.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap());
+        let nonce = "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
+        let sound = format!(
+            "n,,n=user,r=rOprNGfwEbeRWgbNEkqO c=biws,r=rOprNGfwEbeRWgbNEkqO{nonce},p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ="
+        );
+        conclave_simulator::fuzz("SCRAM exchanges", &[sound.as_bytes()], |input| {
+            let text = String::from_utf8_lossy(input);
+            let (first, last) = text.split_once(' ')?;
+            Exchange::begin(verifier.clone(), first, nonce)?.finish(last)?;
+            assert_eq!(text, sound, "only the true proof is accepted");
+            Some(input.to_vec())
+        });
+    }
+
+    #[test]
+    fn fuzz_verifiers() {
+        let key = BASE64.encode([7; 32]);
+        let sound = format!("{MECHANISM}$4096:c2FsdA==${key}:{key}");
+        conclave_simulator::fuzz("SCRAM verifiers", &[sound.as_bytes()], |input| {
+            Verifier::parse(&String::from_utf8_lossy(input)).map(|_| input.to_vec())
+        });
+    }
 }

@@ -52,6 +52,8 @@ struct State {
     /// By number, and so from the oldest.
     logins: BTreeMap<u64, Arc<Notify>>,
     sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
+    /// How many sessions each user has, if any.
+    shares: BTreeMap<String, usize>,
 }
 
 /// What a client must quote to cancel a statement: PostgreSQL's process id and secret.
@@ -140,7 +142,8 @@ pub(crate) struct Registration {
     /// has its own, so that no transaction touches anything that other connections write.
     pub signal: Arc<Notify>,
     number: u64,
-    key: Option<CancelKey>,
+    /// Once admitted: the cancel key, and the user.
+    session: Option<(CancelKey, String)>,
 }
 
 impl Registration {
@@ -154,13 +157,20 @@ impl Registration {
         let number = state.last_number;
         state.logins.insert(number, signal.clone());
         drop(state);
-        Self { shared, signal, number, key: None }
+        Self { shared, signal, number, session: None }
     }
 
     /// Turns a login into a session.
-    pub fn admit(&mut self, canceller: Canceller, secret: u32) -> Result<CancelKey, SqlError> {
+    pub fn admit(
+        &mut self,
+        user: &str,
+        canceller: Canceller,
+        secret: u32,
+    ) -> Result<CancelKey, SqlError> {
         let mut state = self.shared.state.lock();
-        if state.sessions.len() >= self.shared.settings.connections_max {
+        let free = self.shared.settings.connections_max - state.sessions.len();
+        let held = state.shares.get(user).copied().unwrap_or_default();
+        if free == 0 || (held >= free && user != self.shared.administrator) {
             return Err(SqlError::new(
                 SqlState::TOO_MANY_CONNECTIONS,
                 "sorry, too many clients already",
@@ -170,7 +180,9 @@ impl Registration {
         // Clients keep the process id in a signed integer.
         let key = ((self.number % i32::MAX as u64) as u32, secret);
         state.sessions.insert(key, (self.signal.clone(), canceller));
-        Ok(*self.key.insert(key))
+        state.shares.insert(user.to_owned(), held + 1);
+        self.session = Some((key, user.to_owned()));
+        Ok(key)
     }
 }
 
@@ -178,6 +190,11 @@ impl Drop for Registration {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
         state.logins.remove(&self.number);
-        self.key.and_then(|key| state.sessions.remove(&key));
+        let Some((key, user)) = self.session.take() else { return };
+        state.sessions.remove(&key);
+        let held = state.shares.remove(&user).expect("a session is counted");
+        if held > 1 {
+            state.shares.insert(user, held - 1);
+        }
     }
 }

@@ -20,6 +20,8 @@ use crate::{decode, encode};
 const BUFFER_BYTES_IDLE: usize = 2048;
 /// How much is asked for at once from a client that keeps filling the buffer.
 const READ_BYTES_MAX: usize = 64 << 10;
+/// A statement's tree and plan can take about this many times the memory of its text.
+const STATEMENT_WEIGHT: usize = 64;
 pub(crate) const HEADER_BYTES: usize = 5;
 
 /// Why a connection ends.
@@ -62,6 +64,8 @@ pub(crate) struct Socket {
     read_bytes: usize,
     /// Pays for a large message, from its header until it has been dealt with.
     budget: Option<OwnedSemaphorePermit>,
+    /// The administrator's large statements are taken to be loads, and cost only their length.
+    pub is_trusted: bool,
     pub output: Vec<u8>,
     /// How much of `output` has been written.
     written: usize,
@@ -79,6 +83,7 @@ impl Socket {
             input: BytesMut::new(),
             read_bytes: BUFFER_BYTES_IDLE,
             budget: None,
+            is_trusted: false,
             output: Vec::new(),
             written: 0,
             read_deadline: None,
@@ -152,7 +157,9 @@ impl Socket {
         let (runtime, deadline) = (self.runtime.clone(), self.read_deadline());
         let receive = async {
             if self.budget.is_none() {
-                let bytes = size.min(self.shared.settings.message_bytes_max) as u32;
+                let is_weighted = !self.is_trusted && matches!(self.input[0], b'Q' | b'P');
+                let cost = if is_weighted { size * STATEMENT_WEIGHT } else { size };
+                let bytes = cost.min(self.shared.settings.message_bytes_max) as u32;
                 self.budget =
                     self.shared.large_messages.clone().acquire_many_owned(bytes).await.ok();
             }
@@ -162,6 +169,11 @@ impl Socket {
             SqlError::new(SqlState::CONNECTION_FAILURE, "a large message took too long to receive")
         };
         runtime.timeout_at(deadline, receive).await.map_err(|_| stalled())?
+    }
+
+    /// Whether the messages so far may keep a thread for long while they are parsed and planned.
+    pub fn may_hog(&self) -> bool {
+        self.budget.is_some() && !self.is_trusted
     }
 
     /// Gives back the memory that the messages so far have taken. To be called between messages,

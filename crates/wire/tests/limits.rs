@@ -74,8 +74,13 @@ async fn ask(stream: &mut Stream, request: &[u8], wanted: u8) -> Result<Vec<u8>,
 }
 
 async fn log_in(runtime: &Runtime) -> Result<Stream, String> {
+    log_in_as(runtime, "root").await
+}
+
+async fn log_in_as(runtime: &Runtime, user: &str) -> Result<Stream, String> {
     let mut stream = runtime.connect(ADDRESS).await.unwrap();
-    ask(&mut stream, &message(b"", b"\0\x03\0\0user\0root\0\0"), b'R').await?;
+    let startup = format!("\0\x03\0\0user\0{user}\0\0");
+    ask(&mut stream, &message(b"", startup.as_bytes()), b'R').await?;
     let challenge =
         ask(&mut stream, &message(b"p", b"SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x"), b'R').await?;
     let proof = prove(str::from_utf8(&challenge[4..]).unwrap());
@@ -119,6 +124,21 @@ fn idlers_cannot_keep_others_from_logging_in() {
         assert!(server.connections() == 2 && runtime.now() - began < STALL);
         for idler in &mut idlers {
             assert_eq!(world.within(2 * STALL, expect(idler, b'Z')).await.unwrap_err(), "closed");
+        }
+    });
+}
+
+#[test]
+fn one_role_cannot_take_every_connection() {
+    simulate(0..3, async |world| {
+        let (_server, runtime) = start(&world).await;
+        let roles = b"create user greedy password 'secret'; create user other password 'secret'\0";
+        ask(&mut log_in(&runtime).await.unwrap(), &message(b"Q", roles), b'Z').await.unwrap();
+        for _ in 0..2 {
+            runtime.sleep(STALL).await;
+            let _held = log_in_as(&runtime, "greedy").await.unwrap();
+            assert_eq!(log_in_as(&runtime, "greedy").await.err().unwrap(), "53300");
+            log_in_as(&runtime, "other").await.unwrap();
         }
     });
 }

@@ -6,16 +6,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use conclave_runtime::{Listener, Stream, Task};
-use conclave_transport::{Connection, Error, Purpose};
+use conclave_transport::{Connection, Error, Lobby, Purpose};
 use conclave_types::NodeId;
-use tokio::sync::Semaphore;
 
 use super::Agent;
 use crate::knowledge::Exchange;
 use crate::report::Report;
-
-/// Beyond this many unfinished handshakes, callers are hung up on.
-const MAX_HANDSHAKES: usize = 256;
 
 impl Agent {
     pub(super) async fn keep_peer_links(self: Arc<Self>) {
@@ -78,13 +74,13 @@ impl Agent {
     }
 
     pub(super) async fn answer_peers(self: Arc<Self>, listener: Listener) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let lobby = Lobby::default();
         loop {
             match listener.accept().await {
                 Ok((stream, peer)) => {
-                    let (agent, handshakes) = (self.clone(), handshakes.clone());
+                    let (agent, lobby) = (self.clone(), lobby.clone());
                     self.runtime.spawn(async move {
-                        let Err(error) = agent.answer_peer(stream, &handshakes).await;
+                        let Err(error) = agent.answer_peer(stream, &peer, &lobby).await;
                         tracing::debug!(peer, %error, "a caller's heartbeat connection ended");
                     });
                 }
@@ -99,13 +95,13 @@ impl Agent {
     async fn answer_peer(
         &self,
         stream: Stream,
-        handshakes: &Semaphore,
+        peer: &str,
+        lobby: &Lobby,
     ) -> Result<Infallible, Error> {
         let (runtime, credentials) = (&self.runtime, &self.config.credentials);
-        let place = handshakes.try_acquire().map_err(|_| Error::Closed)?;
-        let Connection { mut reader, mut writer } =
-            conclave_transport::accept(runtime, credentials, stream, Purpose::Heartbeat).await?;
-        drop(place);
+        let handshake =
+            conclave_transport::accept(runtime, credentials, stream, Purpose::Heartbeat);
+        let Connection { mut reader, mut writer } = lobby.admit(peer, handshake).await?;
         loop {
             let answer = async {
                 let call: Option<Report> = reader.receive().await?;

@@ -11,6 +11,7 @@ mod peer;
 mod protocol;
 mod queries;
 mod random;
+mod security;
 mod written;
 
 use conclave_testbed::{Options, Testbed};

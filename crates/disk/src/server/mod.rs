@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Listener, Runtime, Scope, Stream};
-use conclave_transport::{Credentials, Incoming, Purpose};
+use conclave_transport::{Credentials, Incoming, Lobby, Purpose};
 use conclave_types::{BLOCK_SIZE, DiskId, Member};
-use tokio::sync::Semaphore;
 
 use self::control::ControlLane;
 use self::data::DataLane;
@@ -21,9 +20,6 @@ use self::gate::Gate;
 pub use self::superblock::RESERVED_BYTES;
 use self::superblock::{Label, Superblock};
 use crate::{FenceRecord, Header, Settings, StartError, VolumeId};
-
-/// Beyond this many unfinished handshakes, callers are hung up on.
-const MAX_HANDSHAKES: usize = 1024;
 
 /// How long to leave a listener alone after it fails, as it does when descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -99,7 +95,7 @@ impl DiskServer {
             data_runtime: runtime,
             control: Arc::new(control),
             data: Arc::new(data),
-            handshakes: Semaphore::new(MAX_HANDSHAKES),
+            lobby: Lobby::default(),
         });
         let (address, control) = (listener.address().to_owned(), door.control.clone());
         control_runtime.spawn(control.clone().watch_contents());
@@ -130,7 +126,7 @@ struct Door {
     data_runtime: Runtime,
     control: Arc<ControlLane>,
     data: Arc<DataLane>,
-    handshakes: Semaphore,
+    lobby: Lobby,
 }
 
 impl Door {
@@ -148,26 +144,28 @@ impl Door {
 
     async fn serve(self: Arc<Self>, stream: Stream, peer: String) {
         use conclave_transport::Error::{Closed, Io};
-        match self.route(stream).await {
+        match self.route(stream, &peer).await {
             Ok(()) | Err(Closed) => {}
             Err(Io(error)) => tracing::debug!(peer, %error, "a connection broke"),
             Err(error) => tracing::warn!(peer, %error, "hung up on a caller"),
         }
     }
 
-    async fn route(&self, stream: Stream) -> Result<(), conclave_transport::Error> {
-        let Ok(handshake) = self.handshakes.try_acquire() else { return Ok(()) };
+    async fn route(&self, stream: Stream, peer: &str) -> Result<(), conclave_transport::Error> {
         let (runtime, credentials) = (&self.control_runtime, &self.credentials);
         let served = [Purpose::DiskControl, Purpose::DiskData];
-        let incoming = Incoming::greet(runtime, credentials, stream, &served).await?;
-        if incoming.purpose() == Purpose::DiskControl {
-            let connection = incoming.authenticate(runtime, credentials).await?;
-            drop(handshake);
+        let handshake = async {
+            let mut incoming = Incoming::greet(runtime, credentials, stream, &served).await?;
+            let purpose = incoming.purpose();
+            if purpose == Purpose::DiskData {
+                incoming = incoming.move_to(&self.data_runtime)?;
+            }
+            Ok((purpose, incoming.authenticate(runtime, credentials).await?))
+        };
+        let (purpose, connection) = self.lobby.admit(peer, handshake).await?;
+        if purpose == Purpose::DiskControl {
             return self.control.clone().serve(connection).await;
         }
-        let connection =
-            incoming.move_to(&self.data_runtime)?.authenticate(runtime, credentials).await?;
-        drop(handshake);
         self.data_runtime.spawn_owned(self.data.clone().serve(connection)).await.unwrap_or(Ok(()))
     }
 }

@@ -306,3 +306,30 @@ fn decode(copy: &[u8]) -> Result<Option<(u64, State)>, StartError> {
     }
     Ok(codec::decode(&rest[..length]).ok().map(|state| (sequence, state)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_superblocks() {
+        let label = Label {
+            cluster: ClusterId(1),
+            disk: DiskId(2),
+            volume: VolumeId(3),
+            capacity: 1 << 30,
+        };
+        let written = (5, State::blank(label));
+        conclave_simulator::fuzz("superblocks", &[&encode(written.0, &written.1)], |input| {
+            let mut copy = input.to_vec();
+            copy.resize(BLOCK_SIZE, 0);
+            assert_eq!(decode(&copy).unwrap()?, written);
+            Some(copy)
+        });
+    }
+
+    #[test]
+    fn fuzz_states() {
+        conclave_simulator::fuzz_codec!(State);
+    }
+}

@@ -77,3 +77,13 @@ enum Request {
 type Answer = Result<Bytes, Error>;
 
 type Files = Vec<Arc<FileMap>>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!((Opening, Request), (Answer, Report));
+    }
+}

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Stream, Watched};
 use conclave_storage::{File, Kind, Options, Priority};
-use conclave_transport::{Connection, Credentials, Purpose};
+use conclave_transport::{Connection, Credentials, Lobby, Purpose};
 use conclave_types::codec;
 use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
 use crate::life::Phase;
 use crate::status::Activity;
 use crate::{Stack, check};
 
+/// Of callers that have proved who they are. More wait their turn.
 const MAX_CONNECTIONS: usize = 256;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
@@ -28,7 +29,13 @@ pub(crate) fn serve(
     listener: Listener,
     phase: Watched<Phase>,
 ) {
-    let service = Service { runtime: runtime.clone(), credentials: credentials.clone(), phase };
+    let service = Service {
+        runtime: runtime.clone(),
+        credentials: credentials.clone(),
+        phase,
+        lobby: Lobby::default(),
+        places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
+    };
     runtime.spawn(Arc::new(service).accept_all(listener));
 }
 
@@ -36,13 +43,13 @@ struct Service {
     runtime: Runtime,
     credentials: Credentials,
     phase: Watched<Phase>,
+    lobby: Lobby,
+    places: Arc<Semaphore>,
 }
 
 impl Service {
     async fn accept_all(self: Arc<Self>, listener: Listener) {
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         loop {
-            let place = places.clone().acquire_owned().await.expect("it is never closed");
             let Ok((stream, peer)) = listener.accept().await else {
                 self.runtime.sleep(ACCEPT_PAUSE).await;
                 continue;
@@ -50,7 +57,7 @@ impl Service {
             let service = self.clone();
             self.runtime.spawn(async move {
                 let opening =
-                    service.runtime.timeout(OPENING_PATIENCE, service.open(stream, place));
+                    service.runtime.timeout(OPENING_PATIENCE, service.open(stream, &peer));
                 if let Ok(Err(conclave_transport::Error::Refused(refusal))) = opening.await {
                     tracing::warn!(peer, %refusal, "hung up on an admin connection");
                 }
@@ -58,14 +65,11 @@ impl Service {
         }
     }
 
-    async fn open(
-        &self,
-        stream: Stream,
-        place: OwnedSemaphorePermit,
-    ) -> Result<(), conclave_transport::Error> {
-        let mut connection =
-            conclave_transport::accept(&self.runtime, &self.credentials, stream, Purpose::Admin)
-                .await?;
+    async fn open(&self, stream: Stream, peer: &str) -> Result<(), conclave_transport::Error> {
+        let handshake =
+            conclave_transport::accept(&self.runtime, &self.credentials, stream, Purpose::Admin);
+        let mut connection = self.lobby.admit(peer, handshake).await?;
+        let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         match (connection.reader.receive().await?, self.phase.get()) {
             (Opening::Report, phase) => connection.writer.send(&self.report(phase).await).await,
             (Opening::Attach, Phase::Serving(stack)) if stack.membership.in_contact() => {

@@ -150,6 +150,10 @@ impl Host for RealHost {
         })
     }
 
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        if self.threads > 1 { tokio::task::block_in_place(work) } else { work() }
+    }
+
     fn parallelism(&self) -> usize {
         self.threads
     }

@@ -275,3 +275,13 @@ fn receive(engine: &Engine, request: Request, ticket: Ticket) -> Option<Script> 
     let errand = Errand { ticket, version: request.version };
     Some(Script::forwarded(work, steps, request.answered, errand))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Request, Reply);
+    }
+}

@@ -246,3 +246,13 @@ impl Catalog {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_checkpoints_and_records() {
+        conclave_simulator::fuzz_codec!(Contents, (Sequence, Vec<Record>));
+    }
+}

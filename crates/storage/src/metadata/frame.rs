@@ -92,4 +92,14 @@ mod tests {
     fn a_frame_of_another_disk_group_is_no_frame() {
         assert_eq!(Header::parse(8, &encode(7, CheckpointNumber(3), b"payload")), None);
     }
+
+    #[test]
+    fn fuzz_frames() {
+        let sound = encode(7, CheckpointNumber(3), b"payload");
+        conclave_simulator::fuzz("metadata frames", &[&sound[..HEADER_SIZE + 16]], |input| {
+            let header = Header::parse(7, input)?;
+            assert_eq!((header.checkpoint.0, header.payload(input)?), (3, &b"payload"[..]));
+            Some(input.to_vec())
+        });
+    }
 }

@@ -180,4 +180,9 @@ mod tests {
         bytes[0] += 1;
         assert!(Root::decode(&bytes).unwrap_err().to_string().contains("format 2"));
     }
+
+    #[test]
+    fn fuzz_roots() {
+        conclave_simulator::fuzz_codec!(Root);
+    }
 }

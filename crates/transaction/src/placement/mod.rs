@@ -339,3 +339,13 @@ fn successor(view: &View) -> Hub {
         member: *view.members.last().expect("a view has a member"),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Message);
+    }
+}

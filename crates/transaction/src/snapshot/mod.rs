@@ -340,3 +340,13 @@ impl Drop for Snapshot {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!((SnapshotId, Request), Reply);
+    }
+}

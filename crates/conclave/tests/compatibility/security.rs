@@ -1,0 +1,242 @@
+//! What docs/security.md promises, tried on real processes.
+
+#![expect(clippy::disallowed_methods, reason = "real processes are paced and timed in real time")]
+
+use std::collections::VecDeque;
+use std::fs;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use conclave_runtime::Runtime;
+use conclave_testbed::{Options, Process, Testbed};
+use conclave_transport::{Credentials, Error, Purpose, Refusal, Tls};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::peer::*;
+use crate::start_cluster;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+
+fn small() -> Options {
+    Options { instances: 2, disks: 3, ..Options::default() }
+}
+
+/// Every way into the first instance and the first disk, but for SQL.
+fn doors(cluster: &Testbed) -> [(String, Purpose); 5] {
+    let config = &cluster.deployment().config;
+    let (instance, disk) = (&config.instances[0], &config.disks[0]);
+    [
+        (&instance.mesh, Purpose::Mesh),
+        (&instance.heartbeat, Purpose::Heartbeat),
+        (&instance.admin, Purpose::Admin),
+        (&disk.address, Purpose::DiskControl),
+        (&disk.address, Purpose::DiskData),
+    ]
+    .map(|(address, purpose)| (address.to_string(), purpose))
+}
+
+fn knock(credentials: &Credentials, (address, purpose): &(String, Purpose)) -> Result<(), Error> {
+    let connect = async |runtime| {
+        conclave_transport::connect(&runtime, credentials, address, *purpose).await.map(drop)
+    };
+    Runtime::run(1, connect).unwrap()
+}
+
+fn log_in_as_bank(cluster: &Testbed, instance: u16) -> Peer {
+    let mut bank = connect(cluster, instance);
+    assert!(bank.start("bank", &variable(cluster, "PGDATABASE"), "secret").has("ready I"));
+    bank
+}
+
+fn succeed(peer: &mut Peer, sql: &str) {
+    let answer = peer.query(sql);
+    assert!(!answer.is_error() && answer.has("ready I"), "{answer}");
+}
+
+/// Reading, heartbeats, fences and joining all need one of these connections.
+#[test]
+fn no_door_opens_without_the_clusters_credentials() {
+    for tls in [false, true] {
+        let cluster = start_cluster(tls);
+        let (id, secrets) = (cluster.deployment().config.id, cluster.directory().join("secrets"));
+        let mut guess = Credentials::new(id, [0; 32]);
+        if tls {
+            let [authority, certificate, key] =
+                ["authority.pem", "peer.pem", "peer.key"].map(|it| fs::read(secrets.join(it)));
+            let stolen = Tls::from_pem(&authority.unwrap(), &certificate.unwrap(), &key.unwrap());
+            guess = guess.with_tls(stolen.unwrap());
+        }
+        for door in doors(&cluster) {
+            let refused = knock(&guess, &door);
+            assert!(matches!(refused, Err(Error::Refused(Refusal::WrongSecret))), "{door:?}");
+            knock(&cluster.deployment().credentials, &door).unwrap();
+        }
+        let files = fs::read_dir(&secrets).unwrap().map(|entry| entry.unwrap().path());
+        for path in files.chain([secrets.clone(), cluster.disk_path(1)]) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn an_operator_can_supply_the_certificates() {
+    let cluster = Testbed::new(PROGRAM, Options { tls: true, ..small() });
+    let secrets = cluster.directory().join("secrets");
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    authority.distinguished_name.push(DnType::CommonName, "The operator");
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    fs::write(secrets.join("authority.pem"), authority.pem()).unwrap();
+    fs::remove_file(secrets.join("authority.key")).unwrap();
+    for (file, name) in [("peer", Tls::PEER_NAME), ("server", &cluster.sql_address(1).host)] {
+        let key = KeyPair::generate().unwrap();
+        let leaf = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &authority);
+        fs::write(secrets.join(format!("{file}.pem")), leaf.unwrap().pem()).unwrap();
+        fs::write(secrets.join(format!("{file}.key")), key.serialize_pem()).unwrap();
+    }
+    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+    cluster.succeed(["format"]);
+    cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
+    cluster.await_all_serving();
+
+    let gets_in = |mode: &str| {
+        let mut psql = cluster.client("psql", 1);
+        psql.env("PGSSLMODE", mode).env("PGSSLROOTCERT", secrets.join("authority.pem"));
+        psql.args(["-Xc", "select 1"]).output().unwrap().status.success()
+    };
+    assert!(gets_in("verify-full") && !gets_in("disable"));
+    // These are the right secret and the certificates that were replaced.
+    for door in doors(&cluster) {
+        assert!(knock(&cluster.deployment().credentials, &door).is_err(), "{door:?}");
+    }
+}
+
+#[test]
+fn a_bank_can_settle_and_touch_no_table() {
+    let cluster = start_cluster(false);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    let schema = include_str!("../../../../workload/schema.sql");
+    let (before, after) = schema.rsplit_once("LANGUAGE plpgsql").unwrap();
+    succeed(&mut administrator, &format!("{before} LANGUAGE plpgsql SECURITY DEFINER {after}"));
+    succeed(
+        &mut administrator,
+        "insert into accounts values (1, 'a', 100), (2, 'b', 100);
+         create user bank password 'secret';
+         revoke execute on procedure settle from public;
+         grant execute on procedure settle to bank",
+    );
+    for instance in [1, 2] {
+        let mut bank = log_in_as_bank(&cluster, instance);
+        succeed(&mut bank, &format!("call settle(1, {instance}, 1, 2, 10)"));
+        assert!(bank.query("call post(1, 1, 9, 1000)").has("ERROR 42501"));
+        for table in ["accounts", "transfers", "entries"] {
+            for sql in [
+                format!("select count(*) from {table}"),
+                format!("with t as (select * from {table}) select * from t"),
+                format!("do $$ begin perform count(*) from {table}; end $$"),
+                format!("insert into {table} default values"),
+                format!("delete from {table}"),
+                format!("copy {table} to stdout"),
+                format!("copy {table} from stdin"),
+                format!("truncate {table}"),
+                format!("create view leak as select * from {table}"),
+            ] {
+                let answer = bank.query(&sql);
+                assert!(answer.has("ERROR 42501"), "{sql}: {answer}");
+            }
+        }
+        assert!(bank.query("update accounts set balance = 0").has("ERROR 42501"));
+    }
+    assert!(administrator.query("select balance from accounts where id = 2").has("row '120'"));
+}
+
+/// Runs `attack` on that many threads beside `check`. The flag is set when that has ended or failed.
+fn during(threads: usize, attack: impl Fn(usize, &AtomicBool) + Sync, check: impl FnOnce()) {
+    let is_over = AtomicBool::new(false);
+    scope(|scope| {
+        let _end = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+        for thread in 0..threads {
+            let (attack, is_over) = (&attack, &is_over);
+            scope.spawn(move || attack(thread, is_over));
+        }
+        check();
+    });
+}
+
+#[test]
+fn a_flood_of_strangers_keeps_nobody_out_and_evicts_nobody() {
+    /// For each address. More than any listener has places for.
+    const SOCKETS: usize = 1200;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = start_cluster(false);
+    let life = cluster.status().instances[0].incarnation;
+    let mut addresses: Vec<_> = doors(&cluster)[..3].iter().map(|door| door.0.clone()).collect();
+    addresses.extend(cluster.deployment().config.disks.iter().map(|it| it.address.to_string()));
+
+    let full = AtomicUsize::new(0);
+    let flood = |thread: usize, is_over: &AtomicBool| {
+        let address = addresses[thread].to_socket_addrs().unwrap().next().unwrap();
+        let mut held: VecDeque<_> =
+            (0..SOCKETS).map(|_| TcpStream::connect(address).unwrap()).collect();
+        full.fetch_add(1, Relaxed);
+        while !is_over.load(Relaxed) {
+            held.push_back(TcpStream::connect(address).unwrap());
+            held.pop_front();
+            sleep(Duration::from_millis(2));
+        }
+    };
+    during(addresses.len(), flood, || {
+        cluster.await_until("the flood is full", || {
+            (full.load(Relaxed) == addresses.len()).then_some(())
+        });
+        for door in doors(&cluster) {
+            knock(&cluster.deployment().credentials, &door).unwrap();
+        }
+        // A new life needs new connections of every kind.
+        cluster.restart(Process::Instance(2));
+        cluster.await_all_serving();
+        succeed(&mut Peer::log_in(&cluster, 2), "create table t (k int); insert into t values (1)");
+        assert!(Peer::log_in(&cluster, 1).query("select * from t").has("row '1'"));
+    });
+    assert_eq!(cluster.status().instances[0].incarnation, life);
+}
+
+fn peak_mebibytes(cluster: &Testbed, process: Process) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(process).unwrap()));
+    let status = status.unwrap();
+    let mut after = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+    after.nth(1).unwrap().parse::<u64>().unwrap() >> 10
+}
+
+#[test]
+fn huge_statements_starve_nobody_and_evict_nobody() {
+    const ATTACKERS: usize = 24;
+    let cluster = Testbed::start(PROGRAM, Options { threads: Some(2), ..small() });
+    let life = cluster.status().instances[0].incarnation;
+    let mut victim = Peer::log_in(&cluster, 1);
+    succeed(&mut victim, "create user bank password 'secret'; create table t (k serial)");
+
+    let huge = format!("select pg_sleep(0.5), 0 in ({}1)", "1,".repeat(500_000));
+    let (answered, mut waits) = (AtomicUsize::new(0), Vec::new());
+    let attack = |_, _: &AtomicBool| {
+        assert!(log_in_as_bank(&cluster, 1).query(&huge).has("ready I"));
+        answered.fetch_add(1, Relaxed);
+    };
+    during(ATTACKERS, attack, || {
+        cluster.await_until("every attacker has its answer", || {
+            let began = Instant::now();
+            succeed(&mut victim, "insert into t default values");
+            waits.push(began.elapsed());
+            (answered.load(Relaxed) == ATTACKERS).then_some(())
+        });
+    });
+    let (longest, peak) = (waits.iter().max(), peak_mebibytes(&cluster, Process::Instance(1)));
+    eprintln!("{} commits, the longest in {longest:?}; {peak} MiB at the peak", waits.len());
+    assert!(waits.len() > ATTACKERS && peak < 1024);
+    assert_eq!(cluster.status().instances[0].incarnation, life);
+}
