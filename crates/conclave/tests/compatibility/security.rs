@@ -240,3 +240,25 @@ fn huge_statements_starve_nobody_and_evict_nobody() {
     assert!(waits.len() > ATTACKERS && peak < 1024);
     assert_eq!(cluster.status().instances[0].incarnation, life);
 }
+
+#[test]
+fn a_short_statement_cannot_keep_a_thread_or_fill_the_memory() {
+    let cluster = Testbed::start(PROGRAM, Options { threads: Some(1), ..small() });
+    let life = cluster.status().instances[0].incarnation;
+    succeed(&mut Peer::log_in(&cluster, 1), "create user bank password 'secret'");
+    let mut bank = log_in_as_bank(&cluster, 1);
+    for (costly, joint) in [
+        ("repeat('x', 16000000)", ","),
+        ("md5(repeat('x', 16000000))", ","),
+        ("md5(repeat('x', 16000000)) = ''", " or "),
+        ("repeat('a', 8000) like '%' || repeat('a', 4000) || 'b'", ","),
+    ] {
+        let answer = bank.query(&format!("select {}", [costly; 100].join(joint)));
+        assert!(answer.has("ERROR 54000"), "{costly}: {answer}");
+    }
+    let rows = "select max(md5(repeat('x', 4000000 + g))) from generate_series(1, 100) g";
+    succeed(&mut bank, rows);
+    assert!(bank.query(&format!("set statement_timeout = 20; {rows}")).has("ERROR 57014"));
+    assert!(peak_mebibytes(&cluster, Process::Instance(1)) < 1024);
+    assert_eq!(cluster.status().instances[0].incarnation, life);
+}

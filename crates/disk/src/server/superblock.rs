@@ -323,7 +323,8 @@ mod tests {
         conclave_simulator::fuzz("superblocks", &[&encode(written.0, &written.1)], |input| {
             let mut copy = input.to_vec();
             copy.resize(BLOCK_SIZE, 0);
-            assert_eq!(decode(&copy).unwrap()?, written);
+            // Eight bytes of ones and then zeros have a true CRC-32C, and read as an unknown version.
+            assert_eq!(decode(&copy).ok()??, written);
             Some(copy)
         });
     }

@@ -7,7 +7,7 @@ use conclave_value::{
 };
 
 use super::Binder;
-use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task};
+use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
 use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
@@ -396,6 +396,14 @@ fn subquery_task(
 
 /// Computes an immutable operation now, if all its operands are constants.
 fn fold(expression: &Expression) -> Option<Result<Expression>> {
+    if let Operation::Function(function) = expression.operation
+        && effort::is_costly(
+            function,
+            expression.operands.iter().filter_map(Expression::as_constant),
+        )
+    {
+        return None;
+    }
     let is_constant = expression.operands.iter().all(|operand| operand.as_constant().is_some());
     let value: Result<Value> =
         is_constant.then(|| expression.evaluate(&[], &Context::default()))?;

@@ -38,6 +38,7 @@ use self::task::Memo;
 pub(crate) use self::work::{Mark, Work};
 pub(crate) use self::write::check_row;
 use crate::catalog::{Catalog, Object};
+use crate::plan::effort::Effort;
 use crate::plan::{Body, Evaluator, Expression, Halt, Plan, Query, Slot, Task, Uses};
 use crate::session::Identity;
 use crate::stop::{Flow, Stop, error, fail, not_serving};
@@ -45,6 +46,8 @@ use crate::{Client, Disconnected, Engine, Response, Severity};
 
 /// Rows or instructions between two pauses: some hundreds of microseconds.
 const TICKS_PER_PAUSE: u32 = 2048;
+/// In bytes: see [`Effort`].
+const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -73,6 +76,8 @@ pub(crate) struct Executor<'a> {
     /// Whether even single rows of tables that stand still are read outside the transaction.
     is_loading: bool,
     ticks: u32,
+    effort_since_tick: usize,
+    effort_since_pause: usize,
     deadline: Option<Instant>,
     checked_at: Option<Instant>,
 }
@@ -138,6 +143,8 @@ impl<'a> Executor<'a> {
             is_query: false,
             is_loading: false,
             ticks: 0,
+            effort_since_tick: 0,
+            effort_since_pause: 0,
             deadline: None,
             checked_at: None,
         }
@@ -288,13 +295,32 @@ impl<'a> Executor<'a> {
         expression: &'s Expression,
         frame: &'s mut Frame,
     ) -> MostlyReady<'s, Value> {
-        let evaluator =
-            Evaluator { slots: &frame.slots, context: &self.work.context, performed: &[] };
-        match evaluator.evaluate(expression) {
+        match self.evaluate(expression, frame, &[]) {
+            Ok(value) if self.effort_since_pause > EFFORT_PER_PAUSE => {
+                Either::Right(Box::pin(async move { self.pause().await.map(|()| value) }))
+            }
             Ok(value) => Either::Left(ready(Ok(value))),
             Err(Halt::Error(error)) => Either::Left(ready(Err(error.into()))),
             Err(Halt::Needs(..)) => Either::Right(self.value_with_tasks(expression, frame)),
         }
+    }
+
+    #[inline]
+    fn evaluate<'e>(
+        &mut self,
+        expression: &'e Expression,
+        frame: &Frame,
+        performed: &[(&Task, Value)],
+    ) -> std::result::Result<Value, Halt<'e>> {
+        let (context, effort) = (&self.work.context, Effort::starting_at(self.effort_since_tick));
+        let evaluator = Evaluator { slots: &frame.slots, context, performed, effort };
+        let outcome = evaluator.evaluate(expression);
+        let added = evaluator.effort.bytes() - self.effort_since_tick;
+        self.effort_since_pause += added;
+        // A routine may catch the error, and must then be able to go on.
+        self.effort_since_tick =
+            if let Err(Halt::Error(_)) = outcome { 0 } else { self.effort_since_tick + added };
+        outcome
     }
 
     fn value_with_tasks<'s>(
@@ -305,10 +331,10 @@ impl<'a> Executor<'a> {
         Box::pin(async move {
             let mut performed: Vec<(&Task, Value)> = Vec::new();
             loop {
-                let context = &self.work.context;
-                match (Evaluator { slots: &frame.slots, context, performed: &performed })
-                    .evaluate(expression)
-                {
+                if self.effort_since_pause > EFFORT_PER_PAUSE {
+                    self.pause().await?;
+                }
+                match self.evaluate(expression, frame, &performed) {
                     Ok(value) => return Ok(value),
                     Err(Halt::Error(error)) => return Err(error.into()),
                     Err(Halt::Needs(task, operands)) => {
@@ -348,6 +374,7 @@ impl<'a> Executor<'a> {
     #[inline]
     pub fn tick(&mut self) -> MostlyReady<'_, ()> {
         self.ticks = self.ticks.wrapping_add(1);
+        self.effort_since_tick = 0;
         match self.ticks.is_multiple_of(TICKS_PER_PAUSE) {
             true => Either::Right(Box::pin(self.pause())),
             false => Either::Left(ready(Ok(()))),
@@ -355,6 +382,7 @@ impl<'a> Executor<'a> {
     }
 
     async fn pause(&mut self) -> Flow<()> {
+        self.effort_since_pause = 0;
         // Only the origin can notice a cancellation.
         self.origin()?;
         let (runtime, database) = (self.engine.runtime(), self.engine.database());

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Type, Value};
 use smallvec::SmallVec;
 
+use super::effort::Effort;
 use super::{Query, Slot};
 use crate::catalog::RoutineId;
 
@@ -241,7 +242,8 @@ impl Expression {
 
     /// Evaluates an expression that has no tasks.
     pub fn evaluate(&self, slots: &[Value], context: &Context) -> Result<Value, SqlError> {
-        Evaluator { slots, context, performed: &[] }.evaluate(self).map_err(|halt| match halt {
+        let evaluator = Evaluator { slots, context, performed: &[], effort: Effort::default() };
+        evaluator.evaluate(self).map_err(|halt| match halt {
             Halt::Error(error) => error,
             Halt::Needs(..) => SqlError::unsupported("a subquery or a volatile function here"),
         })
@@ -264,16 +266,19 @@ pub(crate) struct Evaluator<'a> {
     pub slots: &'a [Value],
     pub context: &'a Context,
     pub performed: &'a [(&'a Task, Value)],
+    pub effort: Effort,
 }
 
 impl Evaluator<'_> {
     #[inline]
     pub fn evaluate<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
-        match &expression.operation {
-            Operation::Slot(slot) => Ok(self.slots[*slot].clone()),
-            Operation::Constant(value) => Ok(value.clone()),
-            _ => self.compute(expression),
-        }
+        let value = match &expression.operation {
+            Operation::Slot(slot) => self.slots[*slot].clone(),
+            Operation::Constant(value) => value.clone(),
+            _ => self.compute(expression)?,
+        };
+        self.effort.count(&value)?;
+        Ok(value)
     }
 
     fn compute<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
@@ -282,7 +287,9 @@ impl Evaluator<'_> {
         Ok(match &expression.operation {
             Operation::Slot(_) | Operation::Constant(_) => self.evaluate(expression)?,
             Operation::Function(function) if operands.len() == 2 => {
-                function.call(&[operand(0)?, operand(1)?], self.context)?
+                let arguments = [operand(0)?, operand(1)?];
+                self.effort.count_matching(function, &arguments)?;
+                function.call(&arguments, self.context)?
             }
             Operation::Function(function) => {
                 let arguments: Result<SmallVec<[Value; 4]>, _> =

@@ -6,6 +6,7 @@
 //! routine's variable needs no mechanism of its own.
 
 mod access;
+pub(crate) mod effort;
 mod explain;
 mod expression;
 mod foresight;

@@ -1,0 +1,81 @@
+//! A bound on the work done for one row.
+//!
+//! Evaluation never gives its thread up, and a short statement can ask for minutes of it, or for
+//! gigabytes: `md5(repeat('x', 16000000))` a thousand times over. An instance whose threads are all
+//! kept that long resigns. So long values are counted as they pass, and not timed, which would make
+//! a statement's fate depend on the machine's load.
+
+use std::cell::Cell;
+
+use conclave_value::{Function, Result, VALUE_SIZE_MAX, Value};
+
+use crate::stop::fail;
+
+/// The limit on a statement's tokens bounds what shorter values can cost.
+const LONG_BYTES: usize = 256;
+const BYTES_MAX: usize = 16 * VALUE_SIZE_MAX;
+
+/// These make long values from short ones.
+const EXPANDING: [&str; 4] = ["repeat", "lpad", "rpad", "format"];
+
+/// Bytes of long values that have been read or made.
+#[derive(Default)]
+pub(crate) struct Effort(Cell<usize>);
+
+impl Effort {
+    pub fn starting_at(bytes: usize) -> Self {
+        Self(Cell::new(bytes))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.get()
+    }
+
+    #[inline]
+    pub fn count(&self, value: &Value) -> Result<()> {
+        if is_long(value) { self.add(length(value)) } else { Ok(()) }
+    }
+
+    /// Matching may try all of the pattern at every place in the text, up to a limit of its own.
+    #[inline]
+    pub fn count_matching(&self, function: &Function, [text, pattern]: &[Value; 2]) -> Result<()> {
+        if is_long(text) && function.name().contains('~') {
+            return self.add((length(text) * length(pattern)).min(4 * VALUE_SIZE_MAX));
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn add(&self, bytes: usize) -> Result<()> {
+        self.0.set(self.bytes() + bytes);
+        if self.bytes() > BYTES_MAX {
+            fail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "one row's expressions handle more than {BYTES_MAX} bytes"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Whether a call is too costly to make while planning, which nothing interrupts.
+pub(crate) fn is_costly<'a>(
+    function: &Function,
+    mut arguments: impl Iterator<Item = &'a Value>,
+) -> bool {
+    EXPANDING.contains(&function.name()) || arguments.any(is_long)
+}
+
+#[inline]
+fn is_long(value: &Value) -> bool {
+    length(value) >= LONG_BYTES
+}
+
+#[inline]
+fn length(value: &Value) -> usize {
+    match value {
+        Value::Text(text) | Value::Char(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    }
+}
