@@ -61,6 +61,9 @@ impl Instance {
         let eviction = &self.eviction;
         let reserve = self.reserve_frames();
         let step = (reserve / 4).clamp(1, self.settings.write_batch_pages);
+        // Every miss of a full cache waits behind these, so they set the instance's rate on cold data.
+        let cleaning_max =
+            reserve.max(self.settings.write_batches * self.settings.write_batch_pages);
         let mut starved = VecDeque::new();
         let mut hand = 0;
         let mut passed_in_vain = 0;
@@ -78,10 +81,8 @@ impl Instance {
             }
 
             let cleaning = eviction.cleaning.load(Ordering::Relaxed);
-            let may_write =
-                cleaning < self.settings.write_batches * self.settings.write_batch_pages;
             if self.cache.free_count() + cleaning >= reserve + starved.len().min(reserve)
-                || !may_write
+                || cleaning >= cleaning_max
             {
                 eviction.wake.notified().await;
             } else if self.move_hand(&mut hand, step) {
