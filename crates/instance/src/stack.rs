@@ -31,7 +31,10 @@ impl Settings {
     pub fn of(config: &Config, instance: &InstanceConfig) -> Self {
         let mut settings = Self::default();
         let (pages, tuning) = (&mut settings.pages, &config.tuning);
-        pages.cache_bytes = instance.cache.0;
+        // A large cache serves large trees, and gives up a part of itself for more hints.
+        let more_hints = instance.cache.0 / 64;
+        settings.tree.hint_bytes += more_hints as usize;
+        pages.cache_bytes = instance.cache.0 - more_hints;
         pages.redo.capacity_bytes = instance.redo.0;
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {

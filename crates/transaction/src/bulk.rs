@@ -14,8 +14,8 @@ use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::transaction::check_key;
 use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result};
 
-/// The leaves in one batch of each of the runs that are being merged, together: 32 MiB.
-const MERGE_LEAVES: usize = 8192;
+/// The leaves in one batch of each of the runs that are being merged, together: 16 MiB.
+const MERGE_LEAVES: usize = 4096;
 
 /// How many rows go by between two chances for other tasks to run.
 const ROWS_PER_YIELD: usize = 1024;

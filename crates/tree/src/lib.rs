@@ -133,7 +133,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            hint_bytes: 96 << 20,
+            hint_bytes: 48 << 20,
             spare_pages: 512,
             batch_pages: 256,
             growth_pages: 1 << 16,
