@@ -20,7 +20,13 @@ pub(crate) fn optimize(mut node: Node, is_used: &dyn Fn(Slot) -> bool) -> Node {
 
 fn prune(node: &mut Node, is_used: &dyn Fn(Slot) -> bool) {
     match node {
-        Node::Scan(scan) => scan.wanted = scan.row().map(is_used).collect(),
+        Node::Scan(scan) => {
+            // A row's queue is found by its key.
+            let table = &scan.table;
+            let is_key = |column| column == table.columns.len() || table.key.contains(&column);
+            let is_wanted = |slot| is_used(slot) || (scan.queues && is_key(slot - scan.base));
+            scan.wanted = scan.row().map(is_wanted).collect();
+        }
         Node::Filter { input, .. } | Node::Project { input, .. } => prune(input, is_used),
         Node::Distinct { input, .. } | Node::Limit { input, .. } => prune(input, is_used),
         Node::Join(join) => {

@@ -116,6 +116,23 @@ fn readers_for_update_queue_and_none_fails() {
 }
 
 #[test]
+fn a_row_has_one_queue_however_it_is_found() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        for key in ["PRIMARY KEY", ""] {
+            a.run(&format!("CREATE TABLE t (id int {key}, code int UNIQUE, n int)")).await;
+            a.run("INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)").await;
+            a.run("BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE").await;
+            b.run("BEGIN; SET LOCAL lock_timeout = 500").await;
+            assert_eq!(b.run("SELECT n FROM t WHERE code = 2 FOR UPDATE").await, "2");
+            assert_eq!(b.refusal("SELECT n FROM t WHERE code = 1 FOR UPDATE").await, "55P03");
+            b.run("ROLLBACK").await;
+            a.run("DROP TABLE t; COMMIT").await;
+        }
+    });
+}
+
+#[test]
 fn those_who_read_back_their_update_queue_too() {
     simulate(0..3, |world| async move {
         let cluster = start(&world, 3).await;
