@@ -9,7 +9,7 @@ use conclave_tree::{Leaf, LeafCopy, Side, TreeId, Want};
 use serde::{Deserialize, Serialize};
 
 use crate::scan::Batch;
-use crate::{Intent, KeyBuffer, RESERVED, Result};
+use crate::{Intent, KeyBuffer, RESERVED, Result, Savepoint};
 
 /// The first key above all keys that begin with `prefix`; `None` if there is none.
 pub fn prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
@@ -156,6 +156,7 @@ pub struct Cursor {
     pub(crate) tree: TreeId,
     pub(crate) direction: Direction,
     pub(crate) intent: Intent,
+    pub(crate) as_of: Option<Savepoint>,
     /// The keys that have not been looked at yet.
     pub(crate) rest: KeyRange,
     /// Leaves that were fetched ahead of need.
@@ -188,6 +189,11 @@ impl Cursor {
         Self::new(tree, prefix, Some(&end_of_prefix(prefix)), direction, intent)
     }
 
+    /// Hides the transaction's writes since the savepoint, if one is given.
+    pub fn as_of(self, as_of: Option<Savepoint>) -> Self {
+        Self { as_of, ..self }
+    }
+
     /// Any keys, reserved ones included.
     pub(crate) fn over(tree: TreeId, rest: KeyRange, direction: Direction, intent: Intent) -> Self {
         let (copies, next_batch, ready) = Default::default();
@@ -195,6 +201,7 @@ impl Cursor {
             tree,
             direction,
             intent,
+            as_of: None,
             rest,
             copies,
             read_ahead: 1,

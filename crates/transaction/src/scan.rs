@@ -8,7 +8,7 @@ use crate::long_value::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::snapshot::Coverage;
-use crate::{Database, Error, Intent, Result, Transaction};
+use crate::{Database, Error, Intent, Result, Savepoint, Transaction};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const MAX_READ_AHEAD: usize = 256;
@@ -41,7 +41,8 @@ impl Transaction {
             match Header::parse(value) {
                 None => rows.push(key, value),
                 Some(header) => {
-                    let value = self.read_pieces(cursor.tree, key, header, cursor.intent).await?;
+                    let Cursor { tree, intent, as_of, .. } = *cursor;
+                    let value = self.read_pieces(tree, key, header, intent, as_of).await?;
                     rows.push(key, &value);
                 }
             }
@@ -55,11 +56,12 @@ impl Transaction {
         key: &[u8],
         header: Header,
         intent: Intent,
+        as_of: Option<Savepoint>,
     ) -> Result<Vec<u8>> {
         if !self.is_on_snapshot() {
             self.note_pieces(tree, key, header);
         }
-        let mut cursor = header.pieces(tree, key, intent);
+        let mut cursor = header.pieces(tree, key, intent).as_of(as_of);
         let mut value = Vec::new();
         while cursor.has_ready() || !cursor.rest.is_empty() {
             let pieces = self.scan_stored(&mut cursor, usize::MAX).await?;
@@ -110,7 +112,7 @@ impl Transaction {
         let range = cursor.covered_since(before);
         self.attempt.reads.add_segment(tree, range.clone(), (&rows, direction), source);
         self.account_for_memory()?;
-        let written = self.attempt.writes.within(tree, &range);
+        let written = self.attempt.writes.within(tree, &range, cursor.as_of);
         Ok(match direction {
             Direction::Forward => rows.overlaid(direction, written),
             Direction::Backward => rows.overlaid(direction, written.rev()),

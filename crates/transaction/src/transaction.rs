@@ -80,7 +80,7 @@ pub(crate) struct Attempt {
 /// Where `look_up` left the stored value.
 #[derive(Clone, Copy)]
 enum Found {
-    Written,
+    Written(Option<Savepoint>),
     Read,
     Copied,
     Nowhere,
@@ -141,23 +141,39 @@ impl Transaction {
     }
 
     /// The value of `key`, which may be of any length. Sees the transaction's own writes.
-    pub async fn get(&mut self, tree: TreeId, key: &[u8], intent: Intent) -> Result<Option<&[u8]>> {
-        let mut found = match self.look_up_here(tree, key, None) {
+    pub fn get(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        intent: Intent,
+    ) -> impl Future<Output = Result<Option<&[u8]>>> {
+        self.get_as_of(tree, key, intent, None)
+    }
+
+    /// The same, but blind to the writes since the savepoint, if one is given.
+    pub async fn get_as_of(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        intent: Intent,
+        as_of: Option<Savepoint>,
+    ) -> Result<Option<&[u8]>> {
+        let is_written = self.attempt.writes.get(tree, key, as_of).is_some();
+        let written = is_written.then_some(Found::Written(as_of));
+        let mut found = match written.or_else(|| self.look_up_here(tree, key, None)) {
             Some(found) => found,
             None => Box::pin(self.look_up(tree, key, intent)).await?,
         };
         self.account_for_memory()?;
         if let Some(header) = self.stored(found, tree, key).and_then(Header::parse) {
-            self.attempt.value = Box::pin(self.read_pieces(tree, key, header, intent)).await?;
+            self.attempt.value =
+                Box::pin(self.read_pieces(tree, key, header, intent, as_of)).await?;
             found = Found::Copied;
         }
         Ok(self.stored(found, tree, key))
     }
 
     fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Found> {
-        if self.attempt.writes.get(tree, key).is_some() {
-            return Some(Found::Written);
-        }
         if self.is_on_snapshot() {
             return None;
         }
@@ -191,7 +207,7 @@ impl Transaction {
 
     fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
         match found {
-            Found::Written => self.attempt.writes.get(tree, key).flatten(),
+            Found::Written(as_of) => self.attempt.writes.get(tree, key, as_of).flatten(),
             Found::Read => self.attempt.reads.last_value(),
             Found::Copied => Some(&self.attempt.value),
             Found::Nowhere => None,
@@ -266,7 +282,7 @@ impl Transaction {
     }
 
     pub fn has_written(&self, tree: TreeId, key: &[u8]) -> bool {
-        self.attempt.writes.get(tree, key).is_some()
+        self.attempt.writes.get(tree, key, None).is_some()
     }
 
     pub fn savepoint(&mut self) -> Savepoint {
@@ -362,7 +378,14 @@ impl Transaction {
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
             let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
-            self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await?;
+            match self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await {
+                // Too many to keep. The next run may well read less, and must get its chance.
+                Err(conclave_pages::Error::TooLarge) => {
+                    self.database.0.runtime.probe("transaction: too wide to insist on its leaves");
+                    return Ok(());
+                }
+                outcome => outcome?,
+            }
             if self.reads_lost >= READS_LOST_BEFORE_TURN {
                 self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
             }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::KeyBuffer;
 use crate::rows::KeyRange;
 
-/// A point to which a transaction's writes can be rolled back.
+/// A point to which a transaction's writes can be rolled back, or as of which they can be read.
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint(usize);
 
@@ -19,6 +19,8 @@ struct Change {
     /// The new value's place in `WriteSet::values`, or `None` to delete the row.
     value: Option<Range<usize>>,
     near: Option<PageId>,
+    /// How long `WriteSet::undo` was after this write, so it says where the one before it is.
+    undo_length: usize,
 }
 
 /// One buffered write, as the commit sees it.
@@ -50,8 +52,21 @@ impl WriteSet {
     }
 
     /// `None` if the row has not been written; `Some(None)` if it has been deleted.
-    pub fn get(&self, tree: TreeId, key: &[u8]) -> Option<Option<&[u8]>> {
-        Some(self.value(self.changes(tree)?.get(key)?))
+    pub fn get(&self, tree: TreeId, key: &[u8], as_of: Option<Savepoint>) -> Option<Option<&[u8]>> {
+        Some(self.value(self.rewound(self.changes(tree)?.get(key)?, as_of)?))
+    }
+
+    /// The write to the same key that was the latest at the savepoint, if there was one.
+    fn rewound<'a>(
+        &'a self,
+        mut change: &'a Change,
+        as_of: Option<Savepoint>,
+    ) -> Option<&'a Change> {
+        while as_of.is_some_and(|savepoint| change.undo_length > savepoint.0) {
+            let undo = self.undo.as_ref().expect("a savepoint has been taken");
+            change = undo[change.undo_length - 1].2.as_ref()?;
+        }
+        Some(change)
     }
 
     pub fn set(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>, near: Option<PageId>) {
@@ -65,7 +80,8 @@ impl WriteSet {
         self.entry_bytes += size_of::<(KeyBuffer, Change)>() + key.len();
         let key = KeyBuffer::from_slice(key);
         let undo_key = self.undo.is_some().then(|| key.clone());
-        let replaced = self.changes_mut(tree).insert(key, Change { value, near });
+        let undo_length = self.undo.as_ref().map_or(0, |undo| undo.len() + 1);
+        let replaced = self.changes_mut(tree).insert(key, Change { value, near, undo_length });
         if let (Some(undo), Some(key)) = (&mut self.undo, undo_key) {
             undo.push((tree, key, replaced));
         }
@@ -90,10 +106,13 @@ impl WriteSet {
         &'a self,
         tree: TreeId,
         range: &'a KeyRange,
+        as_of: Option<Savepoint>,
     ) -> impl DoubleEndedIterator<Item = (&'a [u8], Option<&'a [u8]>)> {
         let changes = self.changes(tree).into_iter();
         let within = changes.flat_map(|changes| changes.range::<[u8], _>(range.bounds()));
-        within.map(|(key, change)| (&key[..], self.value(change)))
+        within.filter_map(move |(key, change)| {
+            Some((&key[..], self.value(self.rewound(change, as_of)?)))
+        })
     }
 
     /// All writes, tree by tree, in ascending order within each.
