@@ -22,8 +22,9 @@
 //!    transaction, or with its instance's membership.
 //! 5. **A row and its index entries change together,** in one function (`write_row`) or one bulk
 //!    load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
-//! 6. **A statement does not see its own changes.** They are worked out before any is made; and if
-//!    a function that it calls may write, its scans are read to their ends first.
+//! 6. **A statement does not see its own changes.** They are worked out before any is made, or else
+//!    it reads as of a savepoint at its start. Its stable functions read likewise; its volatile ones
+//!    see all that has been done so far.
 //! 7. **Forwarded work runs at most once.** The origin runs it itself only after a reply that says
 //!    that nothing happened, or after the layer below has proved as much.
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and

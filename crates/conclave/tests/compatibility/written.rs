@@ -50,6 +50,11 @@ fn transactions() {
 }
 
 #[test]
+fn visibility() {
+    compare(include_str!("cases/visibility.sql"));
+}
+
+#[test]
 fn corners() {
     compare(include_str!("cases/corners.sql"));
 }

@@ -204,7 +204,8 @@ impl Binder<'_> {
                 FrameBound::Preceding(distance) | FrameBound::Following(distance),
                 FrameUnit::Rows,
             ) => {
-                let distance = self.row_count(distance, "ROWS")?;
+                let input = self.scope().names.clone();
+                let distance = self.row_count(distance, "ROWS", &input)?;
                 Ok(FrameEdge::Row { distance, backward: matches!(bound, FrameBound::Preceding(_)) })
             }
         };

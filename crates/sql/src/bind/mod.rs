@@ -128,6 +128,11 @@ impl<'a> Binder<'a> {
                 position + 1
             );
         }
+        let main = if let Body::Modify(modify) = &plan.body { Some(&**modify) } else { None };
+        self.uses.rereads = self.preludes.iter().chain(main).any(|modify| {
+            let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
+            uses.count() > 1 || !self.uses.routines.is_empty()
+        });
         plan.parameters = self.parameters;
         (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
         Ok(plan)

@@ -52,14 +52,6 @@ impl Binder<'_> {
         }
     }
 
-    /// A subquery in such a clause would see the rows changed so far, where PostgreSQL's sees none.
-    fn refuse_rereading(&self, target: &Table, first_table: usize, clause: &str) -> Result<()> {
-        if self.uses.tables[first_table..].iter().any(|table| table.tree == target.tree) {
-            unsupported!("a subquery in {clause} that reads the table being changed");
-        }
-        Ok(())
-    }
-
     pub fn assigned(&mut self, value: Expression, column: &Column) -> Result<Expression> {
         let (found, Column { name, declared, .. }) = (value.base(), column);
         self.try_convert(value, *declared, Coercion::Assignment)?.ok_or_else(|| {
@@ -113,12 +105,8 @@ impl Binder<'_> {
         if let (Some(clause), Action::Insert { on_conflict, .. }) =
             (&insert.on_conflict, &mut modify.action)
         {
-            let first_table = self.uses.tables.len();
             *on_conflict =
                 Some(self.on_conflict(clause, &table, alias, [modify.old, modify.new])?);
-            if !modify.source.is_single() {
-                self.refuse_rereading(&table, first_table, "ON CONFLICT")?;
-            }
             self.note_reads(&table, first_reference, modify.old..modify.old + table.width());
         }
         let (names, first_reference) =
@@ -266,10 +254,8 @@ impl Binder<'_> {
         names: Names,
         modify: &mut Modify,
     ) -> Result<Vec<Field>> {
-        let first_table = self.uses.tables.len();
         let (outputs, names) =
             self.within(Scope::new(names), "RETURNING", |b| b.select_list(items))?;
-        self.refuse_rereading(&modify.table, first_table, "RETURNING")?;
         modify.returning = self.settle_all(outputs)?;
         Ok(fields_of(names, &modify.returning))
     }

@@ -21,6 +21,14 @@ struct Selection {
     order: Vec<Ordering>,
     /// The outputs whose values each row must be the first to have.
     distinct: Option<Vec<usize>>,
+    /// What its `FROM` clause provides.
+    input: Names,
+}
+
+impl Selection {
+    fn new(node: Node, outputs: Vec<Expression>, names: Vec<String>) -> Self {
+        Self { node, outputs, names, order: Vec::new(), distinct: None, input: Names::default() }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +64,7 @@ impl Binder<'_> {
         self.scopes.push(Scope { named_windows: select.windows.clone(), ..Scope::new(names) });
         let node = node.filtered(self.filter(select.filter.as_ref())?);
         let (outputs, names) = self.select_list(&select.items)?;
-        let mut selection = Selection { node, outputs, names, order: Vec::new(), distinct: None };
+        let mut selection = Selection::new(node, outputs, names);
         let keys = self.group_keys(&select.group_by, &mut selection)?;
         let bind_having =
             |having| self.without_windows("HAVING", |b| b.condition(having, "HAVING"));
@@ -84,6 +92,7 @@ impl Binder<'_> {
             node = node.joined(rows, Vec::new(), JoinShape { is_lateral: true, is_outer: false });
         }
         selection.node = scope.windows.into_iter().fold(node, |input, window| window.over(input));
+        selection.input = scope.names;
         Ok(selection)
     }
 
@@ -100,6 +109,11 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for item in items {
             match item {
+                SelectItem::Expr { expr, alias: None }
+                    if let ExprKind::Subquery(query) = &expr.kind =>
+                {
+                    columns.push(self.descend(1, |binder| binder.scalar_subquery(query))?);
+                }
                 SelectItem::Expr { expr, alias } => {
                     let name = alias.as_deref().unwrap_or_else(|| expr.column_name());
                     columns.push((self.expression(expr)?, name.to_owned()));
@@ -254,7 +268,7 @@ impl Binder<'_> {
         query: &ast::Query,
     ) -> Result<Selection> {
         let (outputs, names) = columns.iter().map(|c| (c.expression(), c.name.clone())).unzip();
-        let mut selection = Selection { node, outputs, names, order: Vec::new(), distinct: None };
+        let mut selection = Selection::new(node, outputs, names);
         let scope = Scope::new(Names { relations: Vec::new(), columns });
         self.within(scope, "ORDER BY", |binder| binder.order_by(&query.order_by, &mut selection))?;
         if selection.outputs.len() > selection.names.len()
@@ -271,7 +285,7 @@ impl Binder<'_> {
         selection: Selection,
         query: &ast::Query,
     ) -> Result<(Query, Vec<String>)> {
-        let Selection { node, mut outputs, names, order, distinct } = selection;
+        let Selection { node, mut outputs, names, order, distinct, input } = selection;
         // What decides the order is computed before it, and only once.
         let mut assignments = Vec::new();
         for output in order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied()) {
@@ -300,7 +314,7 @@ impl Binder<'_> {
         };
         if query.limit.is_some() || query.offset.is_some() {
             let mut bind = |expr: &Option<_>, clause| match expr {
-                Some(expr) => self.row_count(expr, clause),
+                Some(expr) => self.row_count(expr, clause, &input),
                 None => Ok(Expression::null(Type::Int8)),
             };
             let (count, offset) = (bind(&query.limit, "LIMIT")?, bind(&query.offset, "OFFSET")?);
@@ -314,8 +328,13 @@ impl Binder<'_> {
         &mut self,
         expr: &ast::Expr,
         clause: &'static str,
+        input: &Names,
     ) -> Result<Expression> {
-        let count = self.within(Scope::default(), clause, |binder| binder.expression(expr))?;
+        let count = self.within(Scope::new(input.clone()), clause, |b| b.expression(expr))?;
+        let qualified = input.relations.iter().flat_map(|relation| &relation.columns);
+        if qualified.chain(&input.columns).any(|column| count.reads(|slot| slot == column.slot)) {
+            fail!(INVALID_COLUMN_REFERENCE, "argument of {clause} must not contain variables");
+        }
         self.argument_of(clause, count, Type::Int8)
     }
 

@@ -7,6 +7,7 @@ use conclave_value::{
 };
 
 use super::Binder;
+use crate::Field;
 use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
 use crate::stop::{error, fail, unsupported};
 
@@ -45,7 +46,7 @@ impl Binder<'_> {
                 self.quantified(left, symbol, *all, query)
             }
             ExprKind::Exists(query) => self.exists(query),
-            ExprKind::Subquery(query) => self.scalar_subquery(query),
+            ExprKind::Subquery(query) => Ok(self.scalar_subquery(query)?.0),
             ExprKind::Row(_) => unsupported!("a row as a value"),
             ExprKind::Case { operand, branches, otherwise } => {
                 self.case(operand.as_deref(), branches, otherwise.as_deref())
@@ -311,29 +312,30 @@ impl Binder<'_> {
     }
 
     /// Binds and optimizes a subquery. Returns also the slots that it reads from outside.
-    fn subquery(&mut self, query: &ast::Query) -> Result<(Query, Vec<Expression>)> {
+    fn subquery(&mut self, query: &ast::Query) -> Result<(Query, Vec<Expression>, Vec<Field>)> {
         let (first_slot, first_reference) = (self.slot_count, self.references.len());
-        let (query, _) = self.result(query)?;
+        let (query, fields) = self.result(query)?;
         self.uses.has_subqueries = true;
         let mut outside: Vec<Slot> = self.references[first_reference..].to_vec();
         outside.retain(|&slot| slot < first_slot);
         outside.sort_unstable();
         outside.dedup();
-        Ok((query, outside.into_iter().map(|slot| Expression::slot(slot, Type::Void)).collect()))
+        let outside = outside.into_iter().map(|slot| Expression::slot(slot, Type::Void));
+        Ok((query, outside.collect(), fields))
     }
 
     fn exists(&mut self, query: &ast::Query) -> Result<Expression> {
-        let (query, outside) = self.subquery(query)?;
+        let (query, outside, _) = self.subquery(query)?;
         Ok(subquery_task(SubqueryKind::Exists, query, Vec::new(), outside, Type::Bool.into()))
     }
 
-    fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Expression> {
-        let (query, outside) = self.subquery(query)?;
-        let [output] = &query.outputs[..] else {
+    /// Returns also the name of its column.
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<(Expression, String)> {
+        let (query, outside, fields) = self.subquery(query)?;
+        let Ok([Field { name, declared }]) = <[_; 1]>::try_from(fields) else {
             fail!(SYNTAX_ERROR, "subquery must return only one column");
         };
-        let declared = output.declared;
-        Ok(subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared))
+        Ok((subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared), name))
     }
 
     fn quantified(
@@ -348,7 +350,7 @@ impl Binder<'_> {
             ExprKind::Row(items) => self.expressions(items)?,
             _ => vec![self.expression(left)?],
         };
-        let (mut query, outside) = self.subquery(query)?;
+        let (mut query, outside, _) = self.subquery(query)?;
         if left.len() != query.outputs.len() {
             let amount = if left.len() < query.outputs.len() { "many" } else { "few" };
             fail!(SYNTAX_ERROR, "subquery has too {amount} columns");

@@ -216,6 +216,9 @@ impl Binder<'_> {
                 None if self.find_relation(name).is_some() => {
                     unsupported!("a whole row as a value")
                 }
+                _ if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
+                    unsupported!("the system column {name}")
+                }
                 None => fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
                 Some(table) if self.find_relation(table).is_some() => {
                     fail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")

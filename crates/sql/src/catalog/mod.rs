@@ -164,11 +164,24 @@ impl Catalog {
 
     /// Whether any of these routines, or any that they call, may change something.
     pub fn may_write(&self, routines: &[RoutineId]) -> bool {
+        self.may_reach(routines, |program| program.writes)
+    }
+
+    /// Whether a call of one of the routines may see how far a change of the table has come.
+    pub fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
+        self.may_reach(routines, |program| {
+            program.is_volatile()
+                && (program.tables.contains(&table.tree)
+                    || self.may_reach(&program.callees, |next| next.tables.contains(&table.tree)))
+        })
+    }
+
+    fn may_reach(&self, routines: &[RoutineId], is_sought: impl Fn(&Program) -> bool) -> bool {
         let (mut reached, mut next) = (routines.to_vec(), 0);
         while let Some(&id) = reached.get(next) {
             next += 1;
             let Ok(program) = self.program(id) else { return true };
-            if program.writes {
+            if is_sought(program) {
                 return true;
             }
             for callee in &program.callees {

@@ -20,11 +20,8 @@ impl Executor<'_> {
                 tables
                     .iter()
                     .try_for_each(|name| self.catalog().relation(name).map(std::mem::drop))?;
-                return Ok(Outcome::of(if matches!(statement, Statement::Vacuum(_)) {
-                    "VACUUM"
-                } else {
-                    "ANALYZE"
-                }));
+                let is_vacuum = matches!(statement, Statement::Vacuum(_));
+                return Ok(Outcome::of(if is_vacuum { "VACUUM" } else { "ANALYZE" }));
             }
             Statement::Set { name, value, local } => {
                 return self
@@ -58,6 +55,9 @@ impl Executor<'_> {
                     self.create_sequence(name, options, None).await?;
                 }
                 Ok("CREATE SEQUENCE")
+            }
+            Statement::RestartSequence { name, value } => {
+                self.restart_sequence_at(name, *value).await.map(|()| "ALTER SEQUENCE")
             }
             Statement::CreateView { name, or_replace, columns, query } => {
                 self.create_view(name, *or_replace, columns, query).await.map(|()| "CREATE VIEW")

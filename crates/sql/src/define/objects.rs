@@ -58,6 +58,19 @@ impl Executor<'_> {
         self.put_sequence(sequence).await
     }
 
+    pub(super) async fn restart_sequence_at(&mut self, name: &str, value: Option<i64>) -> Flow<()> {
+        let sequence = self.catalog().sequence(name)?.clone();
+        let Sequence { start, minimum, maximum, .. } = *sequence;
+        let value = value.unwrap_or(start);
+        if !(minimum..=maximum).contains(&value) {
+            fail!(
+                INVALID_PARAMETER_VALUE,
+                "RESTART value ({value}) must lie between {minimum} and {maximum}"
+            );
+        }
+        self.restart_sequence(&sequence, value.into()).await
+    }
+
     pub(super) async fn create_view(
         &mut self,
         name: &str,

@@ -14,7 +14,7 @@ use conclave_transaction::{Error, Transaction, TreeId};
 use super::{Executor, TableReader};
 use crate::Engine;
 use crate::catalog::{Catalog, Hold, Object, ObjectKey, Table, write_change};
-use crate::plan::{Body, Plan};
+use crate::plan::{Action, Body, Plan};
 use crate::stop::{Flow, Stop, error, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -177,10 +177,12 @@ impl Executor<'_> {
     }
 
     /// For a transaction that has read too much to be checked at commit: what stands still needs no
-    /// check. That does not help with the table that a statement changes, so it is left alone.
+    /// check. That does not help with a table that a statement does not scan, so it is left alone.
     pub(super) async fn steady_sources(&mut self, plan: &Plan) -> Flow<()> {
         let mut sources = plan.uses.tables.clone();
-        if let Body::Modify(modify) = &plan.body {
+        if let Body::Modify(modify) = &plan.body
+            && (matches!(modify.action, Action::Insert { .. }) || modify.source.is_single())
+        {
             sources.retain(|table| table.tree != modify.table.tree);
         }
         self.steady(&sources).await

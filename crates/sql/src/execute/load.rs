@@ -1,4 +1,4 @@
-//! Work too large for a transaction's memory: big inserts, index builds and rewritten tables.
+//! Work too large for a transaction's memory: big changes, index builds and rewritten tables.
 //!
 //! Each keeps writers out, builds fresh trees from the rows there are and those that come, and
 //! commits by switching the catalog to them. Any other change of schema meanwhile makes the
@@ -12,14 +12,14 @@ use conclave_types::codec;
 use conclave_value::copy::{CopyDecoder, CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
 
-use super::modify::Staged;
+use super::modify::{Changes, Staged};
 use super::rows::state;
 use super::tape::Load;
 use super::write::{check_key_length, check_row};
 use super::{Cursor, Executor, Frame, RowStore, TableReader};
 use crate::answers::{Hash, Hasher};
 use crate::catalog::{Object, Path, Table};
-use crate::plan::{Action, CopyIn, Expression, Modify, Node, Plan};
+use crate::plan::{Action, CopyIn, Expression, Modify, Plan};
 use crate::stop::{Flow, Stop, not_serializable};
 use crate::{CopyInput, Format, Response};
 
@@ -29,20 +29,20 @@ const SMALL_INSERT_BYTES: usize = 64 << 10;
 const FEED_BYTES: usize = 64 << 10;
 
 /// Builds some of a table's trees from its rows.
-struct Loader {
+pub(super) struct Loader {
     table: Arc<Table>,
     loads: Vec<(Path, BulkLoad)>,
     buffers: [Vec<u8>; 2],
 }
 
 impl Loader {
-    fn new(executor: &Executor, table: &Arc<Table>, paths: &[Path]) -> Self {
+    pub fn new(executor: &Executor, table: &Arc<Table>, paths: &[Path]) -> Self {
         let loads =
             paths.iter().map(|&path| (path, executor.engine.database().bulk_load())).collect();
         Self { table: table.clone(), loads, buffers: Default::default() }
     }
 
-    async fn push(&mut self, row: &[Value], context: &Context) -> Flow<()> {
+    pub async fn push(&mut self, row: &[Value], context: &Context) -> Flow<()> {
         let (table, [row_key, buffer]) = (&self.table, &mut self.buffers);
         table.encode_key(row, row_key);
         for (path, load) in &mut self.loads {
@@ -62,7 +62,7 @@ impl Loader {
         Ok(())
     }
 
-    async fn finish(self, context: &Context) -> Flow<Vec<FreshTree>> {
+    pub async fn finish(self, context: &Context) -> Flow<Vec<FreshTree>> {
         let mut trees = Vec::new();
         for (path, load) in self.loads {
             trees.push(
@@ -106,21 +106,17 @@ impl Executor<'_> {
         self.work.attach(tree)
     }
 
-    /// Stages a statement's changes, unless they are inserts and too many.
+    /// Stages a statement's changes, unless they are too many.
     pub(super) async fn stage_or_load(
         &mut self,
         plan: &Plan,
         modify: &Modify,
         frame: &mut Frame,
     ) -> Flow<Staged> {
-        let is_plain = matches!(modify.action, Action::Insert { on_conflict: None, .. })
-            && modify.returning.is_empty();
         let is_alone = plan.preludes.is_empty() && self.open_statements == 0 && !frame.is_disturbed;
-        if let Node::CopyIn(copy) = &modify.source {
-            self.announce_copy(copy, &modify.table).await?;
-        }
-        if !is_plain || !is_alone {
-            return Ok(Staged::Rows(self.stage_all(modify, frame).await?));
+        let mut changes = Changes::default();
+        if !is_alone || !self.is_loadable(modify) {
+            return Ok(Staged::Rows(self.stage(modify, &mut changes, frame, usize::MAX).await?));
         }
         let (table, mut inputs) = (&modify.table, plan.uses.tables.clone());
         for key in &table.foreign_keys {
@@ -131,20 +127,28 @@ impl Executor<'_> {
             self.switch_trees(Table::clone(table), &paths, load.trees).await?;
             return Ok(Staged::Loaded(load.count));
         }
-        let (mut cursor, draws) = (Cursor::Fresh, self.work.tape.draws.positions());
-        let bytes_max = if self.work.prefers_loads {
-            SMALL_INSERT_BYTES
-        } else {
-            self.engine.settings().load_threshold_bytes
+        let (draws, settings) = (self.work.tape.draws.positions(), self.engine.settings());
+        let is_insert = matches!(modify.action, Action::Insert { .. });
+        let bytes_max = match (is_insert, self.work.prefers_loads) {
+            (true, true) => SMALL_INSERT_BYTES,
+            // Rewriting a table to change a small part of it is the last resort.
+            (false, false) => settings.operator_memory_bytes / 8 * 7,
+            _ => settings.load_threshold_bytes,
         };
-        let staged = self.stage(modify, &mut cursor, frame, bytes_max).await?;
+        let staged = self.stage(modify, &mut changes, frame, bytes_max).await?;
         if staged.bytes() <= bytes_max {
             return Ok(Staged::Rows(staged));
+        }
+        if !is_insert && !self.work.prefers_loads {
+            return Err(Stop::TooLarge);
         }
         self.hold(&inputs).await?;
         // What a routine reads is not among the inputs.
         let basis = if plan.uses.routines.is_empty() { self.basis(&inputs).await? } else { None };
-        let (trees, count) = self.load(modify, staged, &mut cursor, frame).await?;
+        let (trees, count) = match is_insert {
+            true => self.load(modify, staged, &mut changes, frame).await?,
+            false => self.rewrite(modify, staged, &mut changes, frame).await?,
+        };
         let loaded = self.switch_trees(Table::clone(table), &paths, trees.clone()).await?;
         for key in &loaded.foreign_keys {
             self.verify_references(&loaded, key).await?;
@@ -156,12 +160,28 @@ impl Executor<'_> {
         Ok(Staged::Loaded(count))
     }
 
+    /// Whether nothing but the table's new rows comes of the changes.
+    fn is_loadable(&self, modify: &Modify) -> bool {
+        let referrers = self.catalog().referrers(&modify.table);
+        let is_referenced = |column| {
+            referrers.iter().any(|referrer| referrer.key().parent_columns.contains(column))
+        };
+        modify.returning.is_empty()
+            && match &modify.action {
+                Action::Insert { on_conflict, .. } => on_conflict.is_none(),
+                Action::Update { assignments, .. } => {
+                    !assignments.iter().any(|(column, _)| is_referenced(column))
+                }
+                Action::Delete { .. } => referrers.is_empty(),
+            }
+    }
+
     /// Builds all the table's trees from its rows, the staged ones, and the rest of the source.
     async fn load(
         &mut self,
         modify: &Modify,
         staged: RowStore,
-        cursor: &mut Cursor,
+        changes: &mut Changes,
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.engine.runtime().probe("sql: turned an insert into a bulk load");
@@ -182,8 +202,7 @@ impl Executor<'_> {
         }
         drop(staged);
         self.is_loading = true;
-        while self.next(&modify.source, cursor, frame).await? {
-            self.work_out(modify, frame).await?;
+        while self.next_change(modify, changes, frame).await? {
             check_row(table, modify.new_row(frame), &self.work.context)?;
             loader.push(modify.new_row(frame), &self.work.context).await?;
             count += 1;
@@ -193,7 +212,7 @@ impl Executor<'_> {
     }
 
     /// Lets go of the transaction's pages before something long.
-    async fn let_go(&mut self) -> Flow<()> {
+    pub(super) async fn let_go(&mut self) -> Flow<()> {
         Ok(self.work.transaction.confirm().await?)
     }
 
@@ -296,7 +315,7 @@ impl Executor<'_> {
         self.switch_trees(new, paths, trees).await.map(drop)
     }
 
-    async fn announce_copy(&mut self, copy: &CopyIn, table: &Table) -> Flow<()> {
+    pub(super) async fn announce_copy(&mut self, copy: &CopyIn, table: &Table) -> Flow<()> {
         if self.depth > 0 {
             crate::stop::unsupported!("COPY FROM in a routine");
         }

@@ -97,10 +97,6 @@ impl RowStore {
         (position < self.count).then(|| &self.values[position * self.width..][..self.width])
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &[Value]> {
-        (0..self.count).filter_map(|position| self.get(position))
-    }
-
     pub fn add_value(&mut self, value: Value) {
         self.values.push(value);
     }

@@ -9,6 +9,7 @@ mod modify;
 mod output;
 mod recursion;
 mod reference;
+mod rewrite;
 mod rows;
 mod scan;
 mod sequence;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
+use conclave_transaction::Savepoint;
 use conclave_value::{SqlError, Value};
 use futures::future::{BoxFuture, Either};
 
@@ -73,6 +75,8 @@ pub(crate) struct Executor<'a> {
     pub queues: bool,
     /// Whether the client's statement is a query, and so shows what it reads.
     pub is_query: bool,
+    /// Within a stable function, the point as of which its caller reads.
+    pub as_of: Option<Savepoint>,
     /// Whether even single rows of tables that stand still are read outside the transaction.
     is_loading: bool,
     ticks: u32,
@@ -92,8 +96,12 @@ pub(crate) struct Frame {
     /// Of the statement that is running in it.
     pub nesting: usize,
     pub reads_tables: bool,
-    /// Its functions may change the tables that it reads, and it must not see that.
+    /// Its functions may change the tables that it reads.
     is_disturbed: bool,
+    /// Where it began, if there may be changes since then that it must not see.
+    pub as_of: Option<Savepoint>,
+    /// Each row is read again before it is changed, so it may be found outside the transaction.
+    verifies: bool,
 }
 
 /// What a statement's command tag says.
@@ -141,6 +149,7 @@ impl<'a> Executor<'a> {
             open_statements: 0,
             queues: false,
             is_query: false,
+            as_of: None,
             is_loading: false,
             ticks: 0,
             effort_since_tick: 0,
@@ -193,7 +202,7 @@ impl<'a> Executor<'a> {
     }
 
     /// Readies `frame` for a statement or an expression that `uses` these things.
-    pub fn enter(&self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
+    pub fn enter(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
         if self.role.is_some() {
             uses.needs
                 .iter()
@@ -202,9 +211,12 @@ impl<'a> Executor<'a> {
         frame.memos.clear();
         frame.preludes.clear();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
-        frame.is_disturbed = frame.reads_tables
-            && !uses.routines.is_empty()
-            && self.catalog().may_write(&uses.routines);
+        let readers = uses.routines.len() + usize::from(frame.reads_tables);
+        frame.is_disturbed = readers > 1 && self.catalog().may_write(&uses.routines);
+        let may_see_changes = frame.is_disturbed || uses.rereads;
+        frame.as_of =
+            self.as_of.or_else(|| may_see_changes.then(|| self.work.transaction.savepoint()));
+        frame.verifies = false;
         Ok(())
     }
 

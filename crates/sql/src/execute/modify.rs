@@ -1,11 +1,13 @@
 //! Inserts, updates and deletes.
 //!
-//! A statement must not see its own changes, so they are all worked out before any is made.
+//! A statement must not see its own changes, so they are all worked out before any is made. Only
+//! if a volatile function may be watching is each made at once, as in PostgreSQL.
 
 use conclave_transaction::{Footprint, Intent};
 use conclave_types::HashSet;
 use conclave_value::Value;
 
+use super::memory::Charge;
 use super::reference::Pending;
 use super::write::check_row;
 use super::{Cursor, Executor, Frame, Outcome, RowStore};
@@ -22,8 +24,15 @@ struct Pass {
     pending: Pending,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
-    /// A row may have changed since it was read: by a function, or by another part of a `WITH`.
-    verifies: bool,
+}
+
+/// How far the source of a statement's changes has been read.
+#[derive(Default)]
+pub(super) struct Changes {
+    cursor: Cursor,
+    /// The keys of the rows that a joined source has found.
+    found: HashSet<Vec<u8>>,
+    charge: Charge,
 }
 
 impl Modify {
@@ -41,11 +50,7 @@ impl Modify {
         self.outcome(0).verb.trim_end_matches(" 0")
     }
 
-    fn is_upsert(&self) -> bool {
-        matches!(self.action, Action::Insert { on_conflict: Some(_), .. })
-    }
-
-    fn old_row<'f>(&self, frame: &'f Frame) -> &'f [Value] {
+    pub(super) fn old_row<'f>(&self, frame: &'f Frame) -> &'f [Value] {
         &frame.slots[self.old..][..self.table.width()]
     }
 
@@ -68,7 +73,8 @@ impl Executor<'_> {
             return Ok(modify.outcome(0));
         }
         self.work_out(modify, frame).await?;
-        let mut pass = Pass { verifies: frame.is_disturbed, ..Pass::default() };
+        frame.verifies = frame.is_disturbed;
+        let mut pass = Pass::default();
         let is_changed = self.apply(modify, frame, &mut pass).await?;
         if is_changed && !modify.returning.is_empty() {
             self.add_row(&modify.returning, frame, rows).await?;
@@ -86,91 +92,99 @@ impl Executor<'_> {
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<Outcome> {
-        let mut pass =
-            Pass { verifies: frame.is_disturbed || !plan.preludes.is_empty(), ..Pass::default() };
-        let mut deferred = Vec::new();
+        // A function or another part of a `WITH` may change a row after it was found.
+        frame.verifies = frame.is_disturbed || !plan.preludes.is_empty() || self.work.prefers_loads;
+        let mut pass = Pass::default();
         for prelude in &plan.preludes {
-            let (staged, mut returned) =
-                (self.stage_all(prelude, frame).await?, RowStore::default());
-            if prelude.is_upsert() {
-                // What it returns is known only once it is made, and nothing else may see that.
-                if plan.uses.tables.iter().filter(|table| table.tree == prelude.table.tree).count()
-                    > 1
-                {
-                    unsupported!(
-                        "ON CONFLICT in WITH, on a table that the statement also uses elsewhere,"
-                    );
-                }
-                self.apply_all(prelude, &staged, frame, &mut pass, Some(&mut returned)).await?;
-            } else {
-                for row in staged.iter() {
-                    frame.restore(prelude.carried.iter().copied(), row);
-                    self.add_row(&prelude.returning, frame, &mut returned).await?;
-                }
-                deferred.push((prelude, staged));
-            }
+            let mut returned = RowStore::default();
+            self.change_rows(plan, prelude, frame, &mut pass, Some(&mut returned)).await?;
             frame.preludes.push(returned);
         }
-        let (mut outcome, mut main) = (Outcome::of("SELECT"), None);
-        match &plan.body {
+        let outcome = match &plan.body {
             Body::Query(query) => {
-                outcome.count = Some(self.collect(query, frame, rows, usize::MAX).await?)
+                Outcome::counted("SELECT", self.collect(query, frame, rows, usize::MAX).await?)
             }
             Body::Modify(modify) => {
-                match Box::pin(self.stage_or_load(plan, modify, frame)).await? {
-                    Staged::Rows(staged) => main = Some((modify, staged)),
-                    Staged::Loaded(count) => return Ok(modify.outcome(count)),
-                }
+                let returned = Some(rows).filter(|_| !modify.returning.is_empty());
+                modify.outcome(self.change_rows(plan, modify, frame, &mut pass, returned).await?)
             }
             _ => unreachable!("nothing else changes rows"),
-        }
-        for (prelude, staged) in &deferred {
-            self.apply_all(prelude, staged, frame, &mut pass, None).await?;
-        }
-        if let Some((modify, staged)) = main {
-            let returned = Some(rows).filter(|_| !modify.returning.is_empty());
-            outcome =
-                modify.outcome(self.apply_all(modify, &staged, frame, &mut pass, returned).await?);
-        }
+        };
         self.settle_references(pass.pending).await?;
         Ok(outcome)
     }
 
-    pub(super) async fn stage_all(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<RowStore> {
-        self.stage(modify, &mut Cursor::Fresh, frame, usize::MAX).await
+    async fn change_rows(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+        pass: &mut Pass,
+        returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        if let Node::CopyIn(copy) = &modify.source {
+            self.announce_copy(copy, &modify.table).await?;
+        }
+        self.refuse_if_read_only(modify.name())?;
+        self.await_access(&modify.table).await?;
+        let updates = matches!(
+            &modify.action,
+            Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
+        );
+        pass.upserted = updates.then(HashSet::default);
+        if self.catalog().may_watch(&plan.uses.routines, &modify.table) {
+            return self.apply_each(modify, frame, pass, returned).await;
+        }
+        match Box::pin(self.stage_or_load(plan, modify, frame)).await? {
+            Staged::Rows(staged) => self.apply_all(modify, &staged, frame, pass, returned).await,
+            Staged::Loaded(count) => Ok(count),
+        }
     }
 
     /// Works out changes until the source ends, or until they take more than `bytes_max`.
     pub(super) async fn stage(
         &mut self,
         modify: &Modify,
-        cursor: &mut Cursor,
+        changes: &mut Changes,
         frame: &mut Frame,
         bytes_max: usize,
     ) -> Flow<RowStore> {
-        self.refuse_if_read_only(modify.name())?;
-        self.await_access(&modify.table).await?;
-        let is_joined = matches!(
-            modify.action,
-            Action::Update { is_joined: true, .. } | Action::Delete { is_joined: true }
-        );
-        let (mut staged, mut found) = (RowStore::default(), HashSet::default());
-        while staged.bytes() <= bytes_max && self.next(&modify.source, cursor, frame).await? {
-            if is_joined {
-                let mut key = Vec::new();
-                modify.table.encode_key(modify.old_row(frame), &mut key);
-                if !found.insert(key) {
-                    continue;
-                }
-            }
-            self.work_out(modify, frame).await?;
+        let mut staged = RowStore::default();
+        while staged.bytes() <= bytes_max && self.next_change(modify, changes, frame).await? {
             staged.push(frame.save(&modify.carried), self.engine)?;
         }
         Ok(staged)
     }
 
+    /// Puts the next change into the frame, if there is one.
+    pub(super) async fn next_change(
+        &mut self,
+        modify: &Modify,
+        changes: &mut Changes,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let is_joined = matches!(
+            modify.action,
+            Action::Update { is_joined: true, .. } | Action::Delete { is_joined: true }
+        );
+        while self.next(&modify.source, &mut changes.cursor, frame).await? {
+            if is_joined {
+                let mut key = Vec::new();
+                modify.table.encode_key(modify.old_row(frame), &mut key);
+                let bytes = 2 * size_of_val(&key) + key.capacity();
+                if !changes.found.insert(key) {
+                    continue;
+                }
+                changes.charge.add(bytes, self.engine)?;
+            }
+            self.work_out(modify, frame).await?;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
     /// Puts the row as it will be into its slots.
-    pub(super) async fn work_out(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
+    async fn work_out(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
         match &modify.action {
             Action::Insert { values, .. } => {
                 for (slot, value) in (modify.new..).zip(values) {
@@ -194,6 +208,37 @@ impl Executor<'_> {
         Ok(())
     }
 
+    async fn apply_each(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        pass: &mut Pass,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        self.begin_writing(&modify.table).await?;
+        let (mut changes, mut count) = (Changes::default(), 0);
+        while self.next_change(modify, &mut changes, frame).await? {
+            self.tick().await?;
+            count += self.apply_and_return(modify, frame, pass, &mut returned).await?;
+        }
+        Ok(count)
+    }
+
+    /// Returns how many rows were changed: one or none.
+    async fn apply_and_return(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        pass: &mut Pass,
+        returned: &mut Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        let is_changed = self.apply(modify, frame, pass).await?;
+        if is_changed && let Some(rows) = returned {
+            self.add_row(&modify.returning, frame, rows).await?;
+        }
+        Ok(is_changed.into())
+    }
+
     async fn apply_all(
         &mut self,
         modify: &Modify,
@@ -203,11 +248,6 @@ impl Executor<'_> {
         mut returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
         self.begin_writing(&modify.table).await?;
-        let updates = matches!(
-            &modify.action,
-            Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
-        );
-        pass.upserted = updates.then(HashSet::default);
         let mut count = 0;
         for position in 0..staged.len() {
             self.tick().await?;
@@ -218,12 +258,7 @@ impl Executor<'_> {
                 modify.carried.iter().copied(),
                 staged.get(position).expect("it is there"),
             );
-            if self.apply(modify, frame, pass).await? {
-                count += 1;
-                if let Some(rows) = &mut returned {
-                    self.add_row(&modify.returning, frame, rows).await?;
-                }
-            }
+            count += self.apply_and_return(modify, frame, pass, &mut returned).await?;
         }
         Ok(count)
     }
@@ -259,7 +294,7 @@ impl Executor<'_> {
         };
         let (old, new) =
             (has_old.then(|| modify.old_row(frame)), has_new.then(|| modify.new_row(frame)));
-        if let (Some(old), true) = (old, pass.verifies) {
+        if let (Some(old), true) = (old, frame.verifies) {
             Box::pin(self.verify_unchanged(modify, old)).await?;
         }
         self.write_row(&modify.table, old, new, &mut pass.pending).await?;
@@ -336,13 +371,13 @@ impl Executor<'_> {
             encode_columns(table.columns_of(path), modify.new_row(frame), &mut key);
             if path != Path::Primary {
                 let Some(row_key) =
-                    self.get(table, table.tree_of(path), &key, Intent::Write).await?
+                    self.get(table, table.tree_of(path), &key, Intent::Write, None).await?
                 else {
                     continue;
                 };
                 key = row_key.to_vec();
             }
-            if let Some(value) = self.get(table, table.tree, &key, Intent::Write).await? {
+            if let Some(value) = self.get(table, table.tree, &key, Intent::Write, None).await? {
                 table.decode(
                     &key,
                     value,

@@ -92,7 +92,7 @@ impl Executor<'_> {
             .expect("a referenced key cannot be dropped");
         let mut sought = Vec::new();
         values.iter().for_each(|value| key::encode(value, &mut sought));
-        Ok(self.get(&parent, parent.tree_of(path), &sought, Intent::Read).await?.is_some())
+        Ok(self.get(&parent, parent.tree_of(path), &sought, Intent::Read, None).await?.is_some())
     }
 
     async fn require_parent(

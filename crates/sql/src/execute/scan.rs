@@ -4,7 +4,8 @@ use std::mem::take;
 use std::sync::Arc;
 
 use conclave_transaction::{
-    self as transaction, Direction, Footprint, Intent, MAX_KEY_LENGTH, Rows, TreeId, prefix_end,
+    self as transaction, Direction, Footprint, Intent, MAX_KEY_LENGTH, Rows, Savepoint, TreeId,
+    prefix_end,
 };
 use conclave_value::{Value, key};
 
@@ -22,7 +23,7 @@ const PLACES_MAX: usize = 256;
 
 enum Stretch {
     Key(Vec<u8>),
-    Range(transaction::Cursor),
+    Range(Box<transaction::Cursor>),
 }
 
 #[derive(Default)]
@@ -116,7 +117,9 @@ impl Executor<'_> {
     }
 
     async fn read_row(&mut self, scan: &Scan, key: &[u8], frame: &mut Frame) -> Flow<bool> {
-        let Some(value) = self.get(&scan.table, scan.table.tree, key, scan.intent).await? else {
+        let Some(value) =
+            self.get(&scan.table, scan.table.tree, key, scan.intent, frame.as_of).await?
+        else {
             return Ok(false);
         };
         scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
@@ -130,6 +133,7 @@ impl Executor<'_> {
         tree: TreeId,
         key: &[u8],
         intent: Intent,
+        as_of: Option<Savepoint>,
     ) -> Flow<Option<&[u8]>> {
         if key.len() > MAX_KEY_LENGTH {
             return Ok(None);
@@ -137,7 +141,7 @@ impl Executor<'_> {
         if self.is_loading && self.is_still(table) {
             return Box::pin(self.get_still(tree, key)).await;
         }
-        Ok(self.work.transaction.get(tree, key, intent).await?)
+        Ok(self.work.transaction.get_as_of(tree, key, intent, as_of).await?)
     }
 
     async fn get_still(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {
@@ -235,7 +239,7 @@ impl Executor<'_> {
         Ok(prefixes
             .iter()
             .filter_map(|prefix| range(scan, prefix, &bounds))
-            .map(Stretch::Range)
+            .map(|cursor| Stretch::Range(Box::new(cursor.as_of(frame.as_of))))
             .collect())
     }
 
@@ -263,13 +267,16 @@ impl Executor<'_> {
                 None => return Ok(false),
                 Some(Stretch::Key(key)) => {
                     self.tick().await?;
-                    if let Some(value) = self.get(&scan.table, tree, &key, scan.intent).await? {
+                    if let Some(value) =
+                        self.get(&scan.table, tree, &key, scan.intent, frame.as_of).await?
+                    {
                         let value = value.to_vec();
                         return self.follow(scan, &key, &value, frame).await;
                     }
                 }
                 Some(Stretch::Range(mut cursor)) => {
-                    state.batch = self.read_batch(scan, &mut cursor, state.batch_size).await?;
+                    state.batch =
+                        self.read_batch(scan, &mut cursor, state.batch_size, frame).await?;
                     (state.position, state.batch_size) = (0, LAST_BATCH.min(state.batch_size * 4));
                     state
                         .stretches
@@ -284,9 +291,10 @@ impl Executor<'_> {
         scan: &Scan,
         cursor: &mut transaction::Cursor,
         size: usize,
+        frame: &Frame,
     ) -> Flow<Rows> {
         // A row may be changed only once the transaction itself has read it.
-        if scan.intent == Intent::Read && self.is_still(&scan.table) {
+        if (scan.intent == Intent::Read || frame.verifies) && self.is_still(&scan.table) {
             return Ok(self.engine.database().scan_still(cursor).await?);
         }
         let rows = self.work.transaction.scan(cursor, size).await?;

@@ -29,7 +29,7 @@ pub(crate) struct Work {
     // What earlier runs have taught.
     pub expects_writes: bool,
     pub wants_snapshot: bool,
-    /// It was too large, so its inserts become bulk loads, and the large tables that it reads are held.
+    /// It was too large, so big changes become bulk loads, and the large tables that it reads are held.
     pub prefers_loads: bool,
 
     // The rest belongs to one run.

@@ -58,6 +58,8 @@ pub(crate) struct Uses {
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     pub has_subqueries: bool,
+    /// It changes a table that it, or a routine that it calls, may read afterwards.
+    pub rereads: bool,
     /// How deeply running it can recurse, in units of a few hundred bytes of stack.
     pub nesting: usize,
 }
@@ -167,6 +169,11 @@ impl Plan {
             Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
             Body::Block(..) | Body::CopyOut(..) | Body::Explain(_) | Body::Define(_) => false,
         }
+    }
+
+    /// Whether it may change something, apart from what its routines do.
+    pub fn writes(&self) -> bool {
+        !self.preludes.is_empty() || !matches!(self.body, Body::Query(_) | Body::Call(_))
     }
 
     /// Whether it surely changes nothing, and reads only the tables that it names.

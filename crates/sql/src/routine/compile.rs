@@ -56,6 +56,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         found: found.slot,
         writes: false,
         callees: Vec::new(),
+        tables: Vec::new(),
     };
     let (enclosures, handlers, uses) = (Vec::new(), Vec::new(), Uses::default());
     let mut compiler = Compiler {
@@ -90,11 +91,12 @@ impl Compiler<'_> {
         let (program, uses) = (&mut self.program, std::mem::take(&mut self.uses));
         program.slot_count = program.slot_count.max(self.variables.types().len());
         program.callees.extend(&uses.routines);
+        program.tables.extend(uses.tables.iter().map(|table| table.tree));
         if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
             program.slot_count = program.slot_count.max(plan.slot_count);
             program.callees.extend(&plan.uses.routines);
-            program.writes |= !plan.preludes.is_empty()
-                || !matches!(plan.body, plan::Body::Query(_) | plan::Body::Call(_));
+            program.tables.extend(plan.uses.tables.iter().map(|table| table.tree));
+            program.writes |= plan.writes();
         }
         program.uses.push((!uses.is_empty()).then(|| Box::new(uses)));
         program.instructions.push(instruction);
@@ -280,10 +282,14 @@ impl Compiler<'_> {
     }
 
     pub fn plan(&self, statement: &Statement) -> Result<Box<Plan>> {
-        match statement {
-            Statement::Transaction(_) => unsupported!("transaction control in a routine"),
-            _ => Binder::in_routine(self.catalog, &self.variables).plan(statement).map(Box::new),
+        if let Statement::Transaction(_) = statement {
+            unsupported!("transaction control in a routine");
         }
+        let plan = Binder::in_routine(self.catalog, &self.variables).plan(statement)?;
+        if plan.writes() && !self.routine.volatile {
+            fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
+        }
+        Ok(Box::new(plan))
     }
 
     pub fn statement(

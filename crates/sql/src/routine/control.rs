@@ -7,7 +7,7 @@ use super::compile::{Compiler, checked, or_fail};
 use super::variables::{Kind, Scalar};
 use super::{Instruction, Protection, Raise, Targets};
 use crate::Field;
-use crate::plan::{Expression, Operation};
+use crate::plan::{Expression, Operation, Slot};
 use crate::stop::error;
 
 /// The target of a jump that has yet to be set.
@@ -140,15 +140,14 @@ impl Compiler<'_> {
             Step::ReturnQuery(query) => self.return_rows(&Statement::Query(query.clone())),
             Step::Raise(raise) => self.raise(raise),
             Step::Reraise => {
-                let outside = || {
-                    error!(
-                        STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER,
-                        "RAISE without parameters cannot be used outside an exception handler"
-                    )
-                };
-                self.push_or_fail(
-                    self.handlers.last().copied().map(Instruction::Reraise).ok_or_else(outside),
-                );
+                let state = self.handler("RAISE without parameters");
+                self.push_or_fail(state.map(Instruction::Reraise));
+            }
+            Step::GetErrorFields(items) => {
+                for (target, field) in items {
+                    let diagnose = self.diagnose(target, *field);
+                    self.push_or_fail(diagnose);
+                }
             }
             Step::Assert { condition, message } => self.assert(condition, message.as_ref()),
             Step::Perform(query) => {
@@ -429,6 +428,23 @@ impl Compiler<'_> {
             hint,
             code,
         })));
+    }
+
+    /// Where the innermost handler has its `SQLSTATE`.
+    fn handler(&self, what: &str) -> Result<Slot> {
+        self.handlers.last().copied().ok_or_else(|| {
+            error!(
+                STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER,
+                "{what} cannot be used outside an exception handler"
+            )
+        })
+    }
+
+    fn diagnose(&mut self, target: &ast::Variable, field: ast::ErrorField) -> Result<Instruction> {
+        let scalar = self.scalar_target(target)?;
+        let row = [Field { name: String::new(), declared: Type::Text.into() }];
+        let state = self.handler("GET STACKED DIAGNOSTICS")?;
+        Ok(Instruction::Diagnose(state, field, self.fill(&[scalar], &row)?))
     }
 
     fn assert(&mut self, condition: &Expr, message: Option<&Expr>) {

@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Condition, RaiseLevel};
+use conclave_transaction::TreeId;
 use conclave_value::{DeclaredType, Result, SqlError, SqlState};
 
 pub(crate) use self::variables::Variables;
@@ -47,6 +48,8 @@ pub(crate) struct Program {
     /// Whether it changes something itself, and which routines it calls.
     pub writes: bool,
     pub callees: Vec<RoutineId>,
+    /// The tables that it reads or changes itself, by the trees of their rows.
+    pub tables: Vec<TreeId>,
 }
 
 /// Where a row's values go: each expression is over a frame that is just the row.
@@ -78,6 +81,8 @@ pub(crate) enum Instruction {
     Raise(Box<Raise>),
     /// Raises again what the block whose `SQLSTATE` is in this slot has caught.
     Reraise(Slot),
+    /// Stores a field of that same error, as a row of one text.
+    Diagnose(Slot, ast::ErrorField, Targets),
     Protect(Box<Protection>),
     Fail(SqlError),
 }
@@ -138,6 +143,10 @@ impl Source {
 }
 
 impl Program {
+    pub fn is_volatile(&self) -> bool {
+        self.source.routine.volatile
+    }
+
     pub fn of_routine(catalog: &Catalog, routine: &Arc<Routine>) -> Arc<Self> {
         Self::of_source(catalog, &Arc::new(Source::parse(routine.clone())))
     }

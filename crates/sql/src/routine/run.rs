@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{Condition, RaiseLevel};
+use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::BoxFuture;
 
@@ -25,6 +25,24 @@ struct Activation {
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
     guards: Vec<(Protection, Mark)>,
     caught: Vec<(Slot, SqlError)>,
+}
+
+impl Activation {
+    fn error(&self, state: Slot) -> &SqlError {
+        &self.caught.iter().find(|(own, _)| *own == state).expect("it was caught").1
+    }
+}
+
+fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
+    match field {
+        ErrorField::State => Some(error.state.as_str()),
+        ErrorField::Message => Some(&error.message),
+        ErrorField::Detail => error.detail.as_deref(),
+        ErrorField::Hint => error.hint.as_deref(),
+        ErrorField::Table => error.table.as_deref(),
+        ErrorField::Column => error.column.as_deref(),
+        ErrorField::Constraint => error.constraint.as_deref(),
+    }
 }
 
 struct Loop {
@@ -58,14 +76,15 @@ impl Executor<'_> {
                     rows.push(nulls, self.engine)
                 }?);
             }
-            let before = (self.open_statements, self.queues);
+            let before = (self.open_statements, self.queues, self.as_of);
+            self.as_of = caller.as_of.filter(|_| !routine.volatile);
             let role = if routine.security_definer { self.role.take() } else { None };
             self.open_statements += usize::from(caller.reads_tables);
             // What a procedure reads reaches its client only through its outputs.
             self.queues &= !routine.is_procedure
                 || routine.parameters.iter().any(|parameter| parameter.is_output);
             let result = self.interpret(program, caller.nesting, &mut frame, rows).await;
-            (self.open_statements, self.queues) = before;
+            (self.open_statements, self.queues, self.as_of) = before;
             self.role = self.role.take().or(role);
             result
         })
@@ -172,10 +191,10 @@ impl Executor<'_> {
             }
             Instruction::Emit(values) => self.add_row(values, frame, rows).await?,
             Instruction::Raise(raise) => Box::pin(self.raise(raise, frame)).await?,
-            Instruction::Reraise(state) => {
-                let (_, error) =
-                    activation.caught.iter().find(|(own, _)| own == state).expect("it was caught");
-                return Err(error.clone().into());
+            Instruction::Reraise(state) => return Err(activation.error(*state).clone().into()),
+            Instruction::Diagnose(state, field, targets) => {
+                let text = field_of(activation.error(*state), *field).unwrap_or_default();
+                self.store(targets, &[Value::text(text)], frame)?;
             }
             Instruction::Protect(protection) => {
                 activation.guards.retain(|(guard, _)| guard.body.contains(&position));

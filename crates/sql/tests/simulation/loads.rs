@@ -177,7 +177,10 @@ fn a_writer_can_read_more_than_a_transaction_holds() {
             .run("CREATE TABLE totals (n bigint); INSERT INTO totals SELECT sum(n) FROM t")
             .await;
         assert_eq!(connection.run("SELECT n FROM totals").await, "50005000");
-        assert_eq!(connection.refusal("UPDATE t SET n = 0 WHERE n < 1500").await, "54000");
+        let update = "UPDATE t SET n = 0 WHERE n < 1500";
+        assert_eq!(connection.refusal(&format!("{update} RETURNING 1")).await, "54000");
+        connection.run(update).await;
+        assert_eq!(connection.run("SELECT count(*) FROM t WHERE n = 0").await, "1499");
     });
 }
 
@@ -222,4 +225,47 @@ fn a_load_ends_with_its_incarnation_at_whatever_point() {
             other => panic!("{other:?}"),
         }
     });
+}
+
+#[test]
+fn updates_and_deletes_of_any_size_succeed_and_lose_no_writer() {
+    let coverage = simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0), pad text)").await;
+        a.run("CREATE TABLE plain (id int UNIQUE, pad text); CREATE INDEX ON t (n)").await;
+        a.run("INSERT INTO t SELECT g, 0, repeat('x', 400) FROM generate_series(1, 6000) g").await;
+        a.run("INSERT INTO plain SELECT id, pad FROM t").await;
+        let write = async {
+            for id in 1..=20 {
+                b.run(&format!("UPDATE t SET n = n + 1 WHERE id = {}", id * 7)).await;
+            }
+        };
+        join(a.run("UPDATE t SET n = n + 10 WHERE id % 3 > 0"), write).await;
+        assert_eq!(a.inbox.tags.concat(), "UPDATE 4000");
+        assert_eq!(b.run("SELECT sum(n) FROM t WHERE n > 0").await, "40020");
+
+        assert_eq!(a.refusal("UPDATE t SET n = 5999 - id").await, "23514");
+        assert_eq!(a.refusal("UPDATE t SET id = -id % 5999 + 7000 WHERE id > 0").await, "23505");
+        a.run("BEGIN; UPDATE t SET id = -id; DELETE FROM t; ROLLBACK").await;
+        a.run("UPDATE t SET id = -t.id FROM plain p WHERE p.id = t.id AND p.id > 10").await;
+        assert_eq!(b.run("SELECT count(*) FROM t WHERE id < 0").await, "5990");
+        a.run("DELETE FROM plain WHERE id > 2; DELETE FROM t WHERE id <> -12").await;
+        assert_eq!(b.run("SELECT id FROM t UNION ALL SELECT id FROM plain").await, "-12 1 2");
+        assert_sound(&cluster, 1).await;
+    });
+    coverage.assert_reached(&["sql: rewrote a table for an update or a delete"]);
+}
+
+#[test]
+fn a_few_rows_can_be_changed_by_a_scan_of_more_than_the_cache_holds() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text)").await;
+        a.run("INSERT INTO t SELECT g, g, repeat('x', 900) FROM generate_series(1, 20000) g").await;
+        a.run("UPDATE t SET pad = repeat('y', 20000) WHERE id IN (5, 6)").await;
+        assert_eq!(b.run("UPDATE t SET pad = '' WHERE n = 5 RETURNING id").await, "5");
+        assert_eq!(a.run("DELETE FROM t WHERE n = 6 RETURNING length(pad)").await, "20000");
+        assert_sound(&cluster, 1).await;
+    })
+    .assert_reached(&["transaction: too wide to insist on its leaves"]);
 }

@@ -98,11 +98,25 @@ pub enum Step {
     Perform(Box<Query>),
     /// `GET DIAGNOSTICS target = ROW_COUNT`.
     GetRowCount(Variable),
+    /// `GET STACKED DIAGNOSTICS`.
+    GetErrorFields(Vec<(Variable, ErrorField)>),
     /// Any SQL statement, `CALL` included.
     Sql {
         statement: Statement,
         into: Option<IntoClause>,
     },
+}
+
+/// What a handler can ask about the error that it has caught.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ErrorField {
+    State,
+    Message,
+    Detail,
+    Hint,
+    Table,
+    Column,
+    Constraint,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -60,6 +60,11 @@ pub enum Statement {
         if_not_exists: bool,
         options: SequenceOptions,
     },
+    /// `ALTER SEQUENCE … RESTART`, at its start if there is no value.
+    RestartSequence {
+        name: String,
+        value: Option<i64>,
+    },
     CreateView {
         name: String,
         or_replace: bool,

@@ -5,6 +5,7 @@ use conclave_value::{Result, SqlError, SqlState, Type};
 use super::Parser;
 use super::expression::Precedence;
 use crate::ast::*;
+use crate::lexer::Kind;
 
 const SERIAL_TYPES: &[(&str, Type)] = &[
     ("smallserial", Type::Int2),
@@ -305,6 +306,9 @@ impl Parser<'_> {
         if self.eat_any("role user") {
             return Ok(Statement::AlterRole { name: self.name()?, options: self.role_options()? });
         }
+        if self.eat("sequence") {
+            return self.restart_sequence();
+        }
         if !self.eat("table") {
             return Err(self.unknown_object("ALTER"));
         }
@@ -314,6 +318,20 @@ impl Parser<'_> {
         let actions =
             if self.eat("rename") { vec![self.rename()?] } else { self.list(Self::alter_action)? };
         Ok(Statement::AlterTable(Box::new(AlterTable { name, if_exists, actions })))
+    }
+
+    fn restart_sequence(&mut self) -> Result<Statement> {
+        self.refuse(&["if exists"])?;
+        let name = self.object_name()?;
+        if self.eat("restart") {
+            let has_value =
+                self.eat("with") || (self.peek().kind != Kind::Word && !self.at_statement_end());
+            let value = has_value.then(|| self.signed_integer()).transpose()?;
+            if self.at_statement_end() {
+                return Ok(Statement::RestartSequence { name, value });
+            }
+        }
+        Err(self.unsupported("ALTER SEQUENCE with anything but RESTART"))
     }
 
     fn rename(&mut self) -> Result<AlterAction> {

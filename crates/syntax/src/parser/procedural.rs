@@ -384,13 +384,31 @@ impl Parser<'_> {
     }
 
     fn diagnostics(&mut self) -> Result<Step> {
-        self.refuse(&["get stacked"])?;
+        if self.eat("get stacked diagnostics") {
+            return self.list(Self::error_field).map(Step::GetErrorFields);
+        }
         _ = self.eat("get current") || self.eat("get");
         self.expect("diagnostics")?;
         let target = self.variable()?;
         self.expect_one_of(&[("=", ()), (":=", ())])?;
         self.refuse(&["pg_context", "row_count ,"])?;
         self.expect("row_count").map(|()| Step::GetRowCount(target))
+    }
+
+    fn error_field(&mut self) -> Result<(Variable, ErrorField)> {
+        let target = self.variable()?;
+        self.expect_one_of(&[("=", ()), (":=", ())])?;
+        self.refuse(&["pg_exception_context", "pg_datatype_name", "schema_name"])?;
+        let field = self.expect_one_of(&[
+            ("returned_sqlstate", ErrorField::State),
+            ("message_text", ErrorField::Message),
+            ("pg_exception_detail", ErrorField::Detail),
+            ("pg_exception_hint", ErrorField::Hint),
+            ("table_name", ErrorField::Table),
+            ("column_name", ErrorField::Column),
+            ("constraint_name", ErrorField::Constraint),
+        ])?;
+        Ok((target, field))
     }
 
     /// `INTO` may stand almost anywhere in a statement, so it is moved out of the way first.

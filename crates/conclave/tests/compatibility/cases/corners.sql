@@ -108,7 +108,11 @@ refused: comment on table t is 'a comment'
 refused: begin; lock table t; commit
 refused: create unlogged table fast (a int)
 refused: create index concurrently on t (a)
-refused: alter sequence "Q_id_seq" restart with 10
+alter sequence "Q_id_seq" restart with 10; select nextval('"Q_id_seq"')
+alter sequence "Q_id_seq" restart; select nextval('"Q_id_seq"')
+alter sequence "Q_id_seq" restart -1
+refused: alter sequence "Q_id_seq" restart increment by 2
+select (select * from (select 1 as x) s), (select * from (values (2)) s) as y
 explain (costs off) select 1 / 0 from nothing
 
 -- Large changes take another path

@@ -100,3 +100,19 @@ create procedure bad() language plpgsql as $$ begin return 1; end $$
 drop procedure move; call move(1, 2, 3)
 refused: do $$ begin execute 'select 1'; end $$
 refused: do $$ declare c cursor for select 1; begin end $$
+
+-- Stacked diagnostics
+create table diagnosed (id int primary key, n int not null)
+create function diagnose(a int, b int) returns text language plpgsql as $$
+declare s text; m text; d text; h text; t text; c text; k text;
+begin
+  insert into diagnosed values (a, b);
+  raise 'm' using hint = 'h', detail = 'd';
+exception when others then
+  get stacked diagnostics s = returned_sqlstate, m = message_text, d := pg_exception_detail, h = pg_exception_hint;
+  get stacked diagnostics t = table_name, c = column_name, k = constraint_name;
+  return concat_ws('|', s, m, d, h, t, c, k);
+end $$
+insert into diagnosed values (1, 1)
+select diagnose(1, 1), diagnose(2, null), diagnose(2, 2)
+do $$ declare m text; begin get stacked diagnostics m = message_text; end $$

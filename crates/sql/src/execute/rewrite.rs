@@ -1,0 +1,81 @@
+//! Updates and deletes too large for a transaction's memory, which write their table anew.
+//!
+//! The changed rows go straight to the new trees, and their old keys to a scratch tree. That comes
+//! out sorted, so one pass over it and the table finds the rows that are to be copied as they are.
+
+use conclave_transaction::{self as transaction, Direction, FreshTree, Intent, Rows};
+
+use super::load::Loader;
+use super::modify::Changes;
+use super::write::check_row;
+use super::{Executor, Frame, RowStore, TableReader};
+use crate::plan::{Action, Modify};
+use crate::stop::{Flow, fail};
+
+impl Executor<'_> {
+    /// Builds all the table's trees as they are after the staged changes and the rest of them.
+    pub(super) async fn rewrite(
+        &mut self,
+        modify: &Modify,
+        staged: RowStore,
+        changes: &mut Changes,
+        frame: &mut Frame,
+    ) -> Flow<(Vec<FreshTree>, u64)> {
+        self.engine.runtime().probe("sql: rewrote a table for an update or a delete");
+        let table = &modify.table;
+        let mut loader = Loader::new(self, table, &table.paths().collect::<Vec<_>>());
+        let (mut old_keys, mut key, mut count) =
+            (self.engine.database().bulk_load(), Vec::new(), 0);
+        self.let_go().await?;
+        self.is_loading = true;
+        loop {
+            // The last staged change leaves the frame as the source expects to find it.
+            if let Some(row) = staged.get(count) {
+                frame.restore(modify.carried.iter().copied(), row);
+            } else if !self.next_change(modify, changes, frame).await? {
+                break;
+            }
+            table.encode_key(modify.old_row(frame), &mut key);
+            old_keys.push(&key, &[]).await?;
+            if matches!(modify.action, Action::Update { .. }) {
+                check_row(table, modify.new_row(frame), &self.work.context)?;
+                loader.push(modify.new_row(frame), &self.work.context).await?;
+            }
+            count += 1;
+            self.tick().await?;
+        }
+        self.is_loading = false;
+        drop(staged);
+        self.copy_other_rows(modify, &old_keys.finish().await?, &mut loader).await?;
+        Ok((loader.finish(&self.work.context).await?, count as u64))
+    }
+
+    async fn copy_other_rows(
+        &mut self,
+        modify: &Modify,
+        old_keys: &FreshTree,
+        loader: &mut Loader,
+    ) -> Flow<()> {
+        let database = self.engine.database();
+        let mut cursor =
+            transaction::Cursor::prefix(old_keys.id(), &[], Direction::Forward, Intent::Read);
+        let (mut batch, mut position) = (Rows::default(), 0);
+        let (mut reader, mut key) = (TableReader::whole(&modify.table), Vec::new());
+        while let Some(row) = reader.next(self).await? {
+            if position == batch.len() {
+                (batch, position) = (database.scan_still(&mut cursor).await?, 0);
+            }
+            modify.table.encode_key(row, &mut key);
+            if batch.get(position).is_some_and(|(old_key, _)| old_key == key) {
+                position += 1;
+            } else {
+                loader.push(row, &self.work.context).await?;
+            }
+        }
+        // A hold is void after an eviction. Then this error is never confirmed.
+        if position < batch.len() {
+            fail!(DATA_CORRUPTED, "a row of \"{}\" was found only once", modify.table.name);
+        }
+        Ok(())
+    }
+}
