@@ -30,3 +30,8 @@ kept both workers in the planner's constant folding for 13 s, and the instance r
 **Fuzzing** found no crash. It did find that CRC-32C accepts eight bytes of ones followed by zeros. Every format also
 demands a version or a salt, so that is still an error. Messages need no hand-written samples: padded with zeros almost
 any prefix decodes, and what decodes is mutated further.
+
+**What TLS costs is still open.** Two release runs each way, on six shared cores of the busy machine (2 instances, 4 disks,
+200 connections, 10,000 transfers/s offered for 11 s): the cluster used 20.7 and 23.9 s of CPU without it, 23.6 and 22.0 s
+with it. But p99 was 18 and 9 ms without, and 1,327 and 371 ms with, from slow spells of one to three seconds. We cannot
+tell whether TLS or the machine's other work caused those. It needs a quiet machine.
