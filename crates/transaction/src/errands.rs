@@ -1,8 +1,8 @@
 //! Running the transactions that other instances have sent here.
 //!
 //! They come hundreds at a time. A task for each would overflow the scheduler's queues, which are
-//! then no longer first in, first out. So they wait in one queue, and one worker for each thread takes a few at a time and sees them
-//! through to their commits.
+//! then no longer first in, first out. So they wait in one queue, and some workers each take a few at a time and see them through to
+//! their commits.
 //!
 //! This instance's own clients have a task each, and would crowd those few workers out. So while
 //! the queue is long, their transactions wait in it too.
@@ -19,6 +19,9 @@ use tokio::sync::{Notify, oneshot};
 
 /// How many a worker starts before it looks at its other work, and lets other tasks run.
 const HELPING: usize = 8;
+
+/// More would settle more on quiet rows, but only get in each other's way on busy ones.
+const WORKERS_MAX: usize = 8;
 
 /// A queue that is no longer than this may be passed.
 const SHORT_QUEUE: usize = 64;
@@ -54,7 +57,7 @@ impl<T: Send + 'static> Errands<T> {
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
         finish: impl Fn(F::Output) + Clone + Send + 'static,
     ) {
-        for _ in 0..self.runtime.parallelism() {
+        for _ in 0..self.runtime.parallelism().min(WORKERS_MAX) {
             self.runtime.spawn(self.clone().work(run.clone(), finish.clone()));
         }
     }
