@@ -21,7 +21,7 @@ and a transaction whose reads are all true at that instant could have run entire
 **Starvation** has two remedies, since it has two victims. A wide reader moves to a snapshot after
 its second conflict. A wide or unlucky writer takes a *turn*: younger commits on its leaves wait. A
 narrow transaction takes one only after six conflicts, because those who waited for a turn all
-conflict when it ends, and would take turns themselves.
+conflict when it ends, and would take turns themselves. (Six was too few: see 83.)
 
 **Long values** are rows too: pieces under reserved keys of the same tree. Overflow pages would have
 needed their own allocation, recovery, snapshot and check. The price is a key for each 976 bytes, and
