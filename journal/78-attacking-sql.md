@@ -35,3 +35,11 @@ scratch tree rather than a set, so memory does not grow with the table.
 
 The first attempt still got 54000: a restart insisted on all the leaves of the failed run, which were too many to keep,
 and that error ended the transaction before the second run began.
+
+## An insert that evicted an instance
+
+Filling a table with 20,000 rows through one instance and emptying it through another, to see space reused (it was),
+made 3 inserts of 8 end with 57P03 after 10 s or more, and twice evicted the other instance for an overflowing link.
+The delete's merges had outdated the hints, so every row of the commit walked down from the root by itself, all at once,
+borrowing the same few inner pages: 92,000 and 123,000 copies in two runs. Descents now go 256 at a time and share their
+copies. Six rounds then borrowed at most 1,025 pages each, and took at most 0.7 s.

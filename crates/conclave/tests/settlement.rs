@@ -126,3 +126,18 @@ fn an_instance_that_is_cut_off_refuses_clients_until_it_has_rejoined() {
     cluster.await_all_serving();
     assert_books(&cluster, 1, 1);
 }
+
+/// Each delete merges thousands of leaves, so the next insert finds all its hints out of date.
+#[test]
+fn a_table_can_be_filled_through_one_instance_and_emptied_through_another() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 2, ..Options::default() });
+    let run = |instance, sql| psql(&cluster, instance, &["--command", sql]).unwrap();
+    run(1, "CREATE TABLE t (id bigserial PRIMARY KEY, k uuid UNIQUE, pad text)");
+    let fill = "INSERT INTO t (k, pad) SELECT gen_random_uuid(), repeat('x', 300) \
+                FROM generate_series(1, 20000)";
+    for _ in 0..5 {
+        assert_eq!(run(1, fill), "INSERT 0 20000");
+        assert_eq!(run(2, "DELETE FROM t"), "DELETE 20000");
+    }
+    cluster.succeed(["check"]);
+}

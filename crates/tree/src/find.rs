@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_pages::{Claim, Mode, PageId, ReadLatch};
+use conclave_types::HashMap;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
@@ -22,6 +24,13 @@ const POSTING_PAUSE: Duration = Duration::from_millis(1);
 /// A descent over fresh copies goes astray only if a merge overtakes it. If that happens so many
 /// times in a row, the tree is damaged.
 const MAX_STRAYS: u32 = 100;
+
+/// Each may have a page on its way here, and a link's queue is bounded.
+const DESCENTS_AT_ONCE: usize = 256;
+
+/// The hints that one round of descents has fetched, and how many of them it keeps: about 5 MiB.
+type FreshHints = Mutex<HashMap<(TreeId, PageId), Arc<Hint>>>;
+const MAX_FRESH_HINTS: usize = 1024;
 
 /// Asks for one leaf.
 #[derive(Clone, Copy, Debug)]
@@ -144,11 +153,7 @@ impl Forest {
         let mut were_hints_good = lost.is_empty();
         loop {
             if !lost.is_empty() {
-                let descents = lost.iter().map(|&(index, how)| self.descend(wants[index], how));
-                let pages = try_join_all(descents).await?;
-                for ((index, _), page) in lost.drain(..).zip(pages) {
-                    wants[index].near = Some(page);
-                }
+                self.descend_all(wants, &std::mem::take(&mut lost)).await?;
             }
             let wave = wants.iter().filter_map(|want| Some((want.near?, want.mode)));
             claim.acquire(&wave.collect::<SmallVec<[_; 8]>>()).await?;
@@ -164,6 +169,24 @@ impl Forest {
             self.0.runtime.probe("tree: a long row of splits was not posted yet");
             self.0.chores.hurry();
             self.0.runtime.sleep(POSTING_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Finds the way for the lost wants. A large commit may have tens of thousands, nearly all under
+    /// the same few parents, so they go a few at a time and share the copies that they fetch.
+    async fn descend_all(&self, wants: &mut [Want<'_>], lost: &[(usize, Descent)]) -> Result<()> {
+        let shared = FreshHints::default();
+        for some in lost.chunks(DESCENTS_AT_ONCE) {
+            let descend = |&(index, how)| self.descend_sharing(wants[index], how, Some(&shared));
+            let pages = try_join_all(some.iter().map(descend)).await?;
+            for (&(index, _), page) in some.iter().zip(pages) {
+                wants[index].near = Some(page);
+            }
+            let mut shared = shared.lock();
+            if shared.len() > MAX_FRESH_HINTS {
+                shared.clear();
+            }
         }
         Ok(())
     }
@@ -234,11 +257,27 @@ impl Forest {
     }
 
     /// Walks down from the root over hints, fetching what it lacks, to the page that they name.
-    pub(crate) async fn descend(&self, want: Want<'_>, mut how: Descent) -> Result<PageId> {
+    pub(crate) async fn descend(&self, want: Want<'_>, how: Descent) -> Result<PageId> {
+        self.descend_sharing(want, how, None).await
+    }
+
+    async fn descend_sharing(
+        &self,
+        want: Want<'_>,
+        mut how: Descent,
+        mut shared: Option<&FreshHints>,
+    ) -> Result<PageId> {
         let (tree, place) = (want.tree, want.place());
         let (mut page, mut expected_level, mut search) = (tree.root, None, Search::default());
         loop {
-            let hint = self.hint(tree, page, how).await?;
+            let fresh = shared.filter(|_| how == Descent::Fresh);
+            let mut hint = fresh.and_then(|fresh| fresh.lock().get(&(tree, page)).cloned());
+            if hint.is_none() {
+                hint = self.hint(tree, page, how).await?;
+                if let (Some(fresh), Some(hint)) = (fresh, &hint) {
+                    fresh.lock().insert((tree, page), hint.clone());
+                }
+            }
             let node = hint.as_deref().map(Hint::node);
             let level = expected_level.or(node.map(Node::level)).unwrap_or_default();
             match node.map_or(Bearing::Stray, |node| Bearing::of(node.body(), tree, level, place)) {
@@ -259,6 +298,8 @@ impl Forest {
                 }
                 Bearing::Right(..) | Bearing::Stray => {
                     search.went_astray(tree)?;
+                    // It may be a shared copy that a merge has overtaken.
+                    shared = shared.filter(|_| how == Descent::Hinted);
                     (page, expected_level, how) = (tree.root, None, Descent::Fresh);
                 }
             }
