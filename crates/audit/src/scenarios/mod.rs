@@ -30,6 +30,10 @@ pub struct Scenario {
     /// How long scenario 1 lasts
     #[arg(long, default_value = "30m", value_parser = parse_duration)]
     duration: Duration,
+    /// Leave the schema alone. Each change of it needs every instance, so only then is there work
+    /// that needs nothing of a paused one
+    #[arg(long)]
+    steady_schema: bool,
 }
 
 impl Scenario {
@@ -47,12 +51,10 @@ impl Scenario {
             2 => (quarantine::cluster(cluster), quarantine::play),
             _ => (long_pause::cluster(cluster), long_pause::play),
         };
-        // Scenario 3 must have some work that needs nothing of the paused instance.
-        let changes_schema = self.number != 3;
         let load = Load {
             clients: 4,
             thinking: Duration::from_millis(50),
-            changes_schema,
+            changes_schema: !self.steady_schema,
             ..Load::default()
         };
         perform(program, cluster, load, |stage| {

@@ -1,6 +1,7 @@
 //! Copies of pages that have gone bad on disk.
 
 use std::mem::replace;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_pages::testing::{Setup, Shape};
@@ -222,6 +223,39 @@ fn nothing_is_lost_when_any_machines_restart_and_one_disk_returns_old_and_late()
         }
         rig.heal_and_verify().await;
     });
+}
+
+/// Everything loses power. One disk returns as it was `age` earlier, and another so late that the
+/// cluster starts without it. The seeds try every such pair.
+fn start_with_one_disk_old_and_another_late(age: Duration) {
+    simulate(0..12, |world| async move {
+        let workload = Workload::new(300, 1, 5, 0);
+        let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(1000), workload).await;
+        let (cluster, seed) = (&rig.cluster, world.seed() as u16);
+        let (drive, late) = (cluster.drive(1 + seed % 4), 1 + (seed + 1 + seed / 4 % 3) % 4);
+        rig.run_clients();
+        world.sleep(SECOND + world.random_duration(SECOND / 100..SECOND)).await;
+        let old = drive.snapshot();
+        world.sleep(age).await;
+        let everyone = [cluster.nodes(), cluster.disks()].concat();
+        everyone.iter().for_each(|machine| machine.cut_power());
+        drive.restore(old);
+        everyone.iter().filter(|it| **it != cluster.disk(late)).for_each(|it| it.revive());
+        world.sleep(8 * SECOND).await;
+        rig.heal_and_verify().await;
+    });
+}
+
+/// Nothing asks for a stamp here, so this rests on those that writers raise of their own accord.
+#[test]
+fn a_disk_that_went_back_past_a_stamp_is_recognised_without_its_mirror() {
+    start_with_one_disk_old_and_another_late(3 * SECOND);
+}
+
+#[test]
+#[ignore = "it fails: this is the loss that docs/guarantees.md admits"]
+fn a_disk_that_went_back_less_than_a_stamp_is_recognised_without_its_mirror() {
+    start_with_one_disk_old_and_another_late(SECOND / 3);
 }
 
 #[test]

@@ -382,3 +382,14 @@ fn a_write_to_the_last_copy_goes_on_once_its_device_has_room_again() {
         world.within(Duration::from_secs(3), write).await;
     });
 }
+
+#[test]
+fn a_device_that_fails_reads_fails_no_read_of_a_file() {
+    simulate(0..8, |world| async move {
+        let options = if world.seed() & 4 == 0 { Options::plain() } else { Options::database() };
+        let (cluster, file) = cluster_with_file(&world, options).await;
+        cluster.drive(1 + world.seed() as u16 % 4).fail(DeviceFailure::Reads);
+        let contents = world.within(PATIENCE, read_all(&file)).await;
+        assert!(contents.chunks(BLOCK_SIZE).all(|block| value_of(block) == 1));
+    });
+}

@@ -1,0 +1,61 @@
+# Fault tests that were changed
+
+When a fault test fails, the system is to be fixed. A test may be replaced only if it is wrong, by one as strict, and someone else must
+check that. This is that check, by a second independent review that wrote none of the code or tests. Verdicts come from reading the
+history unless a run is named. [The audit's journal](90-the-audit.md) has the verdicts on the redo and cluster tests.
+
+## The test was right, and strictness was lost
+
+**da88a10: a disk that comes back a moment old.** Seeds 470 and 566 lost acknowledged commits. Everything had lost power, one disk
+returned as it had been 100 ms earlier, and its mirror was so late that the cluster started without it. The test was changed to start the
+mirror first. But the mirror was only slow, not destroyed; an old disk is meant to catch up before it answers; and a slow restart is meant to
+cost only time. **The test was right, and the system is not fixed.** With two copies, such a disk cannot be told from one that merely
+restarted, so the only cure is to wait for the mirror, and then no cluster with a dead disk could start unaided. That choice may be
+defensible, but it is a known loss, and every clean sweep since has left it out. It now has a test of its own, which fails (a stale page, in 1 of
+its 12 seeds) and so is ignored:
+
+```sh
+cargo test -p conclave-pages --test simulated less_than_a_stamp -- --ignored
+```
+
+The same commit made the *test* raise a stamp before it restores an older copy. That fault then no longer shows whether writers raise
+stamps of their own accord, which is all that limits the loss above to 2 s. *Restored* by `a_disk_that_went_back_past_a_stamp_…`. It passes, and
+fails in 2 of 12 seeds with the periodic stamp turned off.
+
+**491d11d: scenario 3 stopped changing the schema,** after it stalled for 8.4 and 11.1 s against a bound of 8. Half of this is justified.
+The customer asks for settlement load, which changes no schema, and for work that needs nothing of the paused node to go on. While the
+schema changes there is no such work, so that claim needs a steady schema. But the 8 s are for "every row", with no exception, and nothing was
+wrong with measuring them under the harder load. The change turned two misses into a pass without making anything faster, and it ended the
+check of schema changes across a long pause. *Restored:* the schema changes again, unless `--steady-schema` is given. Both results are in
+[the guarantees](../docs/guarantees.md).
+
+## The test was wrong, but the new one is looser than it had to be
+
+**a862dd9, dd7b7a7: `Unreadable` is excused.** It is the right answer when no copy can be read, so the old test was wrong. But the excuse is
+granted even when only one device fails reads, and lasts for the rest of the seed, so a read that did not try the mirror would pass.
+*Restored* by a directed test in storage, `a_device_that_fails_reads_fails_no_read_of_a_file`. The final check still demands that all is sound.
+
+**51dc766: three seconds' wait before data is destroyed.** Seed 29 corrupted a disk whose mirror was about to go offline. That harms both copies,
+against the test's own stated premise, so it was wrong. But the wait applies after every fault, not only after slow devices, and so destruction
+comes later after any recovery than it did. The loss is small, as the test already waited for a whole, settled cluster. Not restored.
+
+**pages: one probe is no longer demanded of `pages_in_transit_…`** (6591cda). Its faults, seeds and oracles are unchanged. The directed test
+that replaced the assertion demands the probe on every seed, which is stricter, but only for a join. Nothing now *demands* that a page in
+transit meets a death. Not restored.
+
+## As strict as before
+
+| change | why it is sound |
+|---|---|
+| cluster: `when_every_disk_restarts_…` (0aacc18) | It demanded that members stay, which was shown to serve stale pages. Seeds, faults and the 4 s are the same, and it now demands exactly one epoch, a cold start. |
+| audit: `kill-disk-during-recovery` waits for the survivors | It waited for payments from an instance that it had killed. All instances must still settle payments after the repair. |
+| audit: `await_eviction` waits for the rightful victims | A wrong winner still fails the run, by a timeout. |
+| scenario 1's load lasts 40 s longer (ca9544c) | The faults had outlasted it. The floor of 40,000 and the check that the load lasted are untouched. |
+| the quarantine test moved into the audit (face0c8) | The same timing and oracle. It cuts the same disks of six, and now also looks for extents with two owners. |
+| the planted acknowledgement is `#[ignore]`d | `make audit` runs it, and the simulator catches the same bug in every `make test`. |
+| storage: a signed block repeats its name (dd7b7a7) | A truncation had zeroed half of a name. Every whole signed block is still checked. |
+| pages: new forced paths, checkers and varied settings | Additions only. |
+| simulator: e46b12c, d9c9361, 1ea62c5, a8821a2, 3b5bd92 | More faults, clients and shapes. 57014 is excused only for clients that ask for a timeout. Two prefixes of probes to ambush were replaced by three. |
+
+**Seeds that once failed guard little.** Each of those additions changes what every seed draws, so the listed seeds no longer replay what
+they found. 470 and 566 are among them, and do not pass because of any fix. Only the directed tests keep those cases.
