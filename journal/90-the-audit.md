@@ -72,7 +72,7 @@ builds with neither fault.
 
 Scenario 3's bystander, a row that one instance alone touches, waited 2.2 s and 8.3 s while the schema was
 changing too, and 0.9 s without. Every transaction reads the catalog, which each change recalls, so I take
-it that the row was no bystander then. The scenario now leaves the schema alone; the guarantees state the limit.
+it that the row was no bystander then. `--steady-schema` leaves the schema alone ([why not always](91-changed-fault-tests.md)).
 
 ## An independent review of replaced fault tests
 

@@ -26,8 +26,9 @@ fails in 2 of 12 seeds with the periodic stamp turned off.
 The customer asks for settlement load, which changes no schema, and for work that needs nothing of the paused node to go on. While the
 schema changes there is no such work, so that claim needs a steady schema. But the 8 s are for "every row", with no exception, and nothing was
 wrong with measuring them under the harder load. The change turned two misses into a pass without making anything faster, and it ended the
-check of schema changes across a long pause. *Restored:* the schema changes again, unless `--steady-schema` is given. Both results are in
-[the guarantees](../docs/guarantees.md).
+check of schema changes across a long pause. *Restored:* the schema changes again, unless `--steady-schema` is given. One run of each, at
+40,000 payments a second, stalled the audit's clients for 5.4 s with changes and 4.8 s without. But the bench, whose payments queue, waited up to
+14.5 s with them and 5.0 s without, so the removed load does show something.
 
 ## The test was wrong, but the new one is looser than it had to be
 
@@ -54,6 +55,7 @@ transit meets a death. Not restored.
 | the quarantine test moved into the audit (face0c8) | The same timing and oracle. It cuts the same disks of six, and now also looks for extents with two owners. |
 | the planted acknowledgement is `#[ignore]`d | `make audit` runs it, and the simulator catches the same bug in every `make test`. |
 | storage: a signed block repeats its name (dd7b7a7) | A truncation had zeroed half of a name. Every whole signed block is still checked. |
+| the simulator's planted acknowledgement accepts several symptoms | The list is broad, but the same seeds are clean without the bug, so any failure is the bug's. The earlier version was never committed. |
 | pages: new forced paths, checkers and varied settings | Additions only. |
 | simulator: e46b12c, d9c9361, 1ea62c5, a8821a2, 3b5bd92 | More faults, clients and shapes. 57014 is excused only for clients that ask for a timeout. Two prefixes of probes to ambush were replaced by three. |
 
