@@ -65,3 +65,14 @@ A run prints the probes that no seed reached. In 300 seeds those were a page wit
 without the latest stamp, a node that restarts 64 times between two checkpoints, and a session's last resort after an eviction.
 Clients are never cut off, and there is no TLS. Races between threads cannot show; a reading of the pages, tree and transaction crates
 for them found none.
+
+## A second sweep, of 20,000 new seeds (636dbde)
+
+Two failed, and both were faults of the system.
+
+- **23932: one corrupted disk left a page unreadable for good.** One copy was zeros and the other damaged, and
+  zeros were believed only if every copy had them. But that is how a page looks that was never written, or only to
+  the disk that then rotted. Zeros now count; a page that did have contents then shows as a gap in its redo, or as
+  damage to its tree. The unit test of that rule changed with it.
+- **23973: an instance exited while rejoining.** It was paused while it waited for its last life to free a port,
+  and took the pause for its whole patience. It now counts only its own rests.

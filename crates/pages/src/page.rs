@@ -105,13 +105,14 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// The newest sound one of a page's copies. Zeros count only if every copy has them.
+    /// The newest sound one of a page's copies. Without one, zeros mean that it was never written,
+    /// even beside a damaged copy: that takes one bad disk, and any other reading takes two.
     pub fn best(copies: &[Self]) -> Option<(Version, &'a Body)> {
         let sound = copies.iter().filter_map(|copy| match *copy {
             Self::Sound(version, body) => Some((version, body)),
             Self::Zeros | Self::Damaged => None,
         });
-        let is_blank = copies.iter().all(|copy| *copy == Self::Zeros);
+        let is_blank = copies.contains(&Self::Zeros);
         sound.max_by_key(|(version, _)| *version).or(is_blank.then_some((Version(0), &BLANK)))
     }
 }
@@ -181,7 +182,8 @@ mod tests {
         assert_eq!(best(&[sound(3), sound(4), Block::Damaged]), Some(4));
         assert_eq!(best(&[Block::Zeros, sound(3)]), Some(3));
         assert_eq!(best(&[Block::Zeros, Block::Zeros]), Some(0));
-        assert_eq!(best(&[Block::Zeros, Block::Damaged]), None);
+        assert_eq!(best(&[Block::Zeros, Block::Damaged]), Some(0));
+        assert_eq!(best(&[Block::Damaged, Block::Damaged]), None);
     }
 
     #[test]

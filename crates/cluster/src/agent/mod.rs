@@ -205,11 +205,15 @@ impl Agent {
 
 /// The last incarnation's tasks may take a moment to let go of the address.
 async fn listen(runtime: &Runtime, address: &str, settings: &Settings) -> Result<Listener, Error> {
-    let deadline = runtime.now() + settings.node_timeout;
+    // Only its own rests count as waiting: a pause of the process holds those tasks up too.
+    let mut waited = Duration::ZERO;
     loop {
         match runtime.listen(address) {
             Ok(listener) => return Ok(listener),
-            Err(_) if runtime.now() < deadline => runtime.sleep(settings.hurried_period).await,
+            Err(_) if waited < settings.node_timeout => {
+                runtime.sleep(settings.hurried_period).await;
+                waited += settings.hurried_period;
+            }
             Err(source) => return Err(Error::Listen { address: address.to_owned(), source }),
         }
     }
