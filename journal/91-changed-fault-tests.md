@@ -44,6 +44,10 @@ comes later after any recovery than it did. The loss is small, as the test alrea
 that replaced the assertion demands the probe on every seed, which is stricter, but only for a join. Nothing now *demands* that a page in
 transit meets a death. Not restored.
 
+**1e28286: zeros beside a damaged copy are believed.** A unit test demanded an error there, but one bad disk can bring that about for a page never
+written, and one bad disk must be survived. So the test was wrong. The price is that a page that did have contents, and lost both copies in these
+two ways, is no longer an error in the page layer, and no test shows that the tree notices. It is listed as not promised.
+
 ## As strict as before
 
 | change | why it is sound |
