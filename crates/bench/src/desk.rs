@@ -97,8 +97,19 @@ impl From<Failure> for Answer {
 /// Arrivals of a Poisson process. They do not depend on how the server is doing.
 struct Schedule {
     mean_gap_nanos: f64,
+    start: Instant,
+    bursts: u32,
+    /// When the next would come if there were no bursts.
     next: Instant,
     due: VecDeque<Instant>,
+}
+
+impl Schedule {
+    fn next_arrival(&self) -> Instant {
+        let elapsed = self.next - self.start;
+        let within_second = Duration::new(0, elapsed.subsec_nanos() / self.bursts);
+        self.start + Duration::from_secs(elapsed.as_secs()) + within_second
+    }
 }
 
 pub(crate) struct Desk {
@@ -124,6 +135,8 @@ pub(crate) struct Brief {
     pub full_mix: bool,
     /// Transfers a second.
     pub rate: Option<f64>,
+    /// Each second's arrivals come so many times as fast, and then there are none.
+    pub bursts: u32,
     pub hosts: usize,
     pub connections: usize,
 }
@@ -134,6 +147,8 @@ impl Desk {
             if brief.full_mix { f64::from(TRANSFERS) / f64::from(ALL_REQUESTS) } else { 1.0 };
         let schedule = brief.rate.map(|rate| Schedule {
             mean_gap_nanos: 1e9 * share / rate,
+            start: window.start,
+            bursts: brief.bursts,
             next: window.start,
             due: VecDeque::new(),
         });
@@ -155,8 +170,10 @@ impl Desk {
     pub fn admit(&mut self, now: Instant) -> usize {
         let Some(schedule) = &mut self.schedule else { return 0 };
         let before = schedule.due.len();
-        while schedule.next <= now.min(self.window.end) && schedule.due.len() < LONGEST_QUEUE {
-            schedule.due.push_back(schedule.next);
+        while schedule.next_arrival() <= now.min(self.window.end)
+            && schedule.due.len() < LONGEST_QUEUE
+        {
+            schedule.due.push_back(schedule.next_arrival());
             let gap = self.random.sample::<f64, _>(Exp1) * schedule.mean_gap_nanos;
             schedule.next += Duration::from_nanos(gap.round() as u64);
         }
@@ -304,7 +321,7 @@ mod tests {
 
     fn desk(rate: Option<f64>) -> Desk {
         let workload = Workload::new(Case::Banks, 1000);
-        let brief = Brief { workload, full_mix: false, rate, hosts: 2, connections: 1 };
+        let brief = Brief { workload, full_mix: false, rate, bursts: 1, hosts: 2, connections: 1 };
         let limit = Duration::from_millis(25);
         let window = Window { start: at(0), measure_from: at(0), end: at(1000), limit };
         Desk::new(brief, Journal::default(), window)

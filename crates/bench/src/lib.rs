@@ -101,6 +101,7 @@ impl Bench {
         } else {
             bench.adopt_ledger().await?;
         }
+        bench.workload = bench.workload.varied(bench.options.popular_sets, bench.options.drift);
         if bench.options.steps.contains(&Step::Run) && bench.options.search {
             search = bench.search().await?;
             run = search.iter().rfind(|run| run.kept_limit).cloned();

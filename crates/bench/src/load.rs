@@ -16,6 +16,7 @@ const SCHEMA: &str = include_str!("../../../workload/schema.sql");
 const MARK: &str = "CREATE TABLE bench_ledger (accounts bigint, history bigint, skewed int);";
 
 const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS post; \
+    DROP PROCEDURE IF EXISTS open_accounts; \
     DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts; \
     DROP TABLE bench_ledger;";
 
@@ -56,11 +57,16 @@ pub(crate) async fn read_mark(connection: &mut Connection) -> Result<Option<Opti
 impl Bench {
     pub(crate) async fn load(&self) -> Result<()> {
         let (workload, history) = (self.workload, self.history);
-        let (mut first, mut second) = (self.connect(0).await?, self.connect(1).await?);
+        let schema = match &self.options.ledger {
+            Some(path) => std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read {}", path.display()))?,
+            None => SCHEMA.into(),
+        };
+        let mut first = self.connect(0).await?;
         if read_mark(&mut first).await?.is_some() {
             first.run(DROP, |_| ()).await.context("cannot drop the last bench's ledger")?;
         }
-        match first.run(&format!("{MARK}{SCHEMA}"), |_| ()).await {
+        match first.run(&format!("{MARK}{schema}"), |_| ()).await {
             Err(failure) if failure.code() == Some(DUPLICATE_TABLE) => bail!(
                 "{failure}, and no bench made it. Drop it, or send transfers into it with \
                  --steps run,verify"
@@ -68,15 +74,12 @@ impl Bench {
             outcome => outcome.context("cannot create the schema")?,
         }
 
-        let rows = AtomicU64::new(0);
-        let books = async {
-            let accounts = copy_entries(&mut first, workload, history, &rows).await?;
-            copy_accounts(&mut first, &accounts, &rows).await
-        };
-        let transfers = copy_transfers(&mut second, workload, history, &rows);
-        let total = u64::from(workload.accounts) + 3 * history;
-        let copying = async { tokio::try_join!(books, transfers) };
-        self.with_progress("loading", &rows, Some(total), copying).await?;
+        if self.options.ledger.is_some() {
+            let open = format!("CALL open_accounts({})", workload.accounts);
+            first.run(&open, |_| ()).await.context("cannot open the accounts")?;
+        } else {
+            self.copy_ledger(&mut first).await?;
+        }
 
         let (accounts, skewed) = (workload.accounts, u8::from(self.options.case != Case::Even));
         let mark = format!("INSERT INTO bench_ledger VALUES ({accounts}, {history}, {skewed})");
@@ -85,6 +88,21 @@ impl Bench {
         for chore in ["VACUUM ANALYZE accounts", "CHECKPOINT"] {
             drop(first.run(chore, |_| ()).await);
         }
+        Ok(())
+    }
+
+    async fn copy_ledger(&self, first: &mut Connection) -> Result<()> {
+        let (workload, history) = (self.workload, self.history);
+        let mut second = self.connect(1).await?;
+        let rows = AtomicU64::new(0);
+        let books = async {
+            let accounts = copy_entries(first, workload, history, &rows).await?;
+            copy_accounts(first, &accounts, &rows).await
+        };
+        let transfers = copy_transfers(&mut second, workload, history, &rows);
+        let total = u64::from(workload.accounts) + 3 * history;
+        let copying = async { tokio::try_join!(books, transfers) };
+        self.with_progress("loading", &rows, Some(total), copying).await?;
         Ok(())
     }
 }

@@ -51,6 +51,9 @@ pub struct Options {
     /// The number of accounts, instead of the case's own
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..), help_heading = "Workload")]
     pub accounts: Option<u32>,
+    /// Another schema for the same payments; see workload/ledgers
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["history", "form", "full_mix"], help_heading = "Workload")]
+    pub ledger: Option<PathBuf>,
     /// Past transfers to load with the accounts
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 34), help_heading = "Workload")]
     pub history: u64,
@@ -74,6 +77,15 @@ pub struct Options {
     /// sends as fast as it is answered
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Traffic")]
     pub rate: Option<u32>,
+    /// Squeeze each second's arrivals into its first Nth
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000), help_heading = "Traffic")]
+    pub bursts: u32,
+    /// So many unrelated sets of accounts are popular, and each transfer stays within one
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Traffic")]
+    pub popular_sets: u32,
+    /// Other accounts become the popular ones each time that a thread has sent so many transfers
+    #[arg(long, value_name = "TRANSFERS", value_parser = clap::value_parser!(u64).range(1..), help_heading = "Traffic")]
+    pub drift: Option<u64>,
     /// Search for the highest rate that keeps within --p99, starting from --rate
     #[arg(long, help_heading = "Traffic")]
     pub search: bool,

@@ -171,6 +171,7 @@ impl Bench {
             workload: self.workload,
             full_mix: self.options.full_mix,
             rate: rate.map(|rate| f64::from(rate) * share),
+            bursts: self.options.bursts,
             hosts: self.dialer.target.hosts.len(),
             connections: seats.len(),
         };

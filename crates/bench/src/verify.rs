@@ -35,8 +35,10 @@ impl Bench {
     pub(crate) async fn verify(&self) -> Result<Books> {
         for attempt in 1.. {
             let mut audit = Audit::new(self.workload, self.history, &self.journals);
-            let (mut connection, rows) = (self.connect(attempt).await?, AtomicU64::new(0));
-            let reading = read_books(&mut connection, &mut audit, &rows);
+            let (connection, rows) = (self.connect(attempt).await?, AtomicU64::new(0));
+            let mut reader =
+                Reader { connection, rows: &rows, sorts: self.options.ledger.is_some() };
+            let reading = reader.read_books(&mut audit);
             let Err(failure) = self.with_progress("verifying", &rows, None, reading).await else {
                 return Ok(audit.finish());
             };
@@ -53,42 +55,53 @@ impl Bench {
     }
 }
 
-async fn read_books(
-    connection: &mut Connection,
-    audit: &mut Audit<'_>,
-    rows: &AtomicU64,
-) -> Result<(), Failure> {
-    connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", |_| ()).await?;
-    let sql = "SELECT id, balance, entries FROM accounts ORDER BY id";
-    scan(connection, sql, audit, rows, Audit::account).await?;
-    let sql = "SELECT account, number, bank, reference, amount, balance FROM entries \
-               ORDER BY account, number";
-    scan(connection, sql, audit, rows, Audit::entry).await?;
-    let sql =
-        "SELECT bank, reference, payer, payee, amount FROM transfers ORDER BY bank, reference";
-    scan(connection, sql, audit, rows, Audit::transfer).await?;
-    connection.run("COMMIT", |_| ()).await
+/// Reads the tables of one snapshot.
+struct Reader<'a> {
+    connection: Connection,
+    rows: &'a AtomicU64,
+    /// Another ledger's rows are sorted here, since its keys may be in any order.
+    sorts: bool,
 }
 
-async fn scan<'a, const COLUMNS: usize>(
-    connection: &mut Connection,
-    sql: &'static str,
-    audit: &mut Audit<'a>,
-    rows: &AtomicU64,
-    check: impl Fn(&mut Audit<'a>, [i64; COLUMNS]),
-) -> Result<(), Failure> {
-    let statement = Statement { name: "", sql, parameters: &[] };
-    connection.prepare(&statement);
-    connection.execute(&statement, &[]);
-    connection
-        .sync(|row| {
-            rows.fetch_add(1, Relaxed);
+impl Reader<'_> {
+    async fn read_books(&mut self, audit: &mut Audit<'_>) -> Result<(), Failure> {
+        self.connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", |_| ()).await?;
+        let sql = "SELECT id, balance, entries FROM accounts ORDER BY id";
+        self.scan(sql, audit, Audit::account).await?;
+        let sql = "SELECT account, number, bank, reference, amount, balance FROM entries \
+                   ORDER BY account, number";
+        self.scan(sql, audit, Audit::entry).await?;
+        let sql = "SELECT bank, reference, payer, payee, amount FROM transfers \
+                   ORDER BY bank, reference";
+        self.scan(sql, audit, Audit::transfer).await?;
+        self.connection.run("COMMIT", |_| ()).await
+    }
+
+    /// `sql` orders by its first columns.
+    async fn scan<'a, const COLUMNS: usize>(
+        &mut self,
+        sql: &'static str,
+        audit: &mut Audit<'a>,
+        check: impl Fn(&mut Audit<'a>, [i64; COLUMNS]),
+    ) -> Result<(), Failure> {
+        let unordered = sql.split_once(" ORDER BY").filter(|_| self.sorts);
+        let sql = unordered.map_or(sql, |(select, _)| select);
+        let (statement, mut unsorted) = (Statement { name: "", sql, parameters: &[] }, Vec::new());
+        self.connection.prepare(&statement);
+        self.connection.execute(&statement, &[]);
+        let reading = self.connection.sync(|row| {
+            self.rows.fetch_add(1, Relaxed);
             match row.integers() {
+                Some(columns) if self.sorts => unsorted.push(columns),
                 Some(columns) => check(audit, columns),
                 None => audit.require(false, || format!("a row of `{sql}` is malformed")),
             }
-        })
-        .await
+        });
+        reading.await?;
+        unsorted.sort_unstable();
+        unsorted.into_iter().for_each(|columns| check(audit, columns));
+        Ok(())
+    }
 }
 
 /// Takes all accounts, then all entries, then all transfers, each in key order.

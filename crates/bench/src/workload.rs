@@ -81,6 +81,9 @@ pub(crate) struct Workload {
     /// They are numbered from 1.
     pub accounts: u32,
     popularity: Option<Zipf<f64>>,
+    popular_sets: u32,
+    /// For how many of a thread's transfers the same accounts stay popular.
+    drift: Option<u64>,
 }
 
 impl Case {
@@ -95,20 +98,37 @@ impl Case {
 impl Workload {
     pub fn new(case: Case, accounts: u32) -> Self {
         let zipf = || Zipf::new(accounts.into(), SKEW).expect("there are accounts");
-        Self { accounts, popularity: (case != Case::Even).then(zipf) }
+        Self { accounts, popularity: (case != Case::Even).then(zipf), popular_sets: 1, drift: None }
+    }
+
+    /// The same ledger and history, with popularity that is divided, or that moves.
+    pub fn varied(self, popular_sets: u32, drift: Option<u64>) -> Self {
+        Self { popular_sets, drift, ..self }
     }
 
     pub fn transfer(&self, serial: Serial) -> Transfer {
         let reference = serial.reference();
         let mut random = SmallRng::seed_from_u64(reference as u64);
-        let (payer, payee) = (self.account(&mut random), self.account(&mut random));
+        let (shift, accounts) = (self.shift(serial), i64::from(self.accounts));
+        let [payer, payee] =
+            [(); 2].map(|()| 1 + (self.account(&mut random) - 1 + shift) % accounts);
         Transfer {
             bank: random.random_range(0..BANKS),
             reference,
             payer,
-            payee: if payee == payer { 1 + payer % i64::from(self.accounts) } else { payee },
+            payee: if payee == payer { 1 + payer % accounts } else { payee },
             amount: random.random_range(1..=LARGEST_AMOUNT),
         }
+    }
+
+    /// How far this transfer's popular accounts lie from the usual ones.
+    fn shift(&self, serial: Serial) -> i64 {
+        if serial == Serial::of_history(serial.sequence) {
+            return 0;
+        }
+        let sets = u64::from(self.popular_sets);
+        let period = self.drift.map_or(0, |transfers| serial.sequence / transfers);
+        (mix(period * sets + serial.sequence % sets) % u64::from(self.accounts)) as i64
     }
 
     /// An account, drawn by popularity. The popular ones are scattered among the rest.

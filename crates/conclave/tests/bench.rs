@@ -44,6 +44,16 @@ fn the_books_verify_in_every_form_of_the_full_mix() {
 }
 
 #[test]
+fn the_books_verify_on_other_ledgers_and_with_other_traffic() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let traffic = ["--popular-sets 3", "--drift 100", "--rate 500 --bursts 4", "--case even"];
+    for (ledger, traffic) in ["uuid", "text", "serial", "wide"].iter().zip(traffic) {
+        let ledger = format!("--ledger ../../workload/ledgers/{ledger}.sql --accounts 2000");
+        bench(&testbed, &format!("{ledger} {traffic} --duration 1s"), || ());
+    }
+}
+
+#[test]
 fn the_books_verify_after_an_instance_is_killed_under_load() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     let results = bench(&testbed, "--case banks --duration 6s", || {
