@@ -21,7 +21,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
 
-use crate::config::{Config, DiskConfig};
+use crate::config::{Config, ConfigEdit, DiskConfig, edit_text};
 use crate::{Deployment, ServerIdentity};
 
 const CONFIG_FILE: &str = "cluster.toml";
@@ -93,13 +93,30 @@ impl Directory {
         replace_file(&self.0.join(CONFIG_FILE), &config.to_toml(), 0o644)
     }
 
+    /// Makes all of `edits` or, if the result would not be valid, none. Comments are kept.
+    pub fn edit_config(&self, edits: &[ConfigEdit]) -> Result<Config, DirectoryError> {
+        // The file is replaced, so it is the directory that two commands take turns at.
+        let turn = File::open(&self.0).map_err(problem_with(&self.0))?;
+        turn.lock().map_err(problem_with(&self.0))?;
+        let (path, before) = (self.0.join(CONFIG_FILE), self.config_text()?);
+        let after = edit_text(&before, edits).map_err(problem_with(&path))?;
+        let config = Config::parse(&after).map_err(|it| problem_with(&path)(it.message))?;
+        if after != before {
+            replace_file(&path, &after, 0o644)?;
+        }
+        Ok(config)
+    }
+
     pub fn read_config(&self) -> Result<Config, DirectoryError> {
+        Config::parse(&self.config_text()?).map_err(problem_with(&self.0.join(CONFIG_FILE)))
+    }
+
+    fn config_text(&self) -> Result<String, DirectoryError> {
         let path = self.0.join(CONFIG_FILE);
-        let text = fs::read_to_string(&path).map_err(|error| match error.kind() {
+        fs::read_to_string(&path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => DirectoryError::Missing(self.0.clone()),
             _ => problem_with(&path)(error),
-        })?;
-        Config::parse(&text).map_err(problem_with(&path))
+        })
     }
 
     pub fn load(&self) -> Result<Deployment, DirectoryError> {

@@ -1,6 +1,7 @@
 //! `cluster.toml`: which processes a cluster has, and where they are.
 
 mod address;
+mod edit;
 mod layout;
 mod size;
 
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 pub use self::address::Address;
+pub use self::edit::ConfigEdit;
+pub(crate) use self::edit::edit_text;
 pub use self::layout::Layout;
 pub use self::size::{BadSize, ByteSize};
 
@@ -224,7 +227,11 @@ impl DiskConfig {
         ids: &mut BTreeSet<u16>,
         taken: &mut BTreeSet<Address>,
     ) -> Result<(), String> {
-        check_id(self.id.0, MAX_DISKS, ids)?;
+        // The id of a removed disk is never used again, so ids may outrun the number of disks.
+        check_id(self.id.0, u16::MAX, ids)?;
+        if ids.len() > MAX_DISKS.into() {
+            return Err(format!("a cluster has at most {MAX_DISKS} disks"));
+        }
         check_address(&self.address, taken)?;
         if self.size < MIN_DISK_SIZE || self.size.0 > 1 << 60 {
             return Err(format!("the size must be at least {MIN_DISK_SIZE}, and under 1024PiB"));
