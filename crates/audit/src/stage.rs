@@ -47,7 +47,16 @@ pub fn perform(
     play: impl FnOnce(&mut Stage),
 ) -> Verdict {
     let is_meant_to_fail = !options.bugs.is_empty();
-    let cluster = &Testbed::start(program, options);
+    perform_on(&Testbed::start(program, options), is_meant_to_fail, load, play)
+}
+
+/// The same on a cluster that is running already.
+pub fn perform_on(
+    cluster: &Testbed,
+    is_meant_to_fail: bool,
+    load: Load,
+    play: impl FnOnce(&mut Stage),
+) -> Verdict {
     let (target, deployment) =
         crate::reach(&Directory::new(cluster.directory())).expect("a directory");
     let crowd = Crowd::prepare(target, Some(deployment), load).expect("the tables can be made");
@@ -72,7 +81,7 @@ pub fn perform(
             stage.await_calm();
         })
     });
-    if !is_whole {
+    if !is_whole && !cluster.is_attached() {
         // What was acknowledged must be there all the same.
         guarded(Claim::Recovers, &mut || cluster.restart_everything());
     }
@@ -120,6 +129,11 @@ impl Stage<'_> {
         let now = self.crowd.now();
         self.current().evicted.get_or_insert(now);
         self.await_survivors();
+    }
+
+    /// Names the victims of a fault whose time was noted before they were known.
+    pub fn name_victims(&mut self, victims: &[u16]) {
+        self.current().victims = victims.to_vec();
     }
 
     pub fn await_survivors(&mut self) {

@@ -127,7 +127,8 @@ pub struct Testbed {
     network: Option<Network>,
     root: TempDir,
     keeps_logs: AtomicBool,
-    _claim: TcpListener,
+    /// Absent if the cluster is someone else's.
+    claim: Option<TcpListener>,
 }
 
 impl Testbed {
@@ -175,8 +176,31 @@ impl Testbed {
             network,
             root,
             keeps_logs: AtomicBool::new(false),
-            _claim: claim,
+            claim: Some(claim),
         }
+    }
+
+    /// Someone else's running cluster, perhaps on other machines. It can be watched and given
+    /// commands, but its processes and its directory are left alone.
+    pub fn attach(program: impl Into<PathBuf>, directory: Directory) -> Self {
+        let deployment = directory.load().expect("the cluster's directory can be read");
+        let Config { instances, disks, .. } = &deployment.config;
+        let (instances, disks) = (instances.len() as u16, disks.len() as u16);
+        Self {
+            program: program.into(),
+            options: Options { instances, disks, ..Options::default() },
+            directory,
+            deployment,
+            children: Mutex::default(),
+            network: None,
+            root: tempfile::Builder::new().prefix("conclave-").tempdir().expect("a directory"),
+            keeps_logs: AtomicBool::new(false),
+            claim: None,
+        }
+    }
+
+    pub fn is_attached(&self) -> bool {
+        self.claim.is_none()
     }
 
     /// The cluster as seen from outside, where no link is ever cut.
@@ -230,6 +254,7 @@ impl Testbed {
 impl Testbed {
     /// Starts a process that is not running, and waits until it listens.
     pub fn launch(&self, process: Process) {
+        assert!(!self.is_attached(), "{process} is someone else's to start");
         assert!(self.pid(process).is_none(), "{process} is already running");
         let log = OpenOptions::new().create(true).append(true).open(self.log_path(process));
         let mut command = self.command(process.arguments());
@@ -505,7 +530,9 @@ impl Drop for Testbed {
         children.values_mut().for_each(|child| drop(child.kill()));
         children.values_mut().for_each(|child| drop(child.wait()));
         if std::thread::panicking() || *self.keeps_logs.get_mut() {
-            let _ = fs::remove_dir_all(self.directory.path());
+            if !self.is_attached() {
+                let _ = fs::remove_dir_all(self.directory.path());
+            }
             self.root.disable_cleanup(true);
             eprintln!("the processes' logs are in {}", self.root.path().display());
         }

@@ -5,13 +5,14 @@ mod long_pause;
 pub mod quarantine;
 mod saturation;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use conclave_testbed::Options;
+use conclave_instance::Directory;
+use conclave_testbed::{Options, Testbed};
 use humantime::parse_duration;
 
-use crate::stage::{Stage, perform};
+use crate::stage::{Stage, perform, perform_on};
 use crate::{Claim, Load, MIB, Verdict};
 
 const INSTANCES: u16 = 8;
@@ -34,6 +35,22 @@ pub struct Scenario {
     /// that needs nothing of a paused one
     #[arg(long)]
     steady_schema: bool,
+    /// Scenario 1 only: use the running cluster that this directory describes, which may be on other
+    /// machines. It needs the scenario's shape, and you make the last two faults when asked to
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+fn assert_shape(cluster: &Testbed, wanted: &Options) {
+    let config = &cluster.deployment().config;
+    let Options { instances, disks, cache, redo, .. } = *wanted;
+    assert!(
+        (config.instances.len(), config.disks.len()) == (instances.into(), disks.into())
+            && config.instances.iter().all(|it| (it.cache.0, it.redo.0) == (cache, redo)),
+        "the cluster must be made with --instances {instances} --disks {disks} --cache {}MiB --redo {}MiB",
+        cache / MIB,
+        redo / MIB
+    );
 }
 
 impl Scenario {
@@ -57,7 +74,7 @@ impl Scenario {
             changes_schema: !self.steady_schema,
             ..Load::default()
         };
-        perform(program, cluster, load, |stage| {
+        let play = |stage: &mut Stage| {
             stage.cluster.succeed([
                 "bench",
                 "--steps",
@@ -66,7 +83,12 @@ impl Scenario {
                 &self.accounts.to_string(),
             ]);
             play(stage, self);
-        })
+        };
+        let Some(directory) = &self.dir else { return perform(program, cluster, load, play) };
+        assert!(self.number == 1, "only scenario 1 can use a cluster that is already running");
+        let attached = Testbed::attach(program, Directory::new(directory));
+        assert_shape(&attached, &cluster);
+        perform_on(&attached, false, load, play)
     }
 
     /// Runs `play` once the bench is under way. The bench goes on for `duration` in all.

@@ -49,7 +49,10 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
             sleep(Duration::from_secs(2));
             watch(stage, scenario.duration);
             for fault in [Fault::KillOne, Fault::PauseHub] {
-                stage.episode(&fault.name(), |stage| fault.inflict(stage));
+                stage.episode(&fault.name(), |stage| match cluster.is_attached() {
+                    false => fault.inflict(stage),
+                    true => witness(stage, fault),
+                });
             }
         });
     });
@@ -85,6 +88,33 @@ fn watch(stage: &mut Stage, duration: Duration) {
         "Nobody was evicted in {duration:?} at {average:.0} data I/Os a second ({least:.0} in the \
          quietest {SAMPLE_PERIOD:?}). The slowest heartbeat sampled took {slowest_beat:.1} ms."
     ));
+}
+
+/// Asks for `fault` to be made from outside, and notes its course as the disks report it.
+fn witness(stage: &mut Stage, fault: Fault) {
+    let (cluster, hub) = (stage.cluster, (fault == Fault::PauseHub).then(|| stage.hub()));
+    if let Some(hub) = hub {
+        stage.strike(&[], Some(4));
+        stage.excuse_victims();
+        eprintln!("Pause instance {hub} now, and resume it once it has been evicted.");
+    } else {
+        stage.strike(&[], Some(2));
+        eprintln!("Kill an instance now, and start it again once it has been evicted.");
+    }
+    let outsider = || cluster.status().instances.into_iter().find(|it| !it.member);
+    let victim = cluster.await_until("the fault has been made", outsider).id;
+    if hub.is_some_and(|hub| hub != victim.0) {
+        stage.crowd.object(Claim::Exercised, format!("instance {victim} was not the hub"));
+    }
+    stage.name_victims(&[victim.0]);
+    stage.await_eviction();
+    // The repair counts from the last moment at which the victim is known to have been out.
+    stage.repair();
+    cluster.await_until("the fault has been repaired", || {
+        let asked = stage.crowd.now();
+        let is_out = outsider().is_some_and(|it| it.id == victim);
+        is_out.then(|| stage.repair_at(asked)).is_none().then_some(())
+    });
 }
 
 async fn keep_busy(runtime: &Runtime, deployment: &Deployment, instance: u16, stop: &AtomicBool) {
