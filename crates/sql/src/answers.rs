@@ -108,6 +108,11 @@ impl Answers {
         &self.held
     }
 
+    /// Drops the answers that were put after `length` bytes were held.
+    pub fn truncate(&mut self, length: usize) {
+        self.held.truncate(length);
+    }
+
     /// Whether this run has yet to catch up with what the client has seen.
     pub fn is_replaying(&self) -> bool {
         self.is_replaying

@@ -15,6 +15,8 @@ pub(crate) enum Stop {
     Conflict,
     /// Run again, it did not give the answers that its client has already seen.
     Diverged,
+    /// An error that a second run could not repeat. A savepoint survives it, but no handler sees it.
+    Interrupted(SqlError),
     /// The transaction is lost, and no handler or savepoint can bring it back.
     Lost(SqlError),
     /// It holds too many rows. It may still succeed if its inserts become bulk loads.
@@ -62,7 +64,7 @@ impl Stop {
     /// What to tell a client when nothing more can be tried.
     pub fn into_error(self) -> SqlError {
         match self {
-            Self::Error(error) | Self::Lost(error) => error,
+            Self::Error(error) | Self::Interrupted(error) | Self::Lost(error) => error,
             Self::Conflict | Self::Diverged => {
                 not_serializable("Another transaction has changed what this one was shown.")
             }

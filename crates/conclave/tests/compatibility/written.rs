@@ -58,3 +58,8 @@ fn visibility() {
 fn corners() {
     compare(include_str!("cases/corners.sql"));
 }
+
+#[test]
+fn sessions() {
+    compare(include_str!("cases/sessions.sql"));
+}

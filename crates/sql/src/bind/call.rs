@@ -192,7 +192,7 @@ impl Binder<'_> {
                         self.widen(argument, parameter.base)
                     }
                     (None, Some(text)) => {
-                        let default = self.stored_expression(text)?;
+                        let default = self.stored_expression(text, parameter.base)?;
                         self.convert(default, parameter.base, Coercion::Assignment)
                     }
                     _ => Ok(Expression::null(parameter.base)),
@@ -205,11 +205,14 @@ impl Binder<'_> {
     }
 
     /// Binds a text from the catalog, which sees none of the statement's names.
-    pub(super) fn stored_expression(&mut self, text: &str) -> Result<Expression> {
+    /// A literal is read as `base` at once, but fitted to a length or a scale only when it is used.
+    pub fn stored_expression(&mut self, text: &str, base: Type) -> Result<Expression> {
         let expr = conclave_syntax::parse_expression(text)?;
         self.isolated(|binder| {
-            binder
-                .within(Scope::default(), "DEFAULT expressions", |binder| binder.expression(&expr))
+            let value = binder.within(Scope::default(), "DEFAULT expressions", |binder| {
+                binder.expression(&expr)
+            })?;
+            if value.base() == Type::Unknown { binder.widen(value, base) } else { Ok(value) }
         })
     }
 

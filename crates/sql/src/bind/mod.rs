@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
-use conclave_value::{Coercion, DeclaredType, Result, Type};
+use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
 use self::scope::{CommonTable, Names, Scope};
 use crate::Field;
@@ -45,8 +45,10 @@ pub(crate) struct Binder<'a> {
     volatile_count: usize,
     preludes: Vec<Modify>,
     uses: Uses,
-    /// Within a view, which may read what its user may not.
+    /// Within a view or other stored text, which may read what its user may not.
     is_in_view: bool,
+    /// The literals of stored text whose meaning could depend on the time or the time zone.
+    moments: Vec<Expression>,
     depth: usize,
     relation_count: usize,
 }
@@ -70,8 +72,14 @@ pub(crate) fn bind_view(catalog: &Catalog, query: &ast::Query) -> Result<Vec<Fie
 }
 
 /// The types that a view's columns have in this catalog.
-pub(crate) fn bind_stored_view(catalog: &Catalog, view: &View) -> Result<Vec<DeclaredType>> {
-    let (_, relation) = Binder::new(catalog, Vec::new()).view(view)?;
+pub(crate) fn bind_stored_view(
+    catalog: &Catalog,
+    view: &View,
+    context: &Context,
+) -> Result<Vec<DeclaredType>> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    let (_, relation) = binder.view(view)?;
+    binder.require_lasting(context)?;
     Ok(relation.columns.iter().map(|column| column.declared).collect())
 }
 
@@ -81,9 +89,11 @@ pub(crate) fn bind_check(
     table: &Table,
     text: &str,
     columns: &[(String, usize)],
+    context: &Context,
 ) -> Result<(Expression, Vec<usize>)> {
     let catalog = Catalog::default();
     let mut binder = Binder::new(&catalog, Vec::new());
+    binder.is_in_view = true;
     binder.allocate(table.width());
     binder.scopes.push(Scope::new(Names::of_check(table, columns)));
     let expr = conclave_syntax::parse_expression(text)?;
@@ -92,6 +102,7 @@ pub(crate) fn bind_check(
     if condition.has_task() {
         unsupported!("a subquery or a volatile function in a check constraint");
     }
+    binder.require_lasting(context)?;
     Ok((condition, binder.references))
 }
 
@@ -109,6 +120,7 @@ impl<'a> Binder<'a> {
             preludes: Vec::new(),
             uses: Uses::default(),
             is_in_view: false,
+            moments: Vec::new(),
             depth: 0,
             relation_count: 0,
         }
@@ -146,6 +158,21 @@ impl<'a> Binder<'a> {
             Some(target) => self.convert(value, target, Coercion::Procedural),
             None => self.settle(value),
         }
+    }
+
+    /// PostgreSQL reads a stored literal once, when it is defined. We keep the text and always read
+    /// it in the default context, which is the same only if its definer's `context` agrees.
+    pub fn require_lasting(&self, context: &Context) -> Result<()> {
+        let differs = |moment: &Expression| {
+            moment.evaluate(&[], context) != moment.evaluate(&[], &Context::default())
+        };
+        if self.moments.iter().any(differs) {
+            return Err(SqlError::unsupported(
+                "storing a literal that depends on the time or the time zone",
+            )
+            .with_hint("Use now() or current_date, or write the time zone into the literal."));
+        }
+        Ok(())
     }
 
     /// How many slots the expressions bound so far need, and what they use.

@@ -71,7 +71,9 @@ impl Binder<'_> {
         };
         let value = match &column.default {
             None => Expression::default(),
-            Some(ColumnDefault::Text(text)) => self.stored_expression(text)?,
+            Some(ColumnDefault::Text(text)) => {
+                self.stored_expression(text, column.declared.base)?
+            }
             Some(ColumnDefault::Serial { sequence }) => {
                 self.task(Task::Builtin(Builtin::NextValue), name_of(sequence), Type::Int8)
             }

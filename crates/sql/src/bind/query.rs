@@ -290,6 +290,11 @@ impl Binder<'_> {
         let mut assignments = Vec::new();
         for output in order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied()) {
             let value = self.settle(take(&mut outputs[output]))?;
+            // PostgreSQL would reuse the key's value there, or not, as its plan has it.
+            if value.is_volatile() && outputs.iter().any(|other| other.any(&|part| *part == value))
+            {
+                unsupported!("ordering by a volatile expression that is also selected elsewhere");
+            }
             let slot = value.as_slot().unwrap_or_else(|| self.allocate(1).start);
             outputs[output] = Expression::slot(slot, value.declared);
             assignments.extend(value.as_slot().is_none().then_some((slot, value)));

@@ -132,6 +132,10 @@ impl Binder<'_> {
         // A bad literal is an error now, even if its value has to wait for the session's time zone.
         Ok(Some(match fold(&converted) {
             Some(Ok(folded)) if cast.is_immutable() => folded,
+            Some(Ok(folded)) if is_literal && self.is_in_view => {
+                self.moments.push(converted);
+                folded
+            }
             Some(Err(error)) if is_literal => return Err(error),
             _ => converted,
         }))

@@ -126,8 +126,14 @@ pub(crate) struct ViewColumn {
     pub declared: DeclaredType,
 }
 
+number_type! {
+    /// Names a sequence through its restarts, and no later one of the same name. It is random.
+    SequenceId(u64)
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sequence {
+    pub id: SequenceId,
     pub name: String,
     /// Holds one row, the last value handed to any instance; or none, and then `first` is next.
     pub tree: TreeId,
@@ -215,6 +221,8 @@ pub(crate) struct Role {
     pub can_log_in: bool,
     pub is_superuser: bool,
     pub verifier: Option<String>,
+    /// For each instance.
+    pub connection_limit: Option<u32>,
 }
 
 /// Keeps all writers but one transaction out of a table, for as long as its instance is a member.

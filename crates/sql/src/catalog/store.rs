@@ -14,7 +14,7 @@ use conclave_types::codec;
 use super::{Catalog, Object, ObjectKey, SchemaVersion};
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 

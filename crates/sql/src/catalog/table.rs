@@ -233,7 +233,8 @@ impl Table {
     pub(super) fn bind_checks(&mut self) -> Result<()> {
         for position in 0..self.checks.len() {
             let check = &self.checks[position];
-            self.checks[position].condition = bind_check(self, &check.text, &check.columns)?.0;
+            self.checks[position].condition =
+                bind_check(self, &check.text, &check.columns, &Default::default())?.0;
         }
         Ok(())
     }

@@ -73,7 +73,7 @@ impl Executor<'_> {
                 }
                 column.default =
                     default.as_ref().map(|value| ColumnDefault::Text(value.text.clone()));
-                validate_default(self.catalog(), column)?;
+                validate_default(self.catalog(), column, &self.work.context)?;
                 self.put_table(new).await
             }
             AlterAction::SetNotNull { column: name, not_null } => {
@@ -138,7 +138,7 @@ impl Executor<'_> {
 
     async fn add_constraint(&mut self, old: &Arc<Table>, constraint: &ast::Constraint) -> Flow<()> {
         let mut new = Table::clone(old);
-        append_constraint(self.catalog(), &mut new, constraint)?;
+        append_constraint(self.catalog(), &mut new, constraint, &self.work.context)?;
         match &constraint.kind {
             ConstraintKind::PrimaryKey(_) => self.rekey(old, new).await,
             ConstraintKind::Unique(_) => {

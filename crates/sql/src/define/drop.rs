@@ -169,7 +169,8 @@ impl Executor<'_> {
     fn broken_view(&self) -> Option<Arc<View>> {
         let is_sound = |view: &View| {
             let types = view.columns.iter().map(|column| column.declared);
-            bind_stored_view(self.catalog(), view).is_ok_and(|found| types.eq(found))
+            bind_stored_view(self.catalog(), view, &Default::default())
+                .is_ok_and(|found| types.eq(found))
         };
         self.catalog().views().find(|view| !is_sound(view)).cloned()
     }

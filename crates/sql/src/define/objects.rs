@@ -5,7 +5,7 @@ use std::sync::Arc;
 use conclave_syntax::ast::{self, Language, ParameterMode, Privilege};
 use conclave_value::Type;
 
-use crate::bind::bind_view;
+use crate::bind::{Binder, bind_stored_view, bind_view};
 use crate::catalog::*;
 use crate::execute::Executor;
 use crate::routine::Source;
@@ -43,6 +43,7 @@ impl Executor<'_> {
             );
         }
         let sequence = Sequence {
+            id: SequenceId(self.random()),
             name: name.to_owned(),
             tree: Table::NO_TREE,
             start,
@@ -110,6 +111,7 @@ impl Executor<'_> {
             _ => drop(self.claim_name(name, false)?),
         }
         let view = View { name: name.to_owned(), text: query.text.clone(), columns, grants };
+        bind_stored_view(self.catalog(), &view, &self.work.context)?;
         self.work.put_object(Object::View(Arc::new(view))).await?;
         self.require_sound_views()
     }
@@ -165,6 +167,11 @@ impl Executor<'_> {
                 fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {kind}");
             }
             (routine.id, routine.grants) = (old.id, old.grants.clone());
+        }
+        for Parameter { default, base, .. } in &routine.parameters {
+            let mut binder = Binder::new(self.catalog(), Vec::new());
+            default.as_ref().map(|text| binder.stored_expression(text, *base)).transpose()?;
+            binder.require_lasting(&self.work.context)?;
         }
         let routine = Arc::new(routine);
         Source::parse(routine.clone()).validate(self.catalog())?;

@@ -24,7 +24,13 @@ impl Executor<'_> {
             fail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
         }
         self.put_role(
-            Role { name: name.to_owned(), can_log_in: false, is_superuser: false, verifier: None },
+            Role {
+                name: name.to_owned(),
+                can_log_in: false,
+                is_superuser: false,
+                verifier: None,
+                connection_limit: None,
+            },
             options,
         )
         .await
@@ -35,6 +41,7 @@ impl Executor<'_> {
         if self.role.as_deref() != Some(name)
             || options.login.is_some()
             || options.superuser.is_some()
+            || options.connection_limit.is_some()
         {
             self.require_administrator()?;
         }
@@ -47,6 +54,7 @@ impl Executor<'_> {
     async fn put_role(&mut self, mut role: Role, options: &ast::RoleOptions) -> Flow<()> {
         role.can_log_in = options.login.unwrap_or(role.can_log_in);
         role.is_superuser = options.superuser.unwrap_or(role.is_superuser);
+        role.connection_limit = options.connection_limit.unwrap_or(role.connection_limit);
         if let Some(password) = &options.password {
             let salt = [(); 2].map(|()| self.engine.runtime().random().to_le_bytes());
             let password = password.as_deref().filter(|password| !password.is_empty());

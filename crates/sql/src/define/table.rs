@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction, Statement};
-use conclave_value::{Result, SqlError, SqlState, Type, Value};
+use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::invent_name;
 use crate::bind::{Binder, bind, bind_check, bind_view};
@@ -38,7 +38,7 @@ impl Executor<'_> {
         constraints
             .sort_by_key(|constraint| matches!(constraint.kind, ConstraintKind::ForeignKey(_)));
         for constraint in constraints {
-            append_constraint(self.catalog(), &mut table, constraint)?;
+            append_constraint(self.catalog(), &mut table, constraint, &self.work.context)?;
         }
         self.put_empty(table).await
     }
@@ -136,7 +136,7 @@ impl Executor<'_> {
         }
         let column =
             Column { name, declared, not_null, default, missing: Value::Null, is_dropped: false };
-        validate_default(self.catalog(), &column)?;
+        validate_default(self.catalog(), &column, &self.work.context)?;
         table.stored.push(table.columns.len());
         table.columns.push(column);
         Ok(())
@@ -227,12 +227,17 @@ impl Executor<'_> {
     }
 }
 
-pub(super) fn validate_default(catalog: &Catalog, column: &Column) -> Result<()> {
+pub(super) fn validate_default(
+    catalog: &Catalog,
+    column: &Column,
+    context: &Context,
+) -> Result<()> {
     let mut binder = Binder::new(catalog, Vec::new());
     binder.default_of(column).map_err(|error| match error.state {
         SqlState::UNDEFINED_COLUMN => SqlError::unsupported("a column in a DEFAULT expression"),
         _ => error,
     })?;
+    binder.require_lasting(context)?;
     if binder.finish().1.has_subqueries {
         unsupported!("a subquery in a DEFAULT expression");
     }
@@ -244,6 +249,7 @@ pub(super) fn append_constraint(
     catalog: &Catalog,
     table: &mut Table,
     constraint: &ast::Constraint,
+    context: &Context,
 ) -> Result<()> {
     let given = constraint.name.as_deref();
     if let Some(name) = given.filter(|name| table.has_constraint(name)) {
@@ -280,7 +286,7 @@ pub(super) fn append_constraint(
         ConstraintKind::Check(source) => {
             let mut columns: Vec<_> =
                 table.live_columns().map(|(at, column)| (column.name.clone(), at)).collect();
-            let (condition, read) = bind_check(table, &source.text, &columns)?;
+            let (condition, read) = bind_check(table, &source.text, &columns, context)?;
             columns.retain(|(_, position)| read.contains(position));
             let only = if let [(_, only)] = columns[..] { vec![only] } else { Vec::new() };
             let name = constraint_name(table, given, &only, "check");

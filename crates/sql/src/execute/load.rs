@@ -390,7 +390,7 @@ impl Executor<'_> {
             }
             CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
             CopyInput::Done => data.is_complete = true,
-            CopyInput::Failed(error) => return Err(Stop::Lost(error)),
+            CopyInput::Failed(error) => return Err(Stop::Interrupted(error)),
         }
         Ok(())
     }

@@ -34,7 +34,7 @@ pub(crate) use self::memory::{MemoryPool, RowStore};
 pub(crate) use self::output::Portal;
 pub(crate) use self::rows::Cursor;
 pub(crate) use self::scan::TableReader;
-pub(crate) use self::sequence::Stocks;
+pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::tape::Draws;
 use self::task::Memo;
 pub(crate) use self::work::{Mark, Work};
@@ -59,6 +59,12 @@ type MostlyReady<'a, T> = Either<Ready<Flow<T>>, BoxFuture<'a, Flow<T>>>;
 pub(crate) struct Origin<'a> {
     pub client: &'a mut dyn Client,
     pub identity: &'a Identity,
+}
+
+impl Origin<'_> {
+    pub fn reborrow(&mut self) -> Origin<'_> {
+        Origin { client: &mut *self.client, identity: self.identity }
+    }
 }
 
 pub(crate) struct Executor<'a> {
@@ -413,7 +419,6 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// An interruption ends the whole transaction: a second run could not repeat it.
     fn check_interrupts(&self) -> Flow<()> {
         let cause = match &self.origin {
             Some(origin) if origin.identity.canceller.is_cancelled() => "user request",
@@ -422,7 +427,7 @@ impl<'a> Executor<'a> {
             }
             _ => return Ok(()),
         };
-        Err(Stop::Lost(error!(QUERY_CANCELED, "canceling statement due to {cause}")))
+        Err(Stop::Interrupted(error!(QUERY_CANCELED, "canceling statement due to {cause}")))
     }
 
     async fn sleep(&mut self, span: Duration) -> Flow<()> {

@@ -181,8 +181,9 @@ impl Executor<'_> {
     }
 
     pub(super) fn lock_timeout(&self) -> Stop {
-        let timeout =
-            || Stop::Lost(error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+        let timeout = || {
+            Stop::Interrupted(error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
+        };
         self.check_interrupts().err().unwrap_or_else(timeout)
     }
 

@@ -14,11 +14,12 @@ use conclave_transaction::{Intent, Transaction, TreeId};
 use conclave_types::HashMap;
 use conclave_value::Value;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-use super::Executor;
 use super::tape::Source;
+use super::{Executor, Origin, Work};
 use crate::Engine;
-use crate::catalog::{Catalog, ColumnDefault, Object, Sequence};
+use crate::catalog::{Catalog, ColumnDefault, Object, Sequence, SequenceId};
 use crate::stop::{Flow, Stop, error, fail};
 
 const ROW_KEY: &[u8] = &[0];
@@ -36,6 +37,36 @@ struct Stock {
     left: i64,
     run_length: i64,
     taken_at: Option<Instant>,
+}
+
+/// What `currval` and `lastval` answer from.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Drawn {
+    values: Vec<(SequenceId, i64)>,
+    /// Of the last `nextval`.
+    latest: Option<SequenceId>,
+    /// There was a `DISCARD`.
+    pub forgets_earlier: bool,
+}
+
+impl Drawn {
+    fn note(&mut self, id: SequenceId, value: i64) {
+        self.values.retain(|(own, _)| *own != id);
+        self.values.push((id, value));
+    }
+
+    fn value_of(&self, id: SequenceId) -> Option<i64> {
+        self.values.iter().find(|(own, _)| *own == id).map(|(_, value)| *value)
+    }
+
+    /// Adds what a later transaction has drawn.
+    pub fn absorb(&mut self, later: Self) {
+        if later.forgets_earlier {
+            *self = Self::default();
+        }
+        later.values.into_iter().for_each(|(id, value)| self.note(id, value));
+        self.latest = later.latest.or(self.latest);
+    }
 }
 
 impl Stocks {
@@ -62,9 +93,12 @@ fn relation_name(text: &str) -> Cow<'_, str> {
 impl Executor<'_> {
     fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
         let sequence = self.catalog().sequence(&relation_name(text))?.clone();
+        self.authorize_any(&sequence, privileges).map(|()| sequence)
+    }
+
+    fn authorize_any(&self, sequence: &Arc<Sequence>, privileges: &[Privilege]) -> Flow<()> {
         let allows = |&privilege| self.authorize(&Object::Sequence(sequence.clone()), privilege);
-        privileges.iter().map(allows).reduce(Result::or).transpose()?;
-        Ok(sequence)
+        privileges.iter().map(allows).reduce(Result::or).unwrap_or(Ok(()))
     }
 
     pub(super) async fn next_value(&mut self, name: &str, needs_grant: bool) -> Flow<i64> {
@@ -82,41 +116,47 @@ impl Executor<'_> {
                 self.work.tape.draws.record(source, value)
             }
         };
-        self.note_drawn(&sequence.name, value);
+        self.work.drawn.note(sequence.id, value);
+        self.work.drawn.latest = Some(sequence.id);
         Ok(value)
     }
 
-    fn note_drawn(&mut self, name: &str, value: i64) {
-        let drawn = &mut self.work.drawn;
-        let earlier = drawn.iter().position(|(own, _)| own == name).map(|at| drawn.remove(at).0);
-        drawn.push((earlier.unwrap_or_else(|| name.to_owned()), value));
+    /// Looks at what this transaction has drawn, and then at what its session had.
+    fn recall<T>(&self, find: impl Fn(&Drawn) -> Option<T>) -> Flow<Option<T>> {
+        match find(&self.work.drawn) {
+            None if !self.work.drawn.forgets_earlier => Ok(find(&self.identity()?.drawn)),
+            found => Ok(found),
+        }
     }
 
     /// The value that this session last drew from a sequence, or from any.
     pub(super) fn current_value(&self, name: Option<&str>) -> Flow<i64> {
-        let sequence = name
-            .map(|name| self.sequence(name, &[Privilege::Usage, Privilege::Select]))
-            .transpose()?;
-        let find = |drawn: &[(String, i64)]| {
-            let mut drawn = drawn.iter().rev();
-            drawn
-                .find(|(own, _)| sequence.as_ref().is_none_or(|s| s.name == *own))
-                .map(|(_, value)| *value)
-        };
-        if let Some(value) = find(&self.work.drawn) {
-            return Ok(value);
-        }
-        find(&self.identity()?.drawn).ok_or_else(|| {
+        let undefined = || {
             error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "the sequence's value is not yet defined in this session"
             )
-            .into()
-        })
+        };
+        let sequence = match name {
+            Some(name) => self.catalog().sequence(&relation_name(name))?,
+            None => {
+                let latest = self.recall(|drawn| drawn.latest)?;
+                let mut sequences = self.catalog().sequences();
+                sequences.find(|sequence| Some(sequence.id) == latest).ok_or_else(undefined)?
+            }
+        };
+        self.authorize_any(sequence, &[Privilege::Usage, Privilege::Select])?;
+        Ok(self.recall(|drawn| drawn.value_of(sequence.id))?.ok_or_else(undefined)?)
     }
 
-    /// A change of schema, so that every instance drops the values it has in stock.
-    pub(super) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<()> {
+    /// A change of schema, so that every instance drops the values it has in stock. No rollback
+    /// undoes it, so it is a transaction of its own, which a second run of this one does not repeat.
+    pub(super) async fn set_value(
+        &mut self,
+        name: &str,
+        mut value: i64,
+        is_called: bool,
+    ) -> Flow<i64> {
         let sequence = self.sequence(name, &[Privilege::Update])?;
         self.refuse_if_read_only("setval()")?;
         let Sequence { name, minimum, maximum, .. } = &*sequence;
@@ -127,11 +167,49 @@ impl Executor<'_> {
             );
         }
         let step = if is_called { sequence.increment } else { 0 };
-        self.restart_sequence(&sequence, i128::from(value) + i128::from(step)).await?;
-        if is_called {
-            self.note_drawn(name, value);
+        let first = i128::from(value) + i128::from(step);
+        if self.work.is_fresh(sequence.tree) {
+            self.restart_sequence(&sequence, first).await?;
+        } else if let Some(set) = self.work.tape.draws.repeat(Source::Setting(sequence.id)) {
+            value = set;
+        } else {
+            self.identity()?;
+            // The value may rest on reads, and the next transaction needs the catalog's page.
+            self.work.transaction.confirm().await?;
+            let tree = self.restart_apart(sequence.id, first).await?;
+            let (draws, old) = (&mut self.work.tape.draws, Source::Sequence(sequence.tree));
+            draws.record(Source::Setting(sequence.id), value);
+            draws.forget_rest(old);
+            draws.rename(old, Source::Sequence(tree));
+            return Err(Stop::Conflict);
         }
-        Ok(())
+        if is_called {
+            self.work.drawn.note(sequence.id, value);
+        }
+        Ok(value)
+    }
+
+    /// Restarts a sequence in a transaction of its own, and returns its new tree.
+    async fn restart_apart(&mut self, id: SequenceId, first: i128) -> Flow<TreeId> {
+        let find = |catalog: &Catalog| catalog.sequences().find(|own| own.id == id).cloned();
+        let (engine, configuration) = (self.engine, self.work.configuration.clone());
+        let mut work =
+            Work::new(engine.database().begin(), engine.latest_catalog(), configuration, 0);
+        loop {
+            let attempt = async {
+                work.read_catalog(engine).await?;
+                let Some(sequence) = find(&work.catalog) else { return Ok(None) };
+                let origin = self.origin.as_mut().map(Origin::reborrow);
+                Executor::new(engine, &mut work, origin).restart_sequence(&sequence, first).await?;
+                work.transaction.commit().await?;
+                Ok(find(&work.catalog))
+            };
+            match attempt.await {
+                Err(Stop::Conflict) => work.restart(engine).await?,
+                // It was dropped, so the transaction that still sees it is out of date.
+                restarted => return Ok(restarted?.ok_or(Stop::Conflict)?.tree),
+            }
+        }
     }
 
     pub(crate) async fn restart_sequence(&mut self, sequence: &Sequence, first: i128) -> Flow<()> {

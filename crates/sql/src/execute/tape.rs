@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hold::Holds;
 use crate::answers::Hash;
+use crate::catalog::SequenceId;
 
 /// Of each source. Later draws are not repeated.
 const DRAWS_MAX: usize = 1 << 19;
@@ -27,6 +28,8 @@ pub(super) enum Source {
     Random,
     Clock,
     Sequence(TreeId),
+    /// The values given to `setval`.
+    Setting(SequenceId),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -107,6 +110,12 @@ impl Tape {
 }
 
 impl Draws {
+    /// Drops what earlier runs drew from here on.
+    pub(super) fn forget_rest(&mut self, source: Source) {
+        let tracks = self.0.iter_mut().filter(|track| track.source == source);
+        tracks.for_each(|track| track.values.truncate(track.position));
+    }
+
     /// The value that an earlier run drew at this point.
     pub(super) fn repeat(&mut self, source: Source) -> Option<i64> {
         let track = self.0.iter_mut().find(|track| track.source == source)?;
@@ -125,6 +134,10 @@ impl Draws {
             None => self.0.push(Track { source, values: vec![value], position: 1 }),
         }
         value
+    }
+
+    pub(super) fn rename(&mut self, from: Source, to: Source) {
+        self.0.iter_mut().filter(|track| track.source == from).for_each(|track| track.source = to);
     }
 
     pub(super) fn positions(&self) -> Vec<usize> {

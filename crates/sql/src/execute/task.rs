@@ -169,7 +169,7 @@ impl Executor<'_> {
         Ok(frame.memos.len() - 1)
     }
 
-    fn random(&mut self) -> u64 {
+    pub(crate) fn random(&mut self) -> u64 {
         let (draws, runtime) = (&mut self.work.tape.draws, self.engine.runtime());
         let repeated = draws.repeat(Source::Random);
         repeated
@@ -216,8 +216,7 @@ impl Executor<'_> {
                     arguments[1].as_int().unwrap_or(0),
                     arguments.get(2).is_none_or(Value::is_true),
                 );
-                Box::pin(self.set_value(text(0), value, is_called)).await?;
-                Value::Int(value)
+                Value::Int(Box::pin(self.set_value(text(0), value, is_called)).await?)
             }
             Builtin::SerialSequence => self.serial_sequence(text(0), text(1))?,
             Builtin::CurrentSetting | Builtin::SetSetting => {

@@ -6,8 +6,8 @@ use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
 use conclave_value::Context;
 use smallvec::SmallVec;
 
-use super::Portal;
 use super::tape::Tape;
+use super::{Drawn, Portal};
 use crate::Engine;
 use crate::answers::Answers;
 use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
@@ -53,8 +53,7 @@ pub(crate) struct Work {
     /// The trees that nobody else can see yet.
     pub fresh: Vec<FreshTree>,
     pub portals: Vec<Portal>,
-    /// The last value drawn from each sequence, the latest last.
-    pub drawn: Vec<(String, i64)>,
+    pub drawn: Drawn,
     /// How many places in rows' queues it has taken.
     pub places: usize,
 
@@ -102,7 +101,7 @@ impl Work {
             written: SmallVec::new(),
             fresh: Vec::new(),
             portals: Vec::new(),
-            drawn: Vec::new(),
+            drawn: Drawn::default(),
             places: 0,
             key: Vec::with_capacity(64),
             value: Vec::with_capacity(128),
@@ -118,7 +117,7 @@ impl Work {
         (self.statement, self.places) = (0, 0);
         self.written.clear();
         self.portals.clear();
-        self.drawn.clear();
+        self.drawn = Drawn::default();
         self.transaction.restart().await?;
         self.fresh.clear();
         if self.expects_writes {

@@ -6,7 +6,7 @@ use conclave_syntax::ast::{self, TransactionControl, TransactionModes};
 use conclave_value::{SqlError, Type, Value};
 
 use super::script::Ending;
-use super::step::{Run, Step, result_fields};
+use super::step::{Arguments, Run, Step, result_fields};
 use crate::configuration::Configuration;
 use crate::execute::{Executor, Mark, Outcome};
 use crate::statement::Statement;
@@ -60,6 +60,10 @@ impl Block {
         })
     }
 
+    pub fn has_savepoints(&self) -> bool {
+        !self.savepoints.is_empty()
+    }
+
     pub async fn perform(&mut self, step: &mut Step, executor: &mut Executor<'_>) -> Flow<()> {
         if self.is_failed && !step.is_way_out() {
             return Err(in_failed_transaction().into());
@@ -83,7 +87,10 @@ impl Block {
                 executor.begin_statement()?;
                 Box::pin(executor.resume_portal(*portal, *limit)).await
             }
-            Step::Fail(error) => Err(error.clone().into()),
+            Step::Fail(error) => {
+                executor.work.statement += 1;
+                Err(error.clone().into())
+            }
             framing => {
                 if framing.to_be_planned().is_some() {
                     Box::pin(executor.work.read_catalog(executor.engine)).await?;
@@ -121,15 +128,13 @@ impl Block {
                 let mut current = Configuration::clone(&startup);
                 current.is_read_only = executor.work.configuration.is_read_only;
                 executor.work.configure(Arc::new(current), Some(startup));
+                executor.work.drawn.forgets_earlier |= *tree == DiscardAll;
                 if *tree == DiscardAll { "DISCARD ALL" } else { "RESET" }
             }
             Some(Show(name)) => show(name.as_deref(), run, executor).map(|()| "SHOW")?,
-            Some(Prepare { statement, parameters, .. }) => {
+            Some(Prepare { .. }) if let Arguments::Naming(prepared) = &run.arguments => {
                 executor.work.read_catalog(executor.engine).await?;
-                let types = parameters.iter().map(|declared| declared.base).collect();
-                let statement = Statement::of((**statement).clone(), types);
-                statement.planned().map(|_| statement.plan(executor.catalog())).transpose()?;
-                "PREPARE"
+                Step::Parse(prepared.clone()).frame(executor.catalog()).map(|_| "PREPARE")?
             }
             Some(Deallocate(None)) => "DEALLOCATE ALL",
             Some(Deallocate(Some(_))) => "DEALLOCATE",

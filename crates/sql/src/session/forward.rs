@@ -22,7 +22,7 @@ use super::step::{Arguments, Prepared, Run, Step};
 use crate::answers::{Answers, Hash, Seal, responses};
 use crate::catalog::{Catalog, SchemaVersion};
 use crate::configuration::Configuration;
-use crate::execute::{Draws, Work};
+use crate::execute::{Drawn, Draws, Work};
 use crate::statement::Template;
 use crate::stop::{Flow, Stop, error};
 use crate::{Engine, Formats, Response};
@@ -73,7 +73,7 @@ enum Reply<'a> {
     Answered {
         #[serde(serialize_with = "crate::protocol::as_bytes")]
         answers: &'a [u8],
-        drawn: Cow<'a, [(String, i64)]>,
+        drawn: Cow<'a, Drawn>,
     },
     Lost(SqlError),
     Declined,
@@ -101,7 +101,7 @@ impl Errand {
 fn answered(work: &Work) -> Vec<u8> {
     let mut reply = Vec::with_capacity(work.answers.held().len() + 8);
     codec::encode_into(
-        &Reply::Answered { answers: work.answers.held(), drawn: work.drawn[..].into() },
+        &Reply::Answered { answers: work.answers.held(), drawn: Cow::Borrowed(&work.drawn) },
         &mut reply,
     );
     reply

@@ -26,7 +26,7 @@ use self::names::Names;
 use self::script::{Ending, Script};
 use self::step::Step;
 use crate::configuration::Configuration;
-use crate::execute::{Origin, Work};
+use crate::execute::{Drawn, Origin, Work};
 use crate::stop::{Stop, not_serving};
 use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
@@ -45,8 +45,8 @@ pub(crate) struct Identity {
     pub canceller: Canceller,
     /// What `RESET` goes back to.
     pub startup: Arc<Configuration>,
-    /// The last value drawn from each sequence by earlier transactions, the latest last.
-    pub drawn: Vec<(String, i64)>,
+    /// By earlier transactions.
+    pub drawn: Drawn,
 }
 
 /// One client's prepared statements, settings and open transaction. It is tied to an [`Engine`]
@@ -97,7 +97,7 @@ impl Session {
             database: database.to_owned(),
             canceller: Canceller::default(),
             startup: configuration.clone(),
-            drawn: Vec::new(),
+            drawn: Drawn::default(),
         };
         Ok(Self {
             identity,
@@ -248,8 +248,7 @@ impl Session {
         }
         let work = &mut script.work;
         work.answers.deliver(client, &work.configuration, false);
-        self.identity.drawn.retain(|(name, _)| work.drawn.iter().all(|(newer, _)| newer != name));
-        self.identity.drawn.append(&mut work.drawn);
+        self.identity.drawn.absorb(take(&mut work.drawn));
         match (ending, work.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,
             (Ending::Failed, _) => self.state = State::Failed,

@@ -290,8 +290,9 @@ impl Names {
         match &run.prepared.statement.tree {
             Some(ast::Statement::Prepare { name, parameters, statement }) => {
                 let types = parameters.iter().map(|declared| declared.base).collect();
-                let prepared = Prepared::new(Statement::of((**statement).clone(), types));
-                self.replace(name.as_bytes(), Some(prepared), position)?;
+                let prepared = Prepared::named(Statement::of((**statement).clone(), types));
+                self.replace(name.as_bytes(), Some(prepared.clone()), position)?;
+                return Ok(Run { arguments: Arguments::Naming(prepared), ..run });
             }
             Some(ast::Statement::Execute { name, arguments }) => {
                 return Ok(Run::simple(

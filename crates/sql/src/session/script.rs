@@ -229,12 +229,28 @@ impl Script {
             self.work.read_catalog(engine).await?;
             errand.require_version(&self.work.catalog)?;
         }
-        let origin =
-            origin.map(|origin| Origin { client: &mut *origin.client, identity: origin.identity });
+        let origin = origin.map(Origin::reborrow);
         let (mut executor, mut failed) = (Executor::new(engine, &mut self.work, origin), None);
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
-            match self.block.perform(step, &mut executor).await {
+            let Work { answers, statement, .. } = &*executor.work;
+            let (given, held, statement) = (answers.given(), answers.held().len(), *statement);
+            let outcome = match self.block.perform(step, &mut executor).await {
+                Err(Stop::Interrupted(error))
+                    if position >= self.first && self.block.has_savepoints() =>
+                {
+                    // From now on the step is just its error, unless some of its rows have left.
+                    match executor.work.answers.given() == given {
+                        true => executor.work.answers.truncate(held),
+                        false => self.is_replayable = false,
+                    }
+                    executor.identity()?.canceller.reset();
+                    (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
+                    Err(Stop::Error(error))
+                }
+                outcome => outcome,
+            };
+            match outcome {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
                     executor.work.answers.put(&Response::Error(error))?;

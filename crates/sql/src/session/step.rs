@@ -35,7 +35,7 @@ pub(super) struct Prepared {
     pub statement: Arc<Statement>,
     /// The plan whose parameters and columns the client has been told, and goes by.
     announced: OnceLock<Arc<Plan>>,
-    /// A client may keep the description of a named statement's first portal for all later ones.
+    /// A named statement keeps the columns that it had when it was prepared.
     is_named: bool,
 }
 
@@ -61,6 +61,8 @@ pub(super) enum Arguments {
     },
     /// Those of an `EXECUTE` statement.
     Expressions(Vec<ast::Expr>),
+    /// A `PREPARE` has none, but this is the statement that it names.
+    Naming(Arc<Prepared>),
     /// They are of the right types already.
     Values(Vec<Value>),
 }
@@ -129,16 +131,16 @@ impl Step {
         catalog: &Catalog,
     ) -> Result<impl Iterator<Item = Response<'static>> + use<>> {
         let plan = self.to_be_planned().map(|prepared| prepared.plan(catalog)).transpose()?;
+        if let (Self::Parse(prepared) | Self::Describe(prepared, _), Some(plan)) = (self, &plan)
+            && (prepared.is_named || matches!(self, Self::Describe(_, None)))
+        {
+            prepared.announced.get_or_init(|| plan.clone());
+        }
         let answers = match self {
             Self::Parse(_) => [Some(Response::ParseComplete), None],
             Self::Bind(_) => [Some(Response::BindComplete), None],
             Self::Describe(prepared, formats) => {
                 let statement = &prepared.statement;
-                if let Some(plan) = &plan
-                    && (formats.is_none() || prepared.is_named)
-                {
-                    prepared.announced.get_or_init(|| plan.clone());
-                }
                 let types =
                     plan.as_ref().map_or(&statement.template.types, |plan| &plan.parameters);
                 let fields = plan.as_ref().map_or_else(
@@ -265,6 +267,7 @@ impl Run {
             Arguments::Lifted { literals: values, .. } | Arguments::Values(values) => {
                 (self.prepared.statement.plan(catalog)?, values.len())
             }
+            Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
         };
         let required = plan.parameters.len();
         match &self.arguments {
@@ -324,6 +327,7 @@ impl Run {
                     .apply(value.evaluate(&[], context)?, context)
             }
             Arguments::Values(values) => Ok(values[position].clone()),
+            Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
         }
     }
 }

@@ -78,7 +78,12 @@ const VIEWS: &[SystemView] = {
         },
         SystemView {
             name: "roles",
-            columns: &[("name", Text), ("is_superuser", Bool), ("can_log_in", Bool)],
+            columns: &[
+                ("name", Text),
+                ("is_superuser", Bool),
+                ("can_log_in", Bool),
+                ("connection_limit", Int8),
+            ],
             rows: roles,
         },
     ]
@@ -312,6 +317,7 @@ fn roles(catalog: &Catalog) -> Rows {
             text(&role.name),
             Value::Bool(role.is_superuser),
             Value::Bool(role.can_log_in),
+            Value::Int(role.connection_limit.map_or(-1, i64::from)),
         ]),
         _ => None,
     });

@@ -86,8 +86,8 @@ const TRANSLATIONS: &[(&str, &str)] = &[
     ),
     (
         "SELECT r.rolname, r.rolsuper, r.rolinherit, r.rolcreaterole, r.rolcreatedb, r.rolcanlogin, r.rolconnlimit, r.rolvaliduntil",
-        "SELECT name, is_superuser, true, false, false, can_log_in, -1, NULL, '{}', false, false FROM \
-         (TABLE conclave.roles UNION SELECT session_user, true, true WHERE session_user NOT IN (SELECT name FROM conclave.roles)) roles WHERE $pattern ORDER BY name",
+        "SELECT name, is_superuser, true, false, false, can_log_in, connection_limit, NULL, '{}', false, false FROM \
+         (TABLE conclave.roles UNION SELECT session_user, true, true, -1 WHERE session_user NOT IN (SELECT name FROM conclave.roles)) roles WHERE $pattern ORDER BY name",
     ),
     (
         "SELECT n.nspname AS \"Name\", pg_catalog.pg_get_userbyid(n.nspowner) AS \"Owner\" FROM pg_catalog.pg_namespace n WHERE n.nspname !~",

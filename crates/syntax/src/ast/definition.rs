@@ -185,6 +185,8 @@ pub struct RoleOptions {
     pub superuser: Option<bool>,
     /// `Some(None)` for `PASSWORD NULL`.
     pub password: Option<Option<String>>,
+    /// `Some(None)` for no limit.
+    pub connection_limit: Option<Option<u32>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,6 +1,6 @@
 //! Queries.
 
-use conclave_value::{Result, Type, Value};
+use conclave_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::Parser;
 use super::expression::Precedence;
@@ -195,7 +195,12 @@ impl Parser<'_> {
             expr: Expr { kind: ExprKind::Column { table: None, name }, position },
             alias: None,
         };
-        let mut items: Vec<SelectItem> = columns(self)?.into_iter().map(item).collect();
+        let (columns, mut seen) = (columns(self)?, std::collections::BTreeSet::new());
+        if let Some(name) = columns.iter().find(|name| !seen.insert(*name)) {
+            let message = format!("column \"{name}\" specified more than once");
+            return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        let mut items: Vec<SelectItem> = columns.into_iter().map(item).collect();
         if items.is_empty() {
             items.push(SelectItem::Wildcard { table: None });
         }

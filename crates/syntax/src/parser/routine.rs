@@ -179,13 +179,27 @@ impl Parser<'_> {
                 options.superuser = Some(superuser);
             } else if self.eat("password") || self.eat("encrypted password") {
                 options.password = Some(if self.eat("null") { None } else { Some(self.expect_token(Kind::String)?) });
-            } else if self.at_any("admin bypassrls connection createdb createrole in noinherit rename replication reset role set sysid user valid") {
+            } else if self.eat("connection limit") {
+                options.connection_limit = Some(self.connection_limit()?);
+            } else if self.at_any("admin bypassrls createdb createrole in noinherit rename replication reset role set sysid user valid") {
                 return Err(self.unsupported(format_args!("the role option {}", self.symbol().to_uppercase())));
             } else if !self.eat_any("inherit nocreatedb nocreaterole noreplication nobypassrls") {
                 return Err(self.unexpected());
             }
         }
         Ok(options)
+    }
+
+    fn connection_limit(&mut self) -> Result<Option<u32>> {
+        let is_negative = self.eat("-");
+        match (self.expect_token(Kind::Number)?.parse::<i32>(), is_negative) {
+            (Ok(limit), false) => Ok(Some(limit.cast_unsigned())),
+            (Ok(1), true) => Ok(None),
+            (Ok(_), true) => {
+                Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid connection limit"))
+            }
+            (Err(_), _) => Err(self.invalid("a connection limit must be an integer")),
+        }
     }
 
     /// What follows `GRANT` or `REVOKE`, which differ in the `preposition` before the roles.
