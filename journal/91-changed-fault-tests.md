@@ -9,14 +9,8 @@ history unless a run is named. [The audit's journal](90-the-audit.md) has the ve
 **da88a10: a disk that comes back a moment old.** Seeds 470 and 566 lost acknowledged commits. Everything had lost power, one disk
 returned as it had been 100 ms earlier, and its mirror was so late that the cluster started without it. The test was changed to start the
 mirror first. But the mirror was only slow, not destroyed; an old disk is meant to catch up before it answers; and a slow restart is meant to
-cost only time. **The test was right, and the system is not fixed.** With two copies, such a disk cannot be told from one that merely
-restarted, so the only cure is to wait for the mirror, and then no cluster with a dead disk could start unaided. That choice may be
-defensible, but it is a known loss, and every clean sweep since has left it out. It now has a test of its own, which fails (a stale page, in 1 of
-its 12 seeds) and so is ignored:
-
-```sh
-cargo test -p conclave-pages --test simulated less_than_a_stamp -- --ignored
-```
+cost only time. **The test was right.** The system has since been fixed, by [a third copy of the logs](42-a-third-copy-of-the-logs.md),
+and the fault *restored*. Sweeps from da88a10 to df4a72d left this case out.
 
 The same commit made the *test* raise a stamp before it restores an older copy. That fault then no longer shows whether writers raise
 stamps of their own accord, which is all that limits the loss above to 2 s. *Restored* by `a_disk_that_went_back_past_a_stamp_…`. It passes, and

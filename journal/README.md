@@ -19,6 +19,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [35. An independent review of disk, cluster, storage and redo](35-review-of-the-lower-layers.md)
 - [40. Redo: rings, and finding the end of a dead log](40-redo-rings.md)
 - [41. Group commit: when to write](41-group-commit.md)
+- [42. A third copy of the logs](42-a-third-copy-of-the-logs.md)
 - [44. Global locks: one owner, one operation at a time, and a census for whatever is in doubt](44-global-locks.md)
 - [45. Keeping pages for a transaction: ages, patience and cohorts](45-claims.md)
 - [46. Checkpoints: rounds that close, and neighbours gathered from their owners](46-checkpoints.md)
@@ -44,6 +45,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [81. A load generator that shares the machine](81-the-bench.md)
 - [82. What the hub spends on a transfer](82-the-hub.md)
 - [83. More threads on the hub, and the collapse that they found](83-threads-and-turns.md)
-- [90. 90. The audit](90-the-audit.md)
+- [90. The audit](90-the-audit.md)
+- [91. Fault tests that were changed](91-changed-fault-tests.md)
 - [92. Hostile clients](92-hostile-clients.md)
 - [95. The whole stack in the simulator](95-the-whole-stack-in-the-simulator.md)

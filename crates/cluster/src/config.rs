@@ -35,7 +35,7 @@ pub struct DiskConfig {
     pub vote: bool,
 }
 
-/// When the service acts. No value here can make it act wrongly, only too soon or too late.
+/// When the service acts. No duration here can make it act wrongly, only too soon or too late.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Between two heartbeats to a peer or a vote disk.
@@ -68,6 +68,9 @@ pub struct Settings {
     pub gathering: Duration,
     /// How long a failed disk that still answers stays offline. It doubles with each failure.
     pub failed_disk_rest: Duration,
+    /// The operator's word that no disk was put back from a copy, so that a cold start need not wait
+    /// for the disks that could show it.
+    pub give_up_missing_disks: bool,
     pub disk: conclave_disk::Settings,
     pub mesh: conclave_mesh::Settings,
 }
@@ -89,6 +92,7 @@ impl Default for Settings {
             stagger: Duration::from_millis(250),
             gathering: Duration::from_millis(500),
             failed_disk_rest: Duration::from_secs(5),
+            give_up_missing_disks: false,
             disk: conclave_disk::Settings::default(),
             mesh: conclave_mesh::Settings::default(),
         }

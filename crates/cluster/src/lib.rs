@@ -21,8 +21,10 @@
 //!    boot. That record was decided after the restart, and has judged what the disk may have lost.
 //! 6. A disk that is blank, or older than the last settled epoch or raised stamp, is never online.
 //! 7. The control node changes only when the last one is no longer a member.
-//! 8. Two mirrors both stay online through a restart only in a cold start. One of them may have lost
-//!    what was written since the last stamp, which only a replay of every log puts right.
+//! 8. A mirror stays online through a restart only in a cold start. It may have lost what was written
+//!    since the last stamp, which only a replay of every log puts right.
+//! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
+//!    one copy that has gone back, by however little, cannot shorten a log.
 //!
 //! A disk that returns blank or old has forgotten its votes. Invariants 1 and 6 survive that for as
 //! long as the vote disks that have forgotten and those that the proposer cannot reach are together

@@ -2,7 +2,7 @@
 //!
 //! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`] in the common encoding.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use crate::history::HISTORY_LENGTH;
 use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
 use crate::{Timing, View};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Keeps the record of a cluster with very many disks within what a disk will store.
 const HISTORY_EVENTS: usize = 1024;
@@ -62,6 +62,7 @@ pub(crate) struct Hindsight {
 impl Record {
     /// Epoch 0, which is never fenced: it only says who votes on epoch 1.
     pub fn genesis(disks: BTreeMap<DiskId, Disk>) -> Self {
+        let failure_groups = BTreeSet::from_iter(disks.values().map(|disk| disk.failure_group));
         let view = View {
             epoch: Epoch(0),
             members: Vec::new(),
@@ -71,6 +72,7 @@ impl Record {
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
             mirror_sets: Vec::new(),
+            log_copies: if failure_groups.len() < 3 { 2 } else { 3 },
             storage_root: Bytes::new(),
         };
         let (seats, former_vote_disks, history) = Default::default();

@@ -27,6 +27,8 @@ pub struct View {
     pub disks: BTreeMap<DiskId, Disk>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.
     pub mirror_sets: Vec<Vec<DiskId>>,
+    /// In how many failure groups every log is kept: three, unless the cluster began with only two.
+    pub log_copies: u8,
     /// Belongs to the storage manager. Empty until it has formatted the disks.
     pub storage_root: Bytes,
 }

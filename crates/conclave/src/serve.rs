@@ -34,6 +34,10 @@ pub struct InstanceArguments {
     /// Worker threads. The default depends on the machine's cores, and on who shares them.
     #[arg(long, value_name = "N", env = "CONCLAVE_WORKERS", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+    /// After a stop of everything, start although disks of several failure groups are missing. Use
+    /// it only if no disk was put back from a copy: the last commits could then be lost unnoticed.
+    #[arg(long)]
+    give_up_missing_disks: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -137,8 +141,9 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
     let _log = arguments.common.prepare();
     Runtime::run(threads, async |runtime| {
         let stop = stop_requested()?;
-        let instance =
-            Instance::new(&runtime, &deployment, own.id, Settings::of(&deployment.config, own))?;
+        let mut settings = Settings::of(&deployment.config, own);
+        settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks;
+        let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         instance.run(stop).await
     })?

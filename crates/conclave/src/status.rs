@@ -84,6 +84,14 @@ fn verdict(status: &Status) -> Vec<String> {
     if !status.vote_majority {
         lines.push("- Most vote disks do not answer. The cluster waits until they do.".into());
     }
+    let is_missing = |disk: &DiskStatus| disk.unreachable.is_some();
+    if serving == 0 && status.vote_majority && status.disks.iter().any(is_missing) {
+        lines.push(
+            "- A cold start may be waiting for the missing disks. If they are gone for good, and no \
+             disk was put back from a copy, start one instance with --give-up-missing-disks."
+                .into(),
+        );
+    }
     lines.extend(status.instances.iter().filter_map(instance_advice));
     lines.extend(status.disks.iter().filter_map(disk_advice));
     lines

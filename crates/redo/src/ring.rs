@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_storage::{DiskGroup, File, Options, Priority};
+use conclave_storage::{DiskGroup, File, Priority};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -77,7 +77,7 @@ impl Ring {
         capacity_bytes: u64,
     ) -> Result<Self, Error> {
         let size = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS) * BLOCK_BYTES;
-        match group.create(&format!("{NAME_PREFIX}{node}"), size, Options::database()).await {
+        match group.create(&format!("{NAME_PREFIX}{node}"), size, group.log_options()).await {
             Err(conclave_storage::Error::AlreadyExists(_)) => Self::open(group, node).await,
             created => Ok(Self::over(node, created?)),
         }

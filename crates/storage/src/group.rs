@@ -75,6 +75,11 @@ impl DiskGroup {
         self.node.root.extent_size
     }
 
+    /// How a log must be stored, so that it outlasts one copy going back while another is lost.
+    pub fn log_options(&self) -> Options {
+        Options { copies: self.node.membership.view().log_copies, ..Options::database() }
+    }
+
     /// Makes a file of `size` zero bytes.
     pub async fn create(&self, name: &str, size: u64, options: Options) -> Result<File, Error> {
         let state = self.change(name, FileChange::Create { size, options }).await?;

@@ -31,8 +31,9 @@ impl Agent {
                 if verdict.needs_cold_start {
                     self.runtime
                         .probe("cluster: a member resigns since mirrors restarted together");
-                    return self
-                        .end("two mirrors restarted together, so every log must be replayed");
+                    return self.end(
+                        "a disk restarted while no mirror of it ran, so every log must be replayed",
+                    );
                 }
                 let &mut (_, since) = wanting.get_or_insert((base.epoch(), now));
                 if now - since >= self.turn(verdict.rank) {

@@ -1,5 +1,6 @@
 //! Which disks leave the group, and how those that return or restart are taken back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use conclave_types::DiskId;
@@ -58,18 +59,19 @@ pub(super) fn review(
             review.moves.push(Move { disk: id, state, event, shown });
         }
     }
+    if review.needs_a_missing_disk() && !settings.give_up_missing_disks {
+        return Vec::new();
+    }
     review.moves
 }
 
-/// Whether two mirrors of each other both stay online through a restart.
+/// Whether a disk with mirrored data stays online through a restart.
 ///
-/// Either may have lost the writes since the last stamp, and no running disk is left to say which.
+/// It may have lost the writes since the last stamp, and no mirror has kept running to mend it from.
 /// Those writes are in the logs, but only a cold start replays every log onto every copy.
-pub(super) fn reopens_mirrors(view: &View, moves: &[Move]) -> bool {
-    let is_reopened = |disk: &&DiskId| {
-        moves.iter().any(|it| (it.disk, it.event) == (**disk, DiskEvent::Reopened))
-    };
-    view.mirror_sets.iter().any(|set| set.iter().filter(is_reopened).count() > 1)
+pub(super) fn reopens_a_mirror(view: &View, moves: &[Move]) -> bool {
+    let is_mirror = |disk| view.mirror_sets.iter().any(|set| set.contains(disk));
+    moves.iter().any(|it| it.event == DiskEvent::Reopened && is_mirror(&it.disk))
 }
 
 struct Review<'a> {
@@ -83,6 +85,32 @@ struct Review<'a> {
 type Outcome = Option<(DiskState, DiskEvent)>;
 
 impl Review<'_> {
+    /// Whether these moves could leave a restarted disk as the only copy of the end of some log,
+    /// although a disk that is not answering may have another.
+    ///
+    /// A disk that went back by less than a stamp looks like one that merely restarted, and would cut
+    /// the log short in silence. Going on without its mirror is safe only if a third copy is sure to
+    /// be left: every log has one, in a third failure group, and only one group is missing.
+    fn needs_a_missing_disk(&self) -> bool {
+        let disks = || self.view.disks.iter().map(|(&id, disk)| (id, disk));
+        let condition = |id| self.evidence.condition(id, &self.view.disks[&id]);
+        let stays = |id| {
+            let leaves = |it: &Move| it.disk == id && it.state != DiskState::Online;
+            let is_sound = condition(id).is_some_and(|it| it != Condition::RolledBack);
+            self.view.is_online(id) && is_sound && !self.moves.iter().any(leaves)
+        };
+        let restarted_alone = |id| {
+            stays(id) && condition(id) == Some(Condition::Restarted) && !self.mirrors(id).all(stays)
+        };
+        let is_missing = |id| self.view.is_online(id) && condition(id).is_none();
+        let lacking = disks().filter(|(id, _)| !stays(*id)).map(|(_, disk)| disk.failure_group);
+        let copies_left =
+            usize::from(self.view.log_copies).saturating_sub(BTreeSet::from_iter(lacking).len());
+        copies_left < 2
+            && disks().any(|(id, _)| restarted_alone(id))
+            && disks().any(|(id, _)| is_missing(id))
+    }
+
     fn absent(&self, id: DiskId, disk: &Disk) -> Outcome {
         let contact = self.evidence.sighting(id).contact;
         let silence = self.evidence.believed(contact.silence);

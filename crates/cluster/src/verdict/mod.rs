@@ -21,7 +21,7 @@ pub(crate) struct Verdict {
     pub record: Record,
     /// How many of the nodes that should come to the same verdict go before this one.
     pub rank: usize,
-    /// The judge must resign instead, and so must every member. See [`disks::reopens_mirrors`].
+    /// The judge must resign instead, and so must every member. See [`disks::reopens_a_mirror`].
     pub needs_cold_start: bool,
 }
 
@@ -42,7 +42,7 @@ pub(crate) fn judge(
         return None;
     }
 
-    let needs_cold_start = !staying.is_empty() && disks::reopens_mirrors(&base.view, &moves);
+    let needs_cold_start = !staying.is_empty() && disks::reopens_a_mirror(&base.view, &moves);
     let mut record = base.successor(&hindsight());
     if staying.is_empty() {
         record.view.founded = record.epoch();

@@ -59,3 +59,22 @@ fn links_cut_together_are_judged_together_although_one_times_out_first() {
     assert_eq!(survivors(5, 4, split(2000)), Some(vec![3, 4, 5]));
     assert_eq!(survivors(5, 1, split(2000)), None);
 }
+
+/// Whether a judge gives up the `missing` disks of three pairs, when all the others have restarted.
+fn starts_without(missing: &[u16], log_copies: u8, settings: &Settings) -> bool {
+    let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
+    base.view.log_copies = log_copies;
+    let restarted = fixture::shown(1, stamp_of(base.epoch()));
+    let shown = (1..=6).map(|disk| (!missing.contains(&disk)).then_some(restarted));
+    let disks = fixture::disk_evidence(shown);
+    let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
+    !disks::review(&base.view, &disks, &[&judge], settings).is_empty()
+}
+
+#[test]
+fn a_cold_start_goes_on_only_if_two_copies_of_every_log_are_left_or_the_operator_says_so() {
+    let settings = Settings::default();
+    assert!(starts_without(&[], 2, &settings) && starts_without(&[4], 3, &settings));
+    assert!(!starts_without(&[4], 2, &settings) && !starts_without(&[4, 5], 3, &settings));
+    assert!(starts_without(&[4, 5], 3, &Settings { give_up_missing_disks: true, ..settings }));
+}

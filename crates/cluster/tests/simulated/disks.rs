@@ -116,7 +116,16 @@ fn of_two_dead_mirrors_neither_is_given_up_so_that_either_may_return() {
         cluster.disk(blank).restart();
         world.sleep(seconds(5)).await;
         assert_eq!(events_after(&cluster, epoch), []);
-        world.heal_and_demand(seconds(2), membership(&cluster, 1).view_after(epoch)).await.unwrap();
+        // Nothing vouches for the sound one, so the members give way to a cold start.
+        let confirmed =
+            async { while cluster.next_life(1).await.membership.confirm().await.is_err() {} };
+        world
+            .heal_and_demand(seconds(2), async {
+                membership(&cluster, 1).evicted().await;
+                confirmed.await
+            })
+            .await;
+        assert!(membership(&cluster, 1).view().founded > epoch);
         assert_eq!(disk_events_after(&cluster, epoch, sound), [DiskEvent::Reopened]);
         assert_eq!(disk_events_after(&cluster, epoch, blank), [DiskEvent::RolledBack]);
     });

@@ -92,7 +92,8 @@ impl Layout {
     }
 
     /// The instance that holds the busy rows writes nearly all the redo, and each time that its log
-    /// fills, every dirty page must be written. So logs are large: up to a quarter of the space.
+    /// fills, every dirty page must be written. So logs are large: with their three copies, up to
+    /// three eighths of the space.
     fn default_redo(&self) -> ByteSize {
         let mirrored = self.disk_size.0.saturating_mul(self.disks.into()) / 2;
         let share = mirrored / 4 / u64::from(self.instances);

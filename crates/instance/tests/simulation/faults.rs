@@ -382,8 +382,7 @@ impl Faults {
         let mut contents = Vec::from_iter(drives.iter().map(blank_or_old));
         self.world.within(PATIENCE, self.raise_stamp()).await;
         self.await_sound_disks().await;
-        let is_recent = self.world.chance(0.3);
-        if is_recent {
+        if self.world.chance(0.3) {
             contents = drives.iter().map(Drive::snapshot).collect();
         }
         self.work_up_to_it().await;
@@ -395,12 +394,6 @@ impl Faults {
         let stop = self.world.choose(&[Process::kill, Process::cut_power]);
         victims.iter().chain(&others).for_each(stop);
         drives.iter().zip(contents).for_each(|(drive, contents)| drive.restore(contents));
-        if is_recent {
-            // A copy made since the last stamp can be told from the disk only by its mirror. If that
-            // is given up for being late, two failure groups have been lost.
-            let mirrors = self.disks.iter().filter(|disk| !victims.contains(disk));
-            mirrors.for_each(Process::revive);
-        }
         victims.extend(others);
         self.revive_within(&victims, self.length()).await;
         self.world.within(PATIENCE, self.run.settle_down()).await;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{CheckReport, Error, Flaw, PageId};
 use conclave_simulator::{DeviceFailure, Drive, Probe, World, simulate};
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
@@ -253,9 +253,58 @@ fn a_disk_that_went_back_past_a_stamp_is_recognised_without_its_mirror() {
 }
 
 #[test]
-#[ignore = "it fails: this is the loss that docs/guarantees.md admits"]
 fn a_disk_that_went_back_less_than_a_stamp_is_recognised_without_its_mirror() {
     start_with_one_disk_old_and_another_late(SECOND / 3);
+}
+
+/// The instances stay up, and so would have no reason to replay what the disk has lost.
+#[test]
+fn a_disk_that_goes_back_a_moment_while_its_mirror_is_dead_is_mended_from_the_logs() {
+    simulate(0..12, |world| async move {
+        let workload = Workload::new(300, 1, 5, 0);
+        let rig = Rig::start(&world, Shape::new(3, 6), Setup::small(16), workload).await;
+        let (cluster, number) = (&rig.cluster, 1 + world.seed() as u16 % 6);
+        rig.run_clients();
+        cluster.disk((number + 2) % 6 + 1).kill();
+        world.sleep(SECOND + world.random_duration(SECOND / 100..SECOND)).await;
+        let stamp = async || {
+            let seen = conclave_cluster::observe(&world.runtime(), &cluster.shape.config()).await;
+            seen.unwrap().disks[&DiskId(number)].as_ref().unwrap().stamp
+        };
+        // A last copy that went back past a stamp would be refused for good.
+        let old = loop {
+            let (before, old) = (stamp().await, cluster.drive(number).snapshot());
+            world.sleep(SECOND / 3).await;
+            if stamp().await == before {
+                break old;
+            }
+        };
+        cluster.disk(number).kill();
+        cluster.drive(number).restore(old);
+        cluster.disk(number).revive();
+        world.sleep(8 * SECOND).await;
+        rig.heal_and_verify().await;
+    });
+}
+
+#[test]
+fn a_cold_start_waits_for_late_disks_that_may_hold_the_only_whole_copy_of_a_log() {
+    simulate(0..30, |world| async move {
+        let workload = Workload::new(300, 1, 5, 0);
+        let rig = Rig::start(&world, Shape::new(3, 6), Setup::small(1000), workload).await;
+        let (cluster, number) = (&rig.cluster, 1 + world.seed() as u16 % 6);
+        let late = [(number + 2) % 6 + 1, world.random_in(1..7) as u16].map(|it| cluster.disk(it));
+        rig.run_clients();
+        world.sleep(SECOND + world.random_duration(SECOND / 100..SECOND)).await;
+        let old = cluster.drive(number).snapshot();
+        world.sleep(SECOND / 3).await;
+        let everyone = [cluster.nodes(), cluster.disks()].concat();
+        everyone.iter().for_each(|machine| machine.cut_power());
+        cluster.drive(number).restore(old);
+        everyone.iter().filter(|it| !late.contains(it)).for_each(|it| it.revive());
+        world.sleep(8 * SECOND).await;
+        rig.heal_and_verify().await;
+    });
 }
 
 #[test]
