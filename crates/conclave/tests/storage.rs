@@ -163,11 +163,14 @@ mod takeover {
 
     /// The space that is taken, but by no file: the metadata's own, unless some has leaked.
     fn unlisted_bytes(cluster: &Testbed) -> u64 {
-        let used: u64 = cluster.await_until("the usage is known", || {
-            cluster.status().disks.iter().map(|disk| disk.used_bytes).sum()
-        });
-        let copies: usize = list(cluster).iter().flat_map(|file| &file.extents).map(Vec::len).sum();
-        used - copies as u64 * Settings::default().extent_size
+        let copies = || list(cluster).iter().flat_map(|file| &file.extents).flatten().count();
+        // The database's file grows in the background, and must not do so between the two answers.
+        cluster.await_until("the usage is known", || {
+            let listed = copies();
+            let used: Option<u64> = cluster.status().disks.iter().map(|disk| disk.used_bytes).sum();
+            let extent_size = Settings::default().extent_size;
+            used.filter(|_| copies() == listed).map(|used| used - listed as u64 * extent_size)
+        })
     }
 }
 
