@@ -40,7 +40,7 @@ impl Failure {
     /// Whether the server is there, but not serving yet.
     pub fn is_temporary(&self) -> bool {
         match self {
-            Self::Server { code, .. } => code == "57P03",
+            Self::Server { code, .. } => code == "57P03" || code == "57P01",
             Self::Lost(error) => error.kind() == io::ErrorKind::TimedOut,
         }
     }

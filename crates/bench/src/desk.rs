@@ -87,7 +87,7 @@ impl From<Failure> for Answer {
             Some("23505") => Self::DuplicateKey,
             Some("23514") => Self::CheckViolated,
             Some("40001" | "40P01") => Self::Conflict,
-            Some("57P03") => Self::Unavailable,
+            Some("57P01" | "57P03") => Self::Unavailable,
             Some("08007") | None => Self::Unknown,
             Some(_) => Self::Error(failure),
         }

@@ -59,6 +59,7 @@ pub enum Event {
     MirrorSetsChanged,
     StorageRootChanged,
     Formatted,
+    Draining(Member),
 }
 
 /// Why a member was evicted.
@@ -97,6 +98,7 @@ impl fmt::Display for Event {
             Self::VoteDisksChanged => write!(formatter, "the vote disks changed"),
             Self::MirrorSetsChanged => write!(formatter, "the mirror sets changed"),
             Self::StorageRootChanged => write!(formatter, "the storage metadata moved"),
+            Self::Draining(member) => write!(formatter, "instance {member} began to drain"),
             Self::Formatted => write!(formatter, "the disks were formatted"),
         }
     }

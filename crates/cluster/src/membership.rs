@@ -161,6 +161,16 @@ impl Membership {
         report.map(|report| report.vote_latency).unwrap_or_default()
     }
 
+    /// Takes this member off duty, for good, and returns a view that says so.
+    pub async fn drain(&self) -> Result<Arc<View>, Evicted> {
+        let me = self.me();
+        let drain = move |draft: &mut Record, _: &_| {
+            draft.drain(me);
+            Ok(())
+        };
+        self.agent().amend(drain).await.map_err(|_| Evicted)
+    }
+
     /// Gives up the membership. The others evict it at once, and record that it left.
     pub async fn leave(&self) {
         let agent = self.agent();

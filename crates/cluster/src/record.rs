@@ -67,6 +67,8 @@ impl Record {
             epoch: Epoch(0),
             members: Vec::new(),
             members_since: Epoch(0),
+            draining: Vec::new(),
+            duties_since: Epoch(0),
             founded: Epoch(0),
             latest_lives: BTreeMap::new(),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
@@ -166,6 +168,7 @@ impl Record {
 
     pub fn evict(&mut self, member: Member, reason: Reason, detection: Duration) {
         self.view.members.retain(|&other| other != member);
+        self.view.draining.retain(|&other| other != member);
         self.note(Event::Evicted { member, reason, detection });
         self.members_changed();
     }
@@ -180,11 +183,21 @@ impl Record {
         self.members_changed();
     }
 
+    /// Does nothing if `member` is draining already, or has gone.
+    pub fn drain(&mut self, member: Member) {
+        if self.view.contains(member) && !self.view.draining.contains(&member) {
+            self.view.draining.push(member);
+            self.view.duties_since = self.epoch();
+            self.note(Event::Draining(member));
+        }
+    }
+
     fn members_changed(&mut self) {
-        self.view.members_since = self.epoch();
+        (self.view.members_since, self.view.duties_since) = (self.epoch(), self.epoch());
         // A control node chosen earlier in this draft has never acted, and may be replaced.
         if !self.view.contains(self.view.control) {
-            self.view.control = self.view.members.first().copied().unwrap_or(self.view.control);
+            let first = self.view.on_duty().next();
+            self.view.control = first.unwrap_or(self.view.control);
         }
     }
 

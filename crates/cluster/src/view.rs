@@ -18,6 +18,10 @@ pub struct View {
     pub members: Vec<Member>,
     /// The epoch in which `members` last changed.
     pub members_since: Epoch,
+    /// The members that are handing their duties over, in order to leave. None ever turns back.
+    pub draining: Vec<Member>,
+    /// The epoch in which `members` or `draining` last changed.
+    pub duties_since: Epoch,
     /// The epoch of the last cold start, which kept no member of the one before.
     pub founded: Epoch,
     /// The latest life of each node that was ever admitted, member or not.
@@ -42,6 +46,22 @@ impl View {
     pub fn has_evicted(&self, member: Member) -> bool {
         let admitted = self.latest_lives.get(&member.node) >= Some(&member.incarnation);
         admitted && !self.contains(member)
+    }
+
+    /// The members that duties are dealt out to, in order. Somebody must have them, so if all are
+    /// draining, all keep them.
+    pub fn on_duty(&self) -> impl DoubleEndedIterator<Item = Member> + '_ {
+        let members = self.members.iter().copied();
+        members.filter(|member| !self.draining.contains(member) || self.is_closing())
+    }
+
+    pub fn is_on_duty(&self, member: Member) -> bool {
+        self.on_duty().any(|other| other == member)
+    }
+
+    /// Whether no member means to stay.
+    pub fn is_closing(&self) -> bool {
+        self.draining.len() == self.members.len()
     }
 
     /// The life of `node` that is a member, if any.

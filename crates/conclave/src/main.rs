@@ -3,6 +3,7 @@
 mod check;
 mod files;
 mod init;
+mod instances;
 mod local;
 mod serve;
 mod status;
@@ -55,8 +56,11 @@ enum Command {
     Disk(serve::DiskArguments),
     /// Make the running, blank disks into a disk group with an empty database.
     Format,
-    /// Run one instance.
+    /// Run one instance. SIGTERM drains it; Ctrl-C stops it at once.
     Instance(serve::InstanceArguments),
+    /// Add, remove or restart instances of a running cluster.
+    #[command(subcommand)]
+    Instances(instances::Command),
     /// Show who is in the cluster, and the state of each disk.
     Status {
         #[arg(long)]
@@ -114,6 +118,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Format => block_on(async |runtime| format(runtime, directory).await),
         Command::Instance(arguments) => serve::instance(directory, &arguments),
         Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),
+        Command::Instances(it) => block_on(async |runtime| it.run(runtime, directory).await),
         Command::Env { instance } => print_environment(directory, instance),
         Command::Check(arguments) => {
             block_on(async |it| check::run(it, directory, arguments).await)

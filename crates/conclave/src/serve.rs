@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
-use conclave_instance::{Directory, Instance, Settings};
+use conclave_instance::{Directory, Instance, Settings, Stop};
 use conclave_runtime::Runtime;
 use conclave_types::{DiskId, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -140,12 +140,21 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
 
     let _log = arguments.common.prepare();
     Runtime::run(threads, async |runtime| {
-        let stop = stop_requested()?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
         let mut settings = Settings::of(&deployment.config, own);
         settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks;
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
-        instance.run(stop).await
+        let mut run = std::pin::pin!(instance.run());
+        loop {
+            tokio::select! {
+                biased;
+                _ = interrupt.recv() => instance.stop(Stop::Now),
+                _ = terminate.recv() => instance.stop(Stop::Drain),
+                outcome = &mut run => return outcome,
+            }
+        }
     })?
 }
 

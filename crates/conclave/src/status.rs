@@ -100,7 +100,7 @@ fn verdict(status: &Status) -> Vec<String> {
 fn instance_advice(instance: &InstanceStatus) -> Option<String> {
     let id = instance.id;
     match instance.state {
-        InstanceState::Serving | InstanceState::Joining => None,
+        InstanceState::Serving | InstanceState::Draining | InstanceState::Joining => None,
         InstanceState::Evicted => Some(format!(
             "- Instance {id} is paused or cut off. It rejoins by itself once that ends."
         )),

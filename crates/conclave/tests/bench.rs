@@ -85,3 +85,16 @@ fn the_bench_drops_no_ledger_but_its_own() {
     }
     assert_eq!(sql("SELECT id FROM entries").stdout, b"7\n");
 }
+
+#[test]
+fn no_outcome_is_unknown_while_instances_are_restarted_removed_and_added() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let results =
+        bench(&testbed, "--accounts 20000 --rate 1000 --duration 12s --patience 60s", || {
+            testbed.restart_in_turn();
+            testbed.remove_instance(2);
+            assert!(!testbed.succeed(["fs", "ls"]).contains("db/redo-2"));
+            testbed.add_instance(2);
+        });
+    assert_eq!(results["run"]["counts"]["resent"], 0);
+}

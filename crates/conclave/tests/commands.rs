@@ -170,3 +170,44 @@ fn status_tells_an_evicted_instance_from_a_stopped_one() {
     let status = cluster.status();
     assert!(status.epoch.0 > 0 && status.disks.iter().all(|it| it.state == DiskState::Online));
 }
+
+#[test]
+fn instances_are_added_restarted_and_removed_and_mistakes_are_refused() {
+    let testbed = Testbed::new(PROGRAM, Options { instances: 1, tls: true, ..small() });
+    let _down = DownOnDrop(&testbed);
+    let run = |line: &str| testbed.run(line.split(' '), &[]);
+    let succeed = |line: &str| testbed.succeed(line.split(' '));
+    succeed("up --detach");
+    assert_fails(run("instances remove 1"), 1, "no other instance serves");
+    assert_fails(run("instances restart"), 1, "no other instance serves");
+    assert_fails(run("instances remove 2"), 2, "no instance 2");
+    assert_fails(run("instances add 65"), 2, "from 1 to 64");
+    assert_fails(run("instances add 2 --redo 1TiB"), 1, "add disks");
+    assert_fails(run("instances add 1 --cache 9MiB"), 1, "already an instance 1");
+    assert_eq!(testbed.status().instances.len(), 1);
+
+    let first = pids(&testbed.status())[0];
+    let host = testbed.sql_address(1).host.clone() + "0";
+    for _ in 0..2 {
+        assert!(succeed(&format!("instances add 2 --host {host}")).contains("serves"));
+    }
+    let before = testbed.status();
+    assert!(before.all_serve() && before.instances.len() == 2 && pids(&before)[0] == first);
+    let mut psql = testbed.client("psql", 1);
+    psql.env("PGHOST", &host).env("PGPORT", before.instances[1].sql.port.to_string());
+    psql.env("PGSSLMODE", "verify-full");
+    psql.env("PGSSLROOTCERT", testbed.directory().join("secrets/authority.pem"));
+    assert!(psql.args(["--no-psqlrc", "--command", "SELECT 1"]).output().unwrap().status.success());
+
+    succeed("instances restart");
+    let after = testbed.status();
+    assert!(after.all_serve() && (0..2).all(|index| pids(&after)[index] != pids(&before)[index]));
+
+    for _ in 0..2 {
+        succeed("instances remove 1");
+    }
+    let last = testbed.status();
+    assert!(last.all_serve() && last.instances.len() == 1 && last.instances[0].id.0 == 2);
+    assert!(!succeed("fs ls").contains("db/redo-1"));
+    succeed("check");
+}

@@ -18,7 +18,8 @@ use std::path::{Path, PathBuf};
 use conclave_runtime::Runtime;
 use conclave_transport::{Credentials, Secret, Tls};
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
 };
 
 use crate::config::{Config, ConfigEdit, DiskConfig, edit_text};
@@ -145,6 +146,15 @@ impl Directory {
         })
     }
 
+    /// Signs the certificate that SQL clients are shown anew, for the hosts of `config`. Its key
+    /// stays, so instances that have the old one go on being trusted.
+    pub fn certify_hosts(&self, config: &Config) -> Result<(), DirectoryError> {
+        let key = |name| Ok::<_, DirectoryError>(KeyPair::from_pem(&self.read_secret(name)?)?);
+        let authority = Issuer::new(authority_of(config)?, key("authority.key")?);
+        let server = server_of(config)?.signed_by(&key("server.key")?, &authority)?;
+        replace_file(&self.secret_path("server.pem"), &server.pem(), 0o600)
+    }
+
     fn secret_path(&self, name: &str) -> PathBuf {
         self.0.join("secrets").join(name)
     }
@@ -177,24 +187,31 @@ fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError
     replace().map_err(problem_with(path))
 }
 
-fn certificates(config: &Config) -> Result<[(&'static str, String); 6], rcgen::Error> {
-    let named = |common_name: &str, names: Vec<String>| {
-        let mut parameters = CertificateParams::new(names)?;
-        parameters.distinguished_name.push(DnType::CommonName, common_name);
-        parameters.use_authority_key_identifier_extension = true;
-        Ok::<_, rcgen::Error>(parameters)
-    };
+fn named(common_name: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut parameters = CertificateParams::new(names)?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.use_authority_key_identifier_extension = true;
+    Ok(parameters)
+}
+
+fn authority_of(config: &Config) -> Result<CertificateParams, rcgen::Error> {
     let mut authority = named(&format!("Conclave cluster {}", config.id), Vec::new())?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    Ok(authority)
+}
 
+fn server_of(config: &Config) -> Result<CertificateParams, rcgen::Error> {
     let hosts: BTreeSet<String> = config.instances.iter().map(|it| it.sql.host.clone()).collect();
+    named("Conclave", hosts.into_iter().collect())
+}
+
+fn certificates(config: &Config) -> Result<[(&'static str, String); 6], rcgen::Error> {
+    let authority = CertifiedIssuer::self_signed(authority_of(config)?, KeyPair::generate()?)?;
     let (peer_key, server_key) = (KeyPair::generate()?, KeyPair::generate()?);
     let peer =
         named("Conclave peer", vec![Tls::PEER_NAME.into()])?.signed_by(&peer_key, &authority)?;
-    let server =
-        named("Conclave", hosts.into_iter().collect())?.signed_by(&server_key, &authority)?;
+    let server = server_of(config)?.signed_by(&server_key, &authority)?;
     Ok([
         ("authority.pem", authority.pem()),
         ("authority.key", authority.key().serialize_pem()),

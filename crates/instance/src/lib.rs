@@ -17,6 +17,7 @@
 pub mod admin;
 pub mod check;
 pub mod config;
+mod departure;
 mod deployment;
 mod directory;
 mod life;
@@ -25,6 +26,7 @@ pub mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use departure::{DepartureSettings, Stop};
 pub use deployment::{Deployment, ServerIdentity};
 pub use directory::{Directory, DirectoryError};
 pub use life::Instance;

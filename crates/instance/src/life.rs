@@ -8,9 +8,8 @@ use conclave_cluster::Membership;
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 
+use crate::departure::{Departure, Stop};
 use crate::{Deployment, Settings, Stack, admin};
-
-const LAST_CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How far the present incarnation has come.
 #[derive(Clone)]
@@ -18,6 +17,8 @@ pub(crate) enum Phase {
     Joining,
     Opening(Membership),
     Serving(Stack),
+    /// It takes no new clients, and is about to leave.
+    Draining(Stack),
 }
 
 /// One node of a cluster, through all its incarnations.
@@ -27,6 +28,7 @@ pub struct Instance {
     cluster: conclave_cluster::Config,
     settings: Settings,
     phase: Watched<Phase>,
+    stop: Watched<Option<Stop>>,
     sql: conclave_wire::Server,
 }
 
@@ -58,10 +60,10 @@ impl Instance {
             conclave_wire::Server::start(runtime, sql).with_context(|| cannot_listen(&own.sql))?;
         let admin =
             runtime.listen(&own.admin.to_string()).with_context(|| cannot_listen(&own.admin))?;
-        let phase = Watched::new(Phase::Joining);
-        admin::serve(runtime, &deployment.credentials, admin, phase.clone());
+        let (phase, stop) = (Watched::new(Phase::Joining), Watched::default());
+        admin::serve(runtime, &deployment.credentials, admin, phase.clone(), stop.clone());
         let cluster = deployment.cluster_config(&settings.cluster);
-        Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, sql })
+        Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, stop, sql })
     }
 
     /// The layers of the present incarnation, if it is serving.
@@ -72,36 +74,38 @@ impl Instance {
         }
     }
 
-    /// Serves as one incarnation after another until `stop` resolves, then leaves the cluster. It
+    /// Makes [`Instance::run`] return. A drain can be cut short, but not called off.
+    pub fn stop(&self, how: Stop) {
+        self.stop.update(|stop| *stop = Some(how).max(*stop));
+    }
+
+    /// Serves as one incarnation after another until it is stopped, then leaves the cluster. It
     /// fails only for a reason that joining again would not cure.
-    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
+    pub async fn run(&self) -> Result<()> {
         let mut lives = std::pin::pin!(self.live_for_ever());
-        tokio::select! {
+        let how = tokio::select! {
             biased;
-            () = stop => {}
+            how = self.stop.wait_for(|&stop| stop) => how,
             Err(error) = &mut lives => return Err(error),
-        }
-        tracing::info!("stopping");
+        };
+        tracing::info!(?how, "stopping");
+        let departure = Departure {
+            runtime: &self.runtime,
+            sql: &self.sql,
+            stop: &self.stop,
+            settings: &self.settings.departure,
+        };
         match self.phase.get() {
             Phase::Joining => {}
             Phase::Opening(membership) => membership.leave().await,
-            Phase::Serving(stack) => self.wind_down(&stack).await,
-        }
-        self.enter(Phase::Joining);
-        Ok(())
-    }
-
-    /// Nothing depends on this. It only spares the others most of a recovery.
-    async fn wind_down(&self, stack: &Stack) {
-        self.sql.set_engine(None);
-        if stack.membership.in_contact() {
-            let checkpoint =
-                self.runtime.timeout(LAST_CHECKPOINT_PATIENCE, stack.pages.checkpoint());
-            if !matches!(checkpoint.await, Ok(Ok(()))) {
-                tracing::warn!("leaving without a last checkpoint");
+            Phase::Serving(stack) | Phase::Draining(stack) => {
+                self.enter(Phase::Draining(stack.clone()));
+                departure.leave(&stack).await;
             }
         }
-        stack.membership.leave().await;
+        self.enter(Phase::Joining);
+        self.sql.drain(Duration::ZERO).await;
+        Ok(())
     }
 
     async fn live_for_ever(&self) -> Result<Infallible> {
@@ -156,7 +160,7 @@ impl Instance {
 
     fn enter(&self, phase: Phase) {
         self.sql.set_engine(match &phase {
-            Phase::Serving(stack) => Some(stack.engine.clone()),
+            Phase::Serving(stack) | Phase::Draining(stack) => Some(stack.engine.clone()),
             _ => None,
         });
         // The last phase may hold a whole cache, which is not to be freed under the lock.

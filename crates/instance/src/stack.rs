@@ -24,6 +24,7 @@ pub struct Settings {
     pub transaction: conclave_transaction::Settings,
     pub sql: conclave_sql::Settings,
     pub wire: conclave_wire::Settings,
+    pub departure: crate::DepartureSettings,
 }
 
 impl Settings {

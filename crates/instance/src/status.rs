@@ -60,6 +60,8 @@ pub struct Activity {
 #[serde(rename_all = "lowercase")]
 pub enum InstanceState {
     Serving,
+    /// It takes no new clients, and is handing its work to the others in order to stop.
+    Draining,
     Joining,
     /// Voted out, although its process does not seem to have ended: paused, or cut off.
     Evicted,
@@ -188,6 +190,7 @@ fn instance_status(
         (Some(Some(report)), _) if member && report.serving && report.member == Some(last) => {
             InstanceState::Serving
         }
+        (Some(Some(report)), _) if report.draining => InstanceState::Draining,
         (_, NodeState::Evicted) => InstanceState::Evicted,
         (Some(Some(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
         // Perhaps only this command is cut off from it. If not, it will soon be evicted.

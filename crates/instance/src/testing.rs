@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::config::{DiskConfig, Layout};
 use crate::status::Status;
-use crate::{Deployment, Instance, Settings, Stack};
+use crate::{Deployment, Instance, Settings, Stack, Stop};
 
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 
@@ -102,6 +102,22 @@ impl SimulatedCluster {
         });
     }
 
+    /// Asks an instance to stop. Returns when its process has ended, or has been restarted.
+    pub async fn stop(&self, id: u16, how: Stop) {
+        let instance = self.instances.lock().get(&NodeId(id)).cloned().unwrap_or_default();
+        instance.upgrade().inspect(|instance| instance.stop(how));
+        while instance.strong_count() > 0 {
+            self.world.sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Starts an instance that only it knows of: the others keep the configuration that they have.
+    pub fn add_instance(&mut self, id: u16) {
+        let instances = &mut self.deployment.config.instances;
+        instances.push(instances[0].sibling(NodeId(id), &format!("node{id}")).expect("a valid id"));
+        self.start_instance(NodeId(id));
+    }
+
     fn start_instance(&self, node: NodeId) {
         let parts = (self.deployment.clone(), self.settings.clone(), self.instances.clone());
         self.node(node.0).start(move |runtime| {
@@ -111,7 +127,7 @@ impl SimulatedCluster {
                     Instance::new(&runtime, &deployment, node, settings).expect("free ports"),
                 );
                 instances.lock().insert(node, Arc::downgrade(&instance));
-                if let Err(error) = instance.run(pending()).await {
+                if let Err(error) = instance.run().await {
                     panic!("instance {node} gave up: {error:#}");
                 }
             }

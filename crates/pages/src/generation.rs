@@ -51,7 +51,7 @@ impl Instance {
 
     async fn roster_after(&self, roster: &Roster) -> Result<Roster, Error> {
         let mut view = self.membership.view();
-        while view.members_since == roster.generation {
+        while view.duties_since == roster.generation {
             view = self.membership.view_after(view.epoch).await?;
         }
         if self.runtime.buggify("pages: hear of a generation late") {

@@ -11,6 +11,7 @@
 //! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
 //! | `load`, `write`, `evict` | the disk |
 //! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
+//! | `handover` | leaving without a recovery |
 //! | `checkpoint`, `gather` | bounding the logs |
 //!
 //! # Invariants
@@ -53,6 +54,7 @@ mod event;
 mod evict;
 mod gather;
 mod generation;
+mod handover;
 mod holder;
 mod image;
 mod inbox;
@@ -82,7 +84,7 @@ use conclave_mesh::Channel;
 use conclave_redo::Redo;
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskGroup, File, Options};
-use conclave_types::Member;
+use conclave_types::{Epoch, Member};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
@@ -151,8 +153,8 @@ struct Instance {
     tickets: borrow::Tickets,
 
     inbox: Watched<inbox::Inbox>,
-    /// Whether a generation's recovery has got far enough for every page to be served.
-    is_open: Watched<bool>,
+    /// The last generation whose recovery got far enough for every page to be served.
+    last_opened: Watched<Option<Epoch>>,
     rounds: checkpoint::Rounds,
     deposits: Mutex<gather::Deposits>,
 }
@@ -203,7 +205,7 @@ impl Pages {
             undurable_recalls: Queue::default(),
             tickets: borrow::Tickets::default(),
             inbox: Watched::default(),
-            is_open: Watched::new(false),
+            last_opened: Watched::default(),
             rounds: checkpoint::Rounds::default(),
             deposits: Mutex::default(),
         });
@@ -211,7 +213,7 @@ impl Pages {
         tokio::select! {
             biased;
             () = membership.evicted() => Err(Error::Evicted),
-            _ = instance.is_open.wait_until(|&is_open| is_open) => Ok(Self(instance.clone())),
+            _ = instance.last_opened.wait_until(Option::is_some) => Ok(Self(instance.clone())),
         }
     }
 
@@ -255,6 +257,8 @@ impl Instance {
             .mesh
             .serve_calls(Channel::Checkpoint, move |from, it| instance.deposit(from, &it));
 
+        let instance = self.clone();
+        self.post.mesh.serve_calls(Channel::Pages, move |_, it| instance.clone().take_offer(it));
         let closer = CloseOnDrop(self.clone());
         self.spawn(|instance| async move {
             let _closer = closer;

@@ -86,7 +86,7 @@ impl Instance {
             self.runtime.probe("pages: recovery took another pass");
             self.sweep().await;
         }
-        self.is_open.set(true);
+        self.last_opened.set(Some(roster.generation));
         if !dead_logs.is_empty() {
             self.membership.note_recovery(roster.generation, self.runtime.now() - started);
         }

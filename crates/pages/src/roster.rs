@@ -82,7 +82,8 @@ impl FromIterator<NodeId> for NodeSet {
     }
 }
 
-/// The members during one *generation*: the time from one change of membership to the next.
+/// The members during one *generation*: the time from one change of members or of their duties to
+/// the next.
 #[derive(Debug, Default)]
 pub(crate) struct Roster {
     /// The epoch at which the generation began.
@@ -94,17 +95,17 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub fn of(view: &View) -> Self {
-        Self::new(view.members_since, view.members.clone())
+        Self::new(view.duties_since, view.members.clone(), &Vec::from_iter(view.on_duty()))
     }
 
-    /// Each share goes to the node that scores highest on it, so a change of membership moves only
-    /// the shares of the nodes that came or went.
-    pub fn new(generation: Epoch, mut members: Vec<Member>) -> Self {
+    /// Each share goes to the node on duty that scores highest on it, so a change moves only the
+    /// shares of the nodes that came or went.
+    pub fn new(generation: Epoch, mut members: Vec<Member>, on_duty: &[Member]) -> Self {
         members.sort_unstable();
         assert!(members.iter().all(|member| (1..=NODE_MAX).contains(&member.node.0)));
         let director = |share: Share| {
             let score = |node: &NodeId| scramble(u64::from(share.0) << 16 | u64::from(node.0));
-            members.iter().map(|member| member.node).max_by_key(score).expect("a member")
+            on_duty.iter().map(|member| member.node).max_by_key(score).expect("a member")
         };
         Self { generation, directors: Share::all().map(director).collect(), members }
     }
@@ -146,7 +147,8 @@ pub(crate) mod tests {
 
     pub fn roster(generation: u64, nodes: &[u16]) -> Roster {
         let member = |&node| Member { node: NodeId(node), incarnation: Incarnation(1) };
-        Roster::new(Epoch(generation), nodes.iter().map(member).collect())
+        let members = Vec::from_iter(nodes.iter().map(member));
+        Roster::new(Epoch(generation), members.clone(), &members)
     }
 
     #[test]

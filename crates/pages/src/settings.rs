@@ -53,6 +53,10 @@ pub struct Settings {
     pub scan_chunk_bytes: usize,
     /// Lost pages that are rebuilt at once without having been asked for.
     pub sweep_pages: usize,
+    /// How fast a draining member sends pages away, counting those that are asked for.
+    pub handover_pages_per_second: u64,
+    /// After this long it writes the rest instead, so that a huge cache does not hold it up.
+    pub handover_duration: Duration,
     /// The most by which the data file grows beyond what is needed.
     pub growth_bytes: u64,
 }
@@ -77,6 +81,8 @@ impl Default for Settings {
             image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,
+            handover_pages_per_second: 40_000,
+            handover_duration: Duration::from_secs(60),
             growth_bytes: 256 * MIB,
         }
     }

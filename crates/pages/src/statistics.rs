@@ -12,6 +12,10 @@ impl Counter {
     pub fn add(&self, count: usize) {
         self.0.fetch_add(count as u64, Ordering::Relaxed);
     }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
 macro_rules! counters {
@@ -39,7 +43,7 @@ macro_rules! counters {
                     cache_capacity: cache.capacity() as u64,
                     cached_pages: (cache.capacity() - cache.free_count()) as u64,
                     redo_bytes: self.0.redo.usage().used,
-                    $($name: self.0.counters.$name.0.load(Ordering::Relaxed),)*
+                    $($name: self.0.counters.$name.get(),)*
                 }
             }
         }

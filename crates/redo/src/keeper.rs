@@ -50,6 +50,7 @@ enum Request {
     Start { capacity_bytes: u64 },
     ListSealed,
     Retire(Member),
+    Discard(NodeId),
 }
 
 type Reply = Result<Vec<LogSpan>, Error>;
@@ -65,6 +66,11 @@ pub(crate) async fn sealed_logs(membership: &Membership) -> Reply {
 
 pub(crate) async fn retire(membership: &Membership, member: Member) -> Result<(), Error> {
     ask(membership, Request::Retire(member)).await.map(drop)
+}
+
+/// Deletes a node's ring if it holds no log. Otherwise returns those that it holds.
+pub(crate) async fn discard(membership: &Membership, node: NodeId) -> Reply {
+    ask(membership, Request::Discard(node)).await
 }
 
 async fn ask(membership: &Membership, request: Request) -> Reply {
@@ -145,6 +151,10 @@ impl Keeper {
                         .await;
                 Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
             }
+            Request::Discard(node) => {
+                let shelf = shelves.lock().entry(node).or_default().clone();
+                self.discard(node, shelf).await
+            }
             Request::Retire(member) => {
                 let Some(shelf) = shelves.lock().get(&member.node).cloned() else {
                     return Ok(Vec::new());
@@ -186,7 +196,7 @@ impl Keeper {
         let kept = match &mut *shelf {
             Some(kept) => kept,
             None => match Ring::open(&self.group, node).await {
-                // Its creation failed.
+                // Its creation failed, or it was discarded.
                 Err(Error::Storage(conclave_storage::Error::NotFound(_))) => return Ok(Vec::new()),
                 ring => shelf.insert(self.load(ring?).await?),
             },
@@ -201,6 +211,24 @@ impl Keeper {
         directory.sealed.retain(|log| Some(log.member) != retired);
         kept.store(directory).await?;
         Ok(kept.directory.sealed.clone())
+    }
+
+    /// The shelf's lock keeps the node from starting a log meanwhile. If it starts one later, that
+    /// is in a new ring.
+    async fn discard(&self, node: NodeId, shelf: Shelf) -> Reply {
+        self.tidy(node, shelf.clone(), None).await?;
+        let mut shelf = shelf.lock().await;
+        let Some(Kept { directory, .. }) = &*shelf else { return Ok(Vec::new()) };
+        let (start, mut logs) = (directory.next_start, directory.sealed.clone());
+        let open =
+            |incarnation| LogSpan { member: Member { node, incarnation }, start, end: start };
+        logs.extend(directory.open.map(open));
+        if logs.is_empty() {
+            self.runtime.probe("redo: a ring is discarded");
+            *shelf = None;
+            Ring::delete(&self.group, node).await?;
+        }
+        Ok(logs)
     }
 
     /// The last control node may have died while writing the directory. Whichever version is taken

@@ -132,8 +132,8 @@ struct Shared {
     membership: Membership,
     group: DiskGroup,
     log: Arc<Log>,
-    /// Those opened for reading so far.
-    rings: Mutex<HashMap<NodeId, Ring>>,
+    /// Those opened for reading so far. By life, since a node's ring may be discarded and made anew.
+    rings: Mutex<HashMap<Member, Ring>>,
 }
 
 impl Redo {
@@ -161,7 +161,7 @@ impl Redo {
             logs.split_last().filter(|(own, _)| own.member == me).expect("its log is the latest");
         let ring = Ring::open(&group, me.node).await?;
         let log = Log::start(&runtime, &membership, ring.clone(), own.start, earlier, settings);
-        let rings = Mutex::new([(me.node, ring)].into_iter().collect());
+        let rings = Mutex::new([(me, ring)].into_iter().collect());
         let redo = Self(Arc::new(Shared { runtime, membership, group, log, rings }));
         if !earlier.is_empty() {
             let redo = redo.clone();
@@ -231,6 +231,10 @@ impl Redo {
     pub async fn sealed_logs(&self) -> Result<Vec<LogSpan>, Error> {
         let logs = keeper::sealed_logs(&self.0.membership).await?;
         self.0.log.note_unretired(&logs);
+        let view = self.0.membership.view();
+        let is_readable =
+            |member| view.contains(member) || logs.iter().any(|it| it.member == member);
+        self.0.rings.lock().retain(|&member, _| is_readable(member));
         Ok(logs)
     }
 
@@ -239,19 +243,43 @@ impl Redo {
         keeper::retire(&self.0.membership, member).await
     }
 
+    /// Makes a ring for `node` unless it has one, which spares its first start the wait.
+    pub async fn provide_ring(&self, node: NodeId, capacity_bytes: u64) -> Result<(), Error> {
+        Ring::create(&self.0.group, node, capacity_bytes).await.map(drop)
+    }
+
+    /// Frees the ring of `node`, unless it holds a log that is open or not retired. Returns whether
+    /// the node is now without one.
+    pub async fn discard_ring(&self, node: NodeId) -> Result<bool, Error> {
+        Ok(keeper::discard(&self.0.membership, node).await?.is_empty())
+    }
+
     /// Reads one chunk of any member's log. Many chunks may be read at once, by different members.
     pub async fn read(&self, chunk: Chunk) -> Result<Records, Error> {
-        let node = chunk.member().node;
-        let known = self.0.rings.lock().get(&node).cloned();
-        let ring = match known {
-            Some(ring) => ring,
-            None => {
-                let ring = Ring::open(&self.0.group, node).await?;
-                self.0.rings.lock().insert(node, ring.clone());
-                ring
+        let member = chunk.member();
+        let records =
+            async { read::read(&self.0.runtime, &self.ring_of(member).await?, chunk).await };
+        match records.await {
+            // The log may have been retired meanwhile, and its ring discarded.
+            Err(Error::Corrupt { .. } | Error::Storage(_)) if self.is_retired(member).await => {
+                Err(Error::Cut)
             }
-        };
-        read::read(&self.0.runtime, &ring, chunk).await
+            outcome => outcome,
+        }
+    }
+
+    async fn ring_of(&self, member: Member) -> Result<Ring, Error> {
+        if let Some(ring) = self.0.rings.lock().get(&member) {
+            return Ok(ring.clone());
+        }
+        let ring = Ring::open(&self.0.group, member.node).await?;
+        self.0.rings.lock().insert(member, ring.clone());
+        Ok(ring)
+    }
+
+    async fn is_retired(&self, member: Member) -> bool {
+        self.0.membership.view().has_evicted(member)
+            && self.sealed_logs().await.is_ok_and(|logs| logs.iter().all(|it| it.member != member))
     }
 
     /// Takes over the space of this node's earlier logs as they are retired.

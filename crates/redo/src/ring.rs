@@ -87,6 +87,10 @@ impl Ring {
         Ok(Self::over(node, group.open_file(&format!("{NAME_PREFIX}{node}")).await?))
     }
 
+    pub(crate) async fn delete(group: &DiskGroup, node: NodeId) -> Result<(), Error> {
+        Ok(group.delete(&format!("{NAME_PREFIX}{node}")).await?)
+    }
+
     fn over(node: NodeId, file: File) -> Self {
         Self { node, blocks: file.size() / BLOCK_BYTES - LEADING_BLOCKS, file }
     }

@@ -129,7 +129,8 @@ impl Engine {
         &self.0.memory
     }
 
-    pub(crate) fn is(&self, other: &Self) -> bool {
+    /// Whether the two are of one incarnation.
+    pub fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
 

@@ -111,7 +111,8 @@ impl Queues {
         let may_deadlock = held.iter().any(|place| place.name > name);
         let row = rustc_hash::FxBuildHasher.hash_one(&name);
         let view = self.membership.view();
-        let keeper = view.members[(row >> 32) as usize % view.members.len()];
+        let keeper = view.on_duty().nth((row >> 32) as usize % view.on_duty().count());
+        let keeper = keeper.expect("somebody is on duty");
         let (sender, told) = oneshot::channel();
         let number = {
             let mut waiting = self.waiting.lock();

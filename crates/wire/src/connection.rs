@@ -9,7 +9,7 @@ use futures::FutureExt;
 
 use crate::decode::{self, Next};
 use crate::login::log_in;
-use crate::server::Registration;
+use crate::server::{Registration, Welcome};
 use crate::socket::{End, HEADER_BYTES, Message, Socket};
 
 /// The room for requests that an idle connection keeps.
@@ -34,8 +34,8 @@ pub(crate) async fn serve(
     };
     let end = match outcome {
         Ok((socket, session)) => {
-            let engine = registration.shared.engine();
-            Connection { runtime, registration, socket, session, engine, batch: Vec::new() }
+            let ((engine, welcome), batch) = (registration.shared.standing(), Vec::new());
+            Connection { runtime, registration, socket, session, engine, welcome, batch }
                 .converse()
                 .await
         }
@@ -52,6 +52,7 @@ struct Connection {
     socket: Socket,
     session: Session,
     engine: Option<Engine>,
+    welcome: Welcome,
     batch: Vec<Request>,
 }
 
@@ -61,6 +62,9 @@ impl Connection {
         // The transaction ends first: the client may be slow to take the news.
         drop((self.session, self.engine));
         Box::pin(self.socket.close(&end)).await;
+        if self.welcome != Welcome::All {
+            Box::pin(self.socket.linger()).await;
+        }
         end
     }
 
@@ -86,7 +90,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 written = self.socket.write_out() => return Ok(written?),
-                () = self.registration.signal.notified() => self.change_engine(),
+                () = self.registration.signal.notified() => self.catch_up(),
             }
         }
     }
@@ -116,6 +120,7 @@ impl Connection {
             return message;
         }
         loop {
+            self.require_welcome()?;
             let idle_limit = self.session.idle_limit();
             let message = async {
                 let Some(limit) = idle_limit else { return self.socket.message(size_limit).await };
@@ -132,16 +137,29 @@ impl Connection {
             };
             tokio::select! {
                 biased;
-                () = self.registration.signal.notified() => self.change_engine(),
+                () = self.registration.signal.notified() => self.catch_up(),
                 message = message => return message,
             }
         }
     }
 
-    fn change_engine(&mut self) {
-        if self.engine.is_some() {
+    fn require_welcome(&self) -> Result<(), SqlError> {
+        match self.welcome {
+            Welcome::All => Ok(()),
+            Welcome::InTransaction if self.session.holds_engine() => Ok(()),
+            _ => Err(SqlError::new(
+                SqlState::ADMIN_SHUTDOWN,
+                "terminating connection due to administrator command",
+            )
+            .with_hint("This instance is stopping, and has changed nothing more. Use another.")),
+        }
+    }
+
+    fn catch_up(&mut self) {
+        let (engine, welcome) = self.registration.shared.standing();
+        if self.engine.as_ref().is_some_and(|old| engine.as_ref().is_none_or(|new| !new.is(old))) {
             self.session.release_engine();
         }
-        self.engine = self.registration.shared.engine();
+        (self.engine, self.welcome) = (engine, welcome);
     }
 }

@@ -14,6 +14,8 @@
 //!    a role's statement counts for what it takes once parsed.
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
+//! 5. A server that drains closes a connection only between requests, with 57P01, and runs nothing
+//!    that it reads afterwards. So a client that gets 57P01 knows that its request had no effect.
 
 mod connection;
 mod decode;
@@ -39,6 +41,9 @@ pub struct Settings {
     pub login_timeout: Duration,
     /// How long a client may take to read results, or to send the rest of a copy or a large message.
     pub stall_timeout: Duration,
+    /// How long a client that has been told to go is given to notice. To close a socket with unread
+    /// requests in it would reset the connection, and might keep the reason from the client.
+    pub farewell: Duration,
     pub message_bytes_max: usize,
     /// A pipeline longer than this is run in parts, as an interactive transaction.
     pub batch_bytes_max: usize,
@@ -53,6 +58,7 @@ impl Default for Settings {
             logins_max: 4096,
             login_timeout: Duration::from_secs(30),
             stall_timeout: Duration::from_secs(300),
+            farewell: Duration::from_millis(250),
             message_bytes_max: 40 << 20,
             batch_bytes_max: 128 << 10,
             large_messages_bytes_max: 160 << 20,

@@ -8,7 +8,7 @@ use conclave_value::{SqlError, SqlState, client_text};
 use crate::decode::{Body, violation};
 use crate::encode;
 use crate::scram::{self, Exchange, Verifier};
-use crate::server::{Registration, Shared};
+use crate::server::{Registration, Shared, Welcome};
 use crate::socket::{End, Socket};
 
 /// Until the client is known, its messages are kept small.
@@ -171,7 +171,8 @@ async fn find_verifier(
         SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this instance is not serving")
             .with_hint("Try again, here or on another instance.")
     };
-    let engine = shared.engine().ok_or_else(not_serving)?;
+    let (engine, welcome) = shared.standing();
+    let engine = engine.filter(|_| welcome == Welcome::All).ok_or_else(not_serving)?;
     if is_administrator {
         return Ok(shared.verifier.clone());
     }

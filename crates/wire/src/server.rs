@@ -17,6 +17,21 @@ use crate::{Settings, Tls, connection};
 /// How long to wait after `accept` has failed, as it does when no file descriptor is left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
+/// How often a server that drains looks whether its clients have gone.
+const DRAIN_POLL: Duration = Duration::from_millis(10);
+
+/// How long statements that have been cancelled, and commits, are given to end.
+const LAST_CALL: Duration = Duration::from_secs(2);
+
+/// Which clients may stay.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Welcome {
+    #[default]
+    All,
+    InTransaction,
+    Nobody,
+}
+
 pub struct Config {
     /// `host:port`.
     pub listen: String,
@@ -32,7 +47,7 @@ pub struct Config {
 pub struct Server {
     shared: Arc<Shared>,
     address: String,
-    _scope: Scope,
+    scope: Scope,
 }
 
 pub(crate) struct Shared {
@@ -48,6 +63,7 @@ pub(crate) struct Shared {
 #[derive(Default)]
 struct State {
     engine: Option<Engine>,
+    welcome: Welcome,
     last_number: u64,
     /// By number, and so from the oldest.
     logins: BTreeMap<u64, Arc<Notify>>,
@@ -77,7 +93,7 @@ impl Server {
             tls,
         });
         runtime.spawn(accept(runtime.clone(), listener, shared.clone()));
-        Ok(Self { shared, address, _scope: scope })
+        Ok(Self { shared, address, scope })
     }
 
     pub fn address(&self) -> &str {
@@ -89,6 +105,21 @@ impl Server {
         let mut state = self.shared.state.lock();
         state.engine = engine;
         state.sessions.values().for_each(|(signal, _)| signal.notify_one());
+    }
+
+    /// Lets nobody else in, for good, and closes each connection as soon as it has no transaction
+    /// open. Those that still have one after `grace` lose it. Returns how many clients are left,
+    /// which is none unless a failure blocks them or they read nothing.
+    pub async fn drain(&self, grace: Duration) -> usize {
+        let runtime = self.scope.runtime();
+        for (welcome, limit) in [(Welcome::InTransaction, grace), (Welcome::Nobody, LAST_CALL)] {
+            let deadline = runtime.now() + limit;
+            self.shared.state.lock().narrow(welcome);
+            while self.connections() > 0 && runtime.now() < deadline {
+                runtime.sleep(DRAIN_POLL).await;
+            }
+        }
+        self.connections()
     }
 
     /// How many clients are logged in.
@@ -116,6 +147,16 @@ async fn accept(runtime: Runtime, listener: Listener, shared: Arc<Shared>) {
 }
 
 impl State {
+    fn narrow(&mut self, welcome: Welcome) {
+        self.welcome = self.welcome.max(welcome);
+        for (signal, canceller) in self.sessions.values() {
+            signal.notify_one();
+            if welcome == Welcome::Nobody {
+                canceller.cancel();
+            }
+        }
+    }
+
     fn dismiss_oldest_login(&mut self) {
         if let Some((_, signal)) = self.logins.pop_first() {
             signal.notify_one();
@@ -124,8 +165,9 @@ impl State {
 }
 
 impl Shared {
-    pub fn engine(&self) -> Option<Engine> {
-        self.state.lock().engine.clone()
+    pub fn standing(&self) -> (Option<Engine>, Welcome) {
+        let state = self.state.lock();
+        (state.engine.clone(), state.welcome)
     }
 
     pub fn cancel(&self, key: CancelKey) {
@@ -138,8 +180,8 @@ impl Shared {
 /// One connection's entry in the server's lists, for as long as it lasts.
 pub(crate) struct Registration {
     pub shared: Arc<Shared>,
-    /// During the login it means "give up"; afterwards, "the engine has changed". Each connection
-    /// has its own, so that no transaction touches anything that other connections write.
+    /// During the login it means "give up"; afterwards, "the engine or the welcome has changed".
+    /// Each connection has its own, so that no transaction touches anything that others write.
     pub signal: Arc<Notify>,
     number: u64,
     /// Once admitted: the cancel key, and the user.

@@ -220,6 +220,13 @@ impl Socket {
         _ = self.runtime.timeout(self.shared.settings.login_timeout, self.stream.shutdown()).await;
     }
 
+    /// Throws away what the client sends, until it hangs up or has had its time to.
+    pub async fn linger(&mut self) {
+        let mut nowhere = tokio::io::sink();
+        let discard = tokio::io::copy(&mut self.stream, &mut nowhere);
+        _ = self.runtime.timeout(self.shared.settings.farewell, discard).await;
+    }
+
     async fn next_copy_input(&mut self) -> Result<CopyInput, End> {
         loop {
             let Message { tag, body } =

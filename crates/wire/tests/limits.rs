@@ -28,6 +28,7 @@ async fn start(world: &World) -> (Server, Runtime) {
         logins_max: 3,
         login_timeout: STALL,
         stall_timeout: STALL,
+        farewell: STALL,
         message_bytes_max: 4000,
         batch_bytes_max: 1000,
         large_messages_bytes_max: 4000,

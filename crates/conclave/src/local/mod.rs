@@ -88,7 +88,8 @@ async fn stop_all(runtime: &Runtime, processes: &[Process]) -> usize {
     let running = || processes.iter().filter(|process| process.pid().is_some()).count();
     let (stopped, deadline) = (running(), runtime.now() + STOP_PATIENCE);
     for process in processes {
-        process.signal(Signal::TERM);
+        // SIGTERM would have the instances hand their pages to each other first.
+        process.signal(Signal::INT);
         process.signal(Signal::CONT);
     }
     while running() > 0 {
@@ -195,11 +196,11 @@ impl Launcher<'_> {
     }
 }
 
-fn is_local(process: &Process) -> bool {
+pub fn is_local(process: &Process) -> bool {
     TcpListener::bind((process.address.host.as_str(), 0)).is_ok()
 }
 
-fn last_words(process: &Process) -> String {
+pub fn last_words(process: &Process) -> String {
     let log = std::fs::read_to_string(process.log_path()).unwrap_or_default();
     let last = log.lines().last().unwrap_or_default();
     format!("{} (see {})", last.trim_start_matches("conclave: "), process.log_path().display())

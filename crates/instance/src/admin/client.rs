@@ -30,6 +30,16 @@ pub(crate) async fn ask_for_report(
     Ok(open(runtime, deployment, instance, Opening::Report).await?.1)
 }
 
+/// Has `instance` drain and end, as SIGTERM does. Returns whether it could be reached.
+pub async fn ask_to_drain(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    instance: &InstanceConfig,
+) -> bool {
+    let asking = open::<()>(runtime, deployment, instance, Opening::Drain);
+    matches!(runtime.timeout(ATTACH_PATIENCE, asking).await, Ok(Ok(_)))
+}
+
 async fn open<T: DeserializeOwned>(
     runtime: &Runtime,
     deployment: &Deployment,
@@ -117,6 +127,17 @@ impl Session {
     /// Durably writes at most [`MAX_TRANSFER`](super::MAX_TRANSFER) bytes.
     pub async fn write(&mut self, offset: u64, data: Bytes) -> Result<(), Error> {
         self.call(Request::Write { offset, data }, FILE_PATIENCE).await
+    }
+
+    /// Makes the file for a new instance's redo, unless it has one.
+    pub async fn provide_ring(&mut self, node: NodeId, bytes: u64) -> Result<(), Error> {
+        self.call(Request::ProvideRing { node, bytes }, FILE_PATIENCE).await
+    }
+
+    /// Frees the file of an instance's redo, after any checkpoint that this needs. Returns false,
+    /// and frees nothing, if the instance is a member.
+    pub async fn discard_ring(&mut self, node: NodeId) -> Result<bool, Error> {
+        self.call(Request::DiscardRing(node), Duration::MAX).await
     }
 
     /// A request that changes nothing has no unknown outcome.

@@ -1,6 +1,6 @@
 //! How commands reach into a running instance.
 //!
-//! A connection starts with an `Opening`. Either that asks for the instance's status, or it
+//! A connection starts with an `Opening`. Either that asks something of the process, or it
 //! attaches the connection to the present incarnation, with which it then ends.
 
 mod client;
@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_storage::FileMap;
-use conclave_types::Member;
+use conclave_types::{Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub use self::client::Session;
 pub(crate) use self::client::ask_for_report;
+pub use self::client::{Session, ask_to_drain};
 pub(crate) use self::server::serve;
 
 use crate::status::Activity;
@@ -41,12 +41,23 @@ impl From<conclave_storage::Error> for Error {
     }
 }
 
+impl From<conclave_pages::Error> for Error {
+    fn from(error: conclave_pages::Error) -> Self {
+        match error {
+            conclave_pages::Error::Evicted => Self::Unknown(error.to_string()),
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Opening {
     /// Answered by a [`Report`].
     Report,
     /// Answered by a `bool`: whether the instance is serving.
     Attach,
+    /// Has the instance drain and end. Answered by `()` at once.
+    Drain,
 }
 
 /// What an instance says of itself.
@@ -54,6 +65,7 @@ enum Opening {
 pub(crate) struct Report {
     pub member: Option<Member>,
     pub serving: bool,
+    pub draining: bool,
     pub activity: Option<Activity>,
     /// Only the control node gives this.
     pub storage: Option<conclave_storage::Status>,
@@ -71,6 +83,8 @@ enum Request {
     Open { name: String },
     Read { offset: u64, length: usize },
     Write { offset: u64, data: Bytes },
+    ProvideRing { node: NodeId, bytes: u64 },
+    DiscardRing(NodeId),
 }
 
 /// Holds the encoding of the request's own kind of answer.

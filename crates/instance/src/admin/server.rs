@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
 use crate::life::Phase;
 use crate::status::Activity;
-use crate::{Stack, check};
+use crate::{Stack, Stop, check};
 
 /// Of callers that have proved who they are. More wait their turn.
 const MAX_CONNECTIONS: usize = 256;
@@ -28,11 +28,13 @@ pub(crate) fn serve(
     credentials: &Credentials,
     listener: Listener,
     phase: Watched<Phase>,
+    stop: Watched<Option<Stop>>,
 ) {
     let service = Service {
         runtime: runtime.clone(),
         credentials: credentials.clone(),
         phase,
+        stop,
         lobby: Lobby::default(),
         places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
     };
@@ -43,6 +45,7 @@ struct Service {
     runtime: Runtime,
     credentials: Credentials,
     phase: Watched<Phase>,
+    stop: Watched<Option<Stop>>,
     lobby: Lobby,
     places: Arc<Semaphore>,
 }
@@ -81,16 +84,23 @@ impl Service {
                 Ok(())
             }
             (Opening::Attach, _) => connection.writer.send(&false).await,
+            (Opening::Drain, _) => {
+                connection.writer.send(&()).await?;
+                self.stop.update(|stop| *stop = Some(Stop::Drain).max(*stop));
+                Ok(())
+            }
         }
     }
 
     async fn report(&self, phase: Phase) -> Report {
+        let draining = matches!(phase, Phase::Draining(_));
         match phase {
             Phase::Joining => Report::default(),
             Phase::Opening(membership) => {
                 Report { member: Some(membership.me()), ..Report::default() }
             }
-            Phase::Serving(Stack { membership, group, pages, database, .. }) => {
+            Phase::Serving(stack) | Phase::Draining(stack) => {
+                let Stack { membership, group, pages, database, .. } = stack;
                 let activity = Some(Activity {
                     pages: pages.statistics(),
                     transactions: database.statistics(),
@@ -100,7 +110,8 @@ impl Service {
                     let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;
                     storage = usage.ok().and_then(Result::ok);
                 }
-                Report { member: Some(me), serving: membership.in_contact(), activity, storage }
+                let serving = membership.in_contact() && !draining;
+                Report { member: Some(me), serving, draining, activity, storage }
             }
         }
     }
@@ -128,6 +139,10 @@ impl Attachment {
         let group = &self.stack.group;
         match request {
             Request::Check { repair } => done(check::run(&self.stack, repair).await?),
+            Request::ProvideRing { node, bytes } => {
+                done(self.stack.pages.provide_ring(node, bytes).await?)
+            }
+            Request::DiscardRing(node) => done(self.stack.pages.discard_ring(node).await?),
             Request::List => done(group.list().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;

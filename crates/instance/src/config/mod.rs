@@ -197,6 +197,26 @@ impl Config {
 }
 
 impl InstanceConfig {
+    /// An instance like this one, but for its id and host. Its ports are as far from these as its
+    /// id is, as in a new cluster.
+    pub fn sibling(&self, id: NodeId, host: &str) -> Result<Self, String> {
+        if !Address::is_host(host) {
+            return Err(format!("`{host}` is not a host name or an IP address"));
+        }
+        check_id(id.0, MAX_INSTANCES, &mut BTreeSet::new())?;
+        let mut sibling = Self { id, ..self.clone() };
+        for address in sibling.addresses_mut() {
+            let port = i32::from(address.port) + i32::from(id.0) - i32::from(self.id.0);
+            let port = u16::try_from(port).map_err(|_| format!("there is no port {port}"))?;
+            *address = Address { host: host.to_owned(), port };
+        }
+        Ok(sibling)
+    }
+
+    fn addresses_mut(&mut self) -> [&mut Address; 4] {
+        [&mut self.sql, &mut self.mesh, &mut self.heartbeat, &mut self.admin]
+    }
+
     pub fn addresses(&self) -> [&Address; 4] {
         [&self.sql, &self.mesh, &self.heartbeat, &self.admin]
     }

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use crate::connection::{Connection, Reply, Row, Statement};
+use crate::connection::{Connection, DRAINED, Reply, Row, Statement};
 use crate::run::{MILLISECOND, Run, SECOND, Trouble};
 
 /// No request may be left unanswered for this long by an instance that runs all the while.
@@ -165,8 +165,12 @@ impl Client {
         let is_expected = match code.as_str() {
             "08007" => return Outcome::Unknown,
             "40001" | "40P01" | "57P03" => true,
+            DRAINED => {
+                self.connection = None;
+                true
+            }
             "53100" => self.run.expects(Trouble::FullGroup),
-            "57014" => self.has_timeout,
+            "57014" => self.has_timeout || self.run.expects(Trouble::Drain),
             code => self.expected.contains(&code),
         };
         assert!(is_expected, "error {code} ({message}) in answer to {statements:?}");

@@ -10,6 +10,8 @@ use conclave_runtime::{Runtime, Stream};
 use ring::{digest, hmac, pbkdf2};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+pub const DRAINED: &str = "57P01";
+
 pub type Row = Vec<i64>;
 
 /// A text with parameters from `$1` to `$9`, and their values.
@@ -171,6 +173,10 @@ impl Connection {
             match self.receive().await? {
                 (b'D', body) => rows.push(row_of(body)),
                 (b'C', _) => reply.results.push(std::mem::take(&mut rows)),
+                // The server hangs up after this one.
+                (b'E', body) if error_of(&body).0 == DRAINED => {
+                    return Ok(Reply { error: Some(error_of(&body)), ..reply });
+                }
                 (b'E', body) => reply.error = Some(error_of(&body)),
                 (b'G', _) => {
                     let data = std::mem::take(&mut self.copy_data);

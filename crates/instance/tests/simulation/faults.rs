@@ -7,12 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_instance::Stack;
+use conclave_instance::{Stack, Stop};
 use conclave_pages::{Event, Observation};
 use conclave_simulator::{
     DeviceFailure, DeviceSpeed, Drive, Fault, Mayhem, Probe, Process, Snapshot, World,
 };
 use conclave_storage::{Error, Options};
+use conclave_types::NodeId;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -40,6 +41,8 @@ const MOMENTS: &[&str] = &[
     "placement: ",
     "forward: ",
     "bulk load",
+    "instance: step",
+    "pages: a draining",
     "sql: waited",
     "sql: turned",
     "sql: forwarded",
@@ -106,7 +109,7 @@ impl Faults {
     async fn any_passing_fault(&self) {
         self.run.sleep_up_to(*self.world.choose(&[MILLISECOND, 2 * SECOND])).await;
         self.work_up_to_it().await;
-        let fault: BoxFuture<()> = match self.run.below(20) {
+        let fault: BoxFuture<()> = match self.run.below(23) {
             0..=3 => Box::pin(self.harm(self.any_node(), self.length())),
             4 => Box::pin(self.harm(self.any_disk(), self.length())),
             5 | 6 => Box::pin(self.deaths_in_a_row()),
@@ -115,6 +118,7 @@ impl Faults {
             10 | 11 => Box::pin(self.split()),
             12 | 13 => Box::pin(self.trouble_devices()),
             14 => Box::pin(self.leave()),
+            20..=22 => Box::pin(self.drain()),
             15 | 16 => Box::pin(self.ask_a_sleeper()),
             _ => Box::pin(self.mayhem()),
         };
@@ -324,6 +328,30 @@ impl Faults {
             stack.membership.leave().await;
         });
         self.world.sleep(patience).await;
+    }
+
+    /// Instances are stopped in an orderly way, and started again. One may lose its ring between.
+    async fn drain(&self) {
+        self.run.expect(Trouble::Drain);
+        let count = *self.world.choose(&[1, 1, 1, 2, self.nodes.len()]);
+        let restart = async |_| {
+            let (id, how) = (self.run.any_instance(), [Stop::Drain, Stop::Drain, Stop::Now]);
+            let stop = self.run.cluster.stop(id, *self.world.choose(&how));
+            let _ = self.run.runtime.timeout(2 * self.length(), stop).await;
+            let node = self.run.cluster.node(id);
+            node.kill();
+            if self.world.chance(0.4) && !self.run.expects(Trouble::FullGroup) {
+                let discard =
+                    |Stack { pages, .. }| async move { pages.discard_ring(NodeId(id)).await };
+                let discard = async { inside(self.run.any_stack().await, discard).await };
+                let _ = self.run.runtime.timeout(self.length(), discard).await;
+            }
+            self.run.sleep_up_to(SECOND).await;
+            node.revive();
+            // It must have made its new ring before the disk group is filled.
+            self.world.until(PATIENCE, || self.run.cluster.stack(id).is_some()).await;
+        };
+        join_all((0..count).map(restart)).await;
     }
 
     /// Short faults of every kind, among them slow links, broken connections and clock jumps.

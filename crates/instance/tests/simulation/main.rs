@@ -9,6 +9,7 @@
 mod client;
 mod connection;
 mod coverage;
+mod drains;
 mod faults;
 mod files;
 mod history;

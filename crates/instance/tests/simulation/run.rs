@@ -89,6 +89,8 @@ pub enum Trouble {
     FullGroup,
     Corruption,
     ReadErrors,
+    /// A drain cancels the statements that outlast its grace.
+    Drain,
 }
 
 /// Cheap to clone.

@@ -112,6 +112,8 @@ fn vary_storage(world: &World, settings: &mut Settings) {
 }
 
 fn vary_transactions(world: &World, settings: &mut Settings) {
+    settings.departure.grace = millis(world, &[50, 10_000]);
+    settings.pages.handover_pages_per_second = *world.choose(&[500, 40_000]);
     let transaction = &mut settings.transaction;
     transaction.forwarding = world.chance(0.8);
     transaction.gathering = world.chance(0.5);

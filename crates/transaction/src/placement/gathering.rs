@@ -92,6 +92,12 @@ pub(super) struct Gathering {
 }
 
 impl Gathering {
+    /// Goes on from where the last hub was.
+    pub fn inherit(&mut self, Gathered { share, trees }: Gathered) {
+        (self.share, self.is_rising) = (share, share > 0.0);
+        self.shared_trees = trees.into_iter().map(|tree| (tree, LINGER)).collect();
+    }
+
     pub fn note_writers(&mut self, writers: Writers) {
         for (tree, origins) in writers {
             *self.writers.entry(tree).or_default() |= origins;

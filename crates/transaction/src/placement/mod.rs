@@ -11,8 +11,8 @@
 //! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
 //! leaves (`crowds`), and the hub having room for everything (`gathering`).
 //!
-//! The hub keeps its role until it dies, or hands it on while all is quiet. Instances that disagree for a moment about
-//! it, or about the ranges, only move some pages.
+//! The hub keeps its role until it dies or drains, or hands it on while all is quiet. Instances that
+//! disagree for a moment about it, or about the ranges, only move some pages.
 
 mod busy;
 mod crowds;
@@ -217,7 +217,7 @@ impl Placement {
                 let mut routes = self.routes.write();
                 let view = self.membership.view();
                 let prevails = |hub: Hub| hub.member == from || announced.hub <= Some(hub);
-                let is_alive = announced.hub.is_some_and(|hub| view.contains(hub.member));
+                let is_alive = announced.hub.is_some_and(|hub| view.is_on_duty(hub.member));
                 if is_alive && routes.hub.is_none_or(prevails) {
                     *routes = announced;
                 }
@@ -225,23 +225,28 @@ impl Placement {
         }
     }
 
-    /// Passes the role on the moment the hub dies, with the ranges as they were: the traffic that
-    /// made them busy is about to come back all at once.
+    /// Passes the role on the moment the hub dies or drains, with the ranges as they were: the
+    /// traffic that made them busy is about to come back all at once.
     async fn follow_membership(self: Arc<Self>) {
         let mut view = self.membership.view();
         while let Ok(next) = self.membership.view_after(view.epoch).await {
             view = next;
             let mut routes = self.routes.write();
-            if routes.hub.is_some_and(|hub| !view.contains(hub.member)) {
-                self.runtime.probe("placement: the hub died");
+            if let Some(hub) = routes.hub.filter(|hub| !view.is_on_duty(hub.member)) {
                 routes.hub = Some(successor(&view));
-                // All instances together rebuild the lost pages sooner than one would.
-                routes.gathered = Gathered::default();
-                let ranges = routes.ranges.clone();
+                if view.contains(hub.member) {
+                    self.runtime.probe("placement: the hub drained");
+                } else {
+                    self.runtime.probe("placement: the hub died");
+                    // All instances together rebuild the lost pages sooner than one would.
+                    routes.gathered = Gathered::default();
+                }
+                let (ranges, gathered) = (routes.ranges.clone(), routes.gathered.clone());
                 drop(routes);
                 let mut judge = self.judge.lock();
                 *judge = Judge::default();
                 judge.census.inherit(ranges);
+                judge.gathering.inherit(gathered);
             }
         }
     }
@@ -302,7 +307,7 @@ impl Placement {
         judge.loads.retain(|&member, _| view.contains(member));
         let ranges = judge.census.close_interval(threshold);
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
-        if let Some(member) = heir {
+        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
             self.runtime.probe("placement: the hub handed its role on");
             *judge = Judge::default();
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
@@ -336,7 +341,7 @@ fn successor(view: &View) -> Hub {
     Hub {
         since: view.epoch,
         precedence: 0,
-        member: *view.members.last().expect("a view has a member"),
+        member: view.on_duty().next_back().expect("somebody is on duty"),
     }
 }
 

@@ -1,0 +1,114 @@
+//! Leaving the cluster of one's own accord.
+//!
+//! No promise rests on any of this: an instance may die at any step, and is then recovered like any
+//! other. A drain only spares the others that recovery, and its own clients an unknown outcome.
+
+use std::time::Duration;
+
+use conclave_runtime::{Runtime, Watched};
+
+use crate::Stack;
+
+/// How an instance is to stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stop {
+    /// Lets open transactions finish, and hands its pages and roles to the instances that stay.
+    Drain,
+    /// Ends open transactions, and leaves after a checkpoint. For when all instances stop.
+    Now,
+}
+
+/// How long each step of a departure may take.
+#[derive(Clone, Debug)]
+pub struct DepartureSettings {
+    /// For the transactions that are open when a drain begins.
+    pub grace: Duration,
+    /// For the whole drain.
+    pub drain_limit: Duration,
+    /// For the checkpoint of an instance that has not drained.
+    pub checkpoint_limit: Duration,
+}
+
+impl Default for DepartureSettings {
+    fn default() -> Self {
+        Self {
+            grace: Duration::from_secs(10),
+            drain_limit: Duration::from_secs(120),
+            checkpoint_limit: Duration::from_secs(15),
+        }
+    }
+}
+
+pub(crate) struct Departure<'a> {
+    pub runtime: &'a Runtime,
+    pub sql: &'a conclave_wire::Server,
+    pub stop: &'a Watched<Option<Stop>>,
+    pub settings: &'a DepartureSettings,
+}
+
+impl Departure<'_> {
+    pub async fn leave(&self, stack: &Stack) {
+        let is_drained = tokio::select! {
+            biased;
+            _ = self.stop.wait_until(|&stop| stop == Some(Stop::Now)) => false,
+            () = self.out_of_contact(stack) => false,
+            drained = self.runtime.timeout(self.settings.drain_limit, self.drain(stack)) => {
+                drained.unwrap_or(false)
+            }
+        };
+        if !is_drained {
+            self.runtime.probe("instance: left without draining");
+            self.sql.drain(Duration::ZERO).await;
+            self.take_last_checkpoint(stack).await;
+        }
+        stack.membership.leave().await;
+    }
+
+    /// Returns whether other instances now have everything.
+    async fn drain(&self, stack: &Stack) -> bool {
+        let (membership, started) = (&stack.membership, self.runtime.now());
+        let (clients_left, _) =
+            tokio::join!(biased; self.sql.drain(self.settings.grace), membership.drain());
+        let pages = stack.pages.statistics().cached_pages;
+        tracing::info!(clients_left, pages, "handing over");
+        self.runtime.probe("instance: step off duty");
+        let is_drained = tokio::select! {
+            biased;
+            () = self.nobody_stays(stack) => false,
+            outcome = stack.pages.hand_over(stack.database.statistics().hub) => outcome.is_ok(),
+        };
+        if is_drained {
+            self.runtime.probe("instance: step drained");
+            tracing::info!(elapsed = ?(self.runtime.now() - started), "drained");
+        }
+        is_drained
+    }
+
+    /// Also returns on eviction.
+    async fn nobody_stays(&self, Stack { membership, .. }: &Stack) {
+        let mut view = Ok(membership.view());
+        while let Some(current) = view.ok().filter(|view| !view.is_closing()) {
+            view = membership.view_after(current.epoch).await;
+        }
+    }
+
+    async fn out_of_contact(&self, Stack { membership, .. }: &Stack) {
+        while membership.in_contact() {
+            self.runtime.sleep(membership.settings().beat_period).await;
+        }
+    }
+
+    /// This spares whoever recovers this instance's pages most of the reading.
+    async fn take_last_checkpoint(&self, stack: &Stack) {
+        let checkpoint =
+            self.runtime.timeout(self.settings.checkpoint_limit, stack.pages.checkpoint());
+        let is_done = tokio::select! {
+            biased;
+            () = self.out_of_contact(stack) => false,
+            outcome = checkpoint => matches!(outcome, Ok(Ok(()))),
+        };
+        if !is_done {
+            tracing::warn!("leaving without a last checkpoint");
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Instances that come and go on purpose, while clients count on them.
+
+use std::time::Duration;
+
+use conclave_instance::admin::Session;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_instance::{Settings, Stop};
+use conclave_runtime::{Task, Watched};
+use conclave_simulator::{Probe, World, simulate};
+use conclave_types::NodeId;
+use futures::future::join_all;
+
+use crate::connection::{Connection, DRAINED, Reply};
+use crate::run::{MILLISECOND, PATIENCE, SECOND};
+
+const ROWS: u64 = 300;
+
+pub async fn start(world: &World, instances: u16) -> SimulatedCluster {
+    let cache_pages = *world.choose(&[128, 2048]);
+    let cluster =
+        SimulatedCluster::start(world, instances, 4, Settings::varied(world, cache_pages)).await;
+    let create = format!(
+        "CREATE TABLE counts (id int PRIMARY KEY, n bigint, filler text); \
+         INSERT INTO counts SELECT i, 0, repeat('x', 200) FROM generate_series(1, {ROWS}) i"
+    );
+    assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), &create).await.error, None);
+    cluster
+}
+
+pub async fn connect(cluster: &SimulatedCluster, instance: u16) -> std::io::Result<Connection> {
+    Connection::open(&cluster.world.runtime(), &cluster.deployment, instance, 0).await
+}
+
+pub async fn ask(connection: &mut Connection, sql: &str) -> Reply {
+    connection.query(&[sql.to_owned().into()]).await.expect("the connection was lost")
+}
+
+pub fn code(reply: &Reply) -> Option<&str> {
+    reply.error.as_ref().map(|(code, _)| code.as_str())
+}
+
+pub fn increment(row: u64) -> String {
+    format!("UPDATE counts SET n = n + 1 WHERE id = {row}")
+}
+
+#[derive(Default)]
+struct Tally {
+    committed: i64,
+    unknown: i64,
+}
+
+struct Clients {
+    is_stopped: Watched<bool>,
+    tasks: Vec<Task<Tally>>,
+}
+
+impl Clients {
+    fn start(cluster: &SimulatedCluster) -> Self {
+        let (is_stopped, rows) = (Watched::new(false), *cluster.world.choose(&[3, ROWS]));
+        let start = |instance| {
+            let counting = count(cluster.clone(), instance, rows, is_stopped.clone());
+            cluster.world.runtime().spawn_owned(counting)
+        };
+        let instances = cluster.deployment.config.instances.iter().map(|it| it.id.0);
+        Self { tasks: instances.flat_map(|it| [it, it]).map(start).collect(), is_stopped }
+    }
+
+    /// Checks that the table has what they were told, and returns how often they were not.
+    async fn finish(self, cluster: &SimulatedCluster) -> i64 {
+        self.is_stopped.set(true);
+        let tallies = Vec::from_iter(join_all(self.tasks).await.into_iter().flatten());
+        let committed: i64 = tallies.iter().map(|tally| tally.committed).sum();
+        let unknown: i64 = tallies.iter().map(|tally| tally.unknown).sum();
+        let mut connection = connect(cluster, 1).await.unwrap();
+        let sum = ask(&mut connection, "SELECT sum(n) FROM counts").await.results[0][0][0];
+        assert!(committed > 0 && (committed..=committed + unknown).contains(&sum));
+        let session = Session::attach(&cluster.world.runtime(), &cluster.deployment, None).await;
+        assert!(session.unwrap().check(false).await.unwrap().sound);
+        unknown
+    }
+}
+
+async fn count(cluster: SimulatedCluster, instance: u16, rows: u64, stop: Watched<bool>) -> Tally {
+    let (world, mut tally) = (&cluster.world, Tally::default());
+    while !stop.get() {
+        world.sleep(100 * MILLISECOND).await;
+        let Ok(mut connection) = connect(&cluster, instance).await else { continue };
+        while !stop.get() {
+            let update = [increment(1 + world.random_in(0..rows)).into()];
+            match connection.query(&update).await.as_ref().map(code) {
+                Ok(None) => tally.committed += 1,
+                Ok(Some(DRAINED | "57P03")) => break,
+                Ok(Some("08007")) | Err(_) => {
+                    tally.unknown += 1;
+                    break;
+                }
+                Ok(Some(code)) => panic!("an update failed with {code}"),
+            }
+            world.sleep(world.random_duration(Duration::ZERO..40 * MILLISECOND)).await;
+        }
+    }
+    tally
+}
+
+async fn restart(cluster: &SimulatedCluster, id: u16) {
+    cluster.world.within(PATIENCE, cluster.stop(id, Stop::Drain)).await;
+    cluster.node(id).restart();
+    cluster.world.within(PATIENCE, cluster.whole()).await;
+}
+
+#[test]
+fn restarting_all_in_turn_leaves_no_outcome_unknown_and_no_page_lost() {
+    let coverage = simulate(0..12, |world| async move {
+        let cluster = start(&world, 3).await;
+        let clients = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        for id in 1..=3 {
+            restart(&cluster, id).await;
+            world.sleep(SECOND).await;
+        }
+        assert_eq!(clients.finish(&cluster).await, 0);
+        assert_eq!(world.probe_count("instance: step drained"), 3);
+        assert_eq!(world.probe_count("placement: the hub died"), 0);
+    });
+    assert!(coverage.probes["placement: the hub drained"] > 0);
+}
+
+#[test]
+fn an_instance_that_has_drained_leaves_nothing_to_recover() {
+    simulate(0..12, |world| async move {
+        let cluster = start(&world, 3).await;
+        let scanned = |id| cluster.stack(id).unwrap().pages.statistics().scanned_bytes;
+        let before = [2, 3].map(scanned);
+        world.within(PATIENCE, cluster.stop(1, Stop::Drain)).await;
+        let mut connection = connect(&cluster, 2).await.unwrap();
+        assert_eq!(
+            ask(&mut connection, "SELECT count(*) FROM counts").await.results,
+            [[[ROWS as i64]]]
+        );
+        world.sleep(2 * SECOND).await;
+        assert_eq!([2, 3].map(scanned), before);
+    });
+}
+
+#[test]
+fn open_transactions_may_finish_but_not_for_ever() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let open = async |sql: &str| {
+            let mut connection = connect(&cluster, 2).await.unwrap();
+            assert_eq!(ask(&mut connection, sql).await.error, None);
+            connection
+        };
+        let mut idle = open("SELECT 1").await;
+        let mut quick = open(&format!("BEGIN; {}", increment(1))).await;
+        let mut slow = open(&format!("BEGIN; {}", increment(2))).await;
+        let mut sleeper = open("SELECT 1").await;
+        let clients = async {
+            world.sleep(100 * MILLISECOND).await;
+            assert_eq!(code(&ask(&mut idle, &increment(3)).await), Some(DRAINED));
+            assert!(connect(&cluster, 2).await.is_err());
+            world.sleep(5 * SECOND).await;
+            assert_eq!(code(&ask(&mut quick, "COMMIT").await), None);
+            assert_eq!(code(&ask(&mut quick, &increment(4)).await), Some(DRAINED));
+            world.sleep(5 * SECOND).await;
+            assert_eq!(code(&ask(&mut slow, "COMMIT").await), Some(DRAINED));
+        };
+        let stop = async {
+            world.sleep(20 * MILLISECOND).await;
+            cluster.stop(2, Stop::Drain).await;
+        };
+        let sleep = ask(&mut sleeper, "SELECT pg_sleep(3600)");
+        let (cancelled, ..) = tokio::join!(biased; sleep, world.within(20 * SECOND, stop), clients);
+        assert_eq!(code(&cancelled), Some("57014"));
+        let mut other = connect(&cluster, 1).await.unwrap();
+        assert_eq!(ask(&mut other, "SELECT id FROM counts WHERE n > 0").await.results, [[[1]]]);
+    });
+}
+
+#[test]
+fn any_instance_may_die_at_any_step_of_a_drain() {
+    const STEPS: &[&str] =
+        &["cluster: step", "instance: step off", "pages: a draining", "instance: step drained"];
+    simulate(0..24, |world| async move {
+        let cluster = start(&world, 3).await;
+        let clients = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let (step, is_reached) = (STEPS[world.seed() as usize % STEPS.len()], Watched::new(false));
+        let reached = is_reached.clone();
+        world.observe(move |_, Probe(name)| reached.update(|it| *it |= name.starts_with(step)));
+        let strike = async {
+            let _ = world.runtime().timeout(5 * SECOND, is_reached.wait_until(|&it| it)).await;
+            world.sleep(world.random_duration(Duration::ZERO..5 * MILLISECOND)).await;
+            world.choose(&cluster.nodes()).kill();
+        };
+        world
+            .within(PATIENCE, async { tokio::join!(biased; cluster.stop(3, Stop::Drain), strike) })
+            .await;
+        cluster.node(3).restart();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        clients.finish(&cluster).await;
+    });
+}
+
+#[test]
+fn instances_that_all_drain_at_once_do_not_wait_for_each_other() {
+    simulate(0..6, |world| async move {
+        let cluster = start(&world, 3).await;
+        let clients = Clients::start(&cluster);
+        world.sleep(SECOND).await;
+        world
+            .within(10 * SECOND, join_all([1, 2, 3].map(|id| cluster.stop(id, Stop::Drain))))
+            .await;
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.within(PATIENCE, cluster.whole()).await;
+        clients.finish(&cluster).await;
+    });
+}
+
+#[test]
+fn an_instance_is_added_removed_and_added_again() {
+    simulate(0..8, |world| async move {
+        let mut cluster = start(&world, 2).await;
+        let attach = async |cluster: &SimulatedCluster| {
+            Session::attach(&world.runtime(), &cluster.deployment, Some(NodeId(1))).await.unwrap()
+        };
+        let files = attach(&cluster).await.list().await.unwrap().len();
+        attach(&cluster).await.provide_ring(NodeId(3), 1 << 20).await.unwrap();
+        cluster.add_instance(3);
+        let clients = Clients::start(&cluster);
+        for how in [Some(Stop::Drain), None] {
+            world.within(PATIENCE, cluster.whole()).await;
+            world.sleep(2 * SECOND).await;
+            let mut session = attach(&cluster).await;
+            assert_eq!(session.discard_ring(NodeId(3)).await, Ok(false));
+            if let Some(how) = how {
+                world.within(PATIENCE, cluster.stop(3, how)).await;
+            }
+            cluster.node(3).kill();
+            world.sleep(SECOND).await;
+            for _ in 0..2 {
+                assert_eq!(world.within(PATIENCE, session.discard_ring(NodeId(3))).await, Ok(true));
+            }
+            assert_eq!(session.list().await.unwrap().len(), files);
+            cluster.node(3).revive();
+        }
+        // The log in its new ring is as good as any.
+        world.sleep(3 * SECOND).await;
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.sleep(SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        clients.finish(&cluster).await;
+    });
+}

@@ -1,0 +1,170 @@
+//! Leaving without a recovery.
+//!
+//! A member that dies leaves suspects: the pages that it owned, and all those of the shares that it
+//! directed. One that drains leaves none. Its shares are passed on, and vouched for, in the
+//! generation that takes it off duty. Its pages are *offered* to members with room for them, which
+//! fetch them like any others, dirty or not; the rest are written and dropped.
+//!
+//! Nothing here is needed for safety. Whatever a member still has when it goes is recovered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_mesh::Channel;
+use conclave_types::{Member, NodeId, codec};
+use futures::future::join_all;
+use tokio::sync::Semaphore;
+
+use crate::message::Selection;
+use crate::page::{Mode, PageId};
+use crate::roster::Share;
+use crate::{Error, Instance, Pages};
+
+/// The period over which the pace is kept.
+const TICK: Duration = Duration::from_millis(10);
+
+/// How long a member must have stayed without pages. Work that was sent to it may be on its way.
+const QUIET: Duration = Duration::from_millis(50);
+
+/// An heir keeps this part of its cache free, so that what it inherits pushes nothing out.
+const FREE_PART: usize = 8;
+
+impl Pages {
+    /// Returns once this member, which must be draining, can leave and make no page a suspect.
+    /// `favourite` gets as many of its pages as it has room for. The future may be dropped.
+    pub async fn hand_over(&self, favourite: Option<Member>) -> Result<(), Error> {
+        let instance = &self.0;
+        let mut was_empty = false;
+        loop {
+            let view = instance.membership.view();
+            instance.last_opened.wait_until(|&opened| opened >= Some(view.duties_since)).await;
+            let pages = instance.owned_pages().await;
+            if std::mem::replace(&mut was_empty, pages.is_empty()) && pages.is_empty() {
+                return Ok(());
+            }
+            let mut heirs = Vec::from_iter(view.on_duty().filter(|&it| it != instance.me));
+            heirs.sort_by_key(|&heir| Some(heir) == favourite);
+            instance.part_with(&pages, heirs).await;
+            // Whatever this member has said of its pages must arrive before it goes.
+            self.call_roll().await?;
+            instance.runtime.sleep(QUIET).await;
+        }
+    }
+
+    /// Makes the ring for a new node's redo, unless it has one.
+    pub async fn provide_ring(&self, node: NodeId, capacity_bytes: u64) -> Result<(), Error> {
+        Ok(self.0.redo.provide_ring(node, capacity_bytes).await?)
+    }
+
+    /// Frees the ring of a node that has left, once checkpoints have retired its logs. Returns
+    /// false, and frees nothing, if the node is a member.
+    pub async fn discard_ring(&self, node: NodeId) -> Result<bool, Error> {
+        while self.0.membership.view().member_on(node).is_none() {
+            if self.0.redo.discard_ring(node).await? {
+                return Ok(true);
+            }
+            self.checkpoint().await?;
+        }
+        Ok(false)
+    }
+
+    /// Returns once every member has answered, or has been evicted.
+    pub async fn call_roll(&self) -> Result<(), Error> {
+        let (instance, view) = (&self.0, self.0.membership.view());
+        let answers = join_all(view.members.iter().map(|&member| instance.offer(member, &[])));
+        instance.unless_blocked(async { Ok(answers.await) }).await?;
+        if instance.membership.is_evicted() { Err(Error::Evicted) } else { Ok(()) }
+    }
+}
+
+impl Instance {
+    async fn owned_pages(&self) -> Vec<PageId> {
+        let mut pages = Vec::new();
+        for share in Share::all() {
+            let holdings = self.holder_of(share).holdings(Selection::Everything);
+            let count = pages.len();
+            pages.extend(holdings.iter().filter(|it| it.is_owner).map(|it| it.page));
+            if pages.len() > count {
+                self.runtime.yield_now().await;
+            }
+        }
+        pages.sort_unstable();
+        pages
+    }
+
+    /// Offers `pages` to each of `heirs`, from the last, until it is full.
+    async fn part_with(self: &Arc<Self>, pages: &[PageId], mut heirs: Vec<Member>) {
+        let per_tick = self.settings.handover_pages_per_second as f64 * TICK.as_secs_f64();
+        let sent = || self.counters.transfers_out.get();
+        // Those that the traffic has fetched meanwhile are passed over.
+        let mut left = pages.iter().copied().filter(|&page| self.cache.find(page).is_some());
+        let (mut batch, mut counted) = (Vec::new(), sent());
+        let deadline = self.runtime.now() + self.settings.handover_duration;
+        while let Some(&heir) = heirs.last().filter(|_| self.runtime.now() < deadline) {
+            let tick = self.runtime.sleep(TICK);
+            let asked_for = sent() - counted;
+            // Some always go, or a page that keeps coming back could hold the rest up for ever.
+            let quota = (per_tick as u64).saturating_sub(asked_for).max(per_tick as u64 / 8 + 1);
+            batch.extend(left.by_ref().take((quota as usize).saturating_sub(batch.len())));
+            if batch.is_empty() {
+                return;
+            }
+            counted = sent();
+            if self.offer(heir, &batch).await {
+                self.runtime.probe("pages: a draining member's pages were taken");
+                counted = (counted + batch.len() as u64).min(sent());
+                batch.clear();
+                tick.await;
+            } else {
+                heirs.pop();
+            }
+        }
+        batch.extend(left);
+        self.write_and_drop(&batch).await;
+    }
+
+    async fn write_and_drop(self: &Arc<Self>, pages: &[PageId]) {
+        let batches = Arc::new(Semaphore::new(self.settings.write_batches));
+        // A step ends with its slowest write, so each has enough to keep the disks busy.
+        for step in pages.chunks(8 * self.settings.write_batches * self.settings.write_batch_pages)
+        {
+            self.runtime.probe("pages: a draining member's pages were written");
+            self.write_all(step.to_vec(), self.rounds.current().next(), &batches).await;
+            for &page in step {
+                self.holder(page).try_evict(self, page);
+            }
+            self.runtime.yield_now().await;
+        }
+    }
+
+    /// Returns whether `heir` has fetched them.
+    async fn offer(&self, heir: Member, pages: &[PageId]) -> bool {
+        let answer = self.post.mesh.call(heir, Channel::Pages, &codec::encode(&pages)).await;
+        answer
+            .is_ok_and(|it| codec::decode(&it).expect("members speak one version of the protocol"))
+    }
+
+    pub(crate) async fn take_offer(self: Arc<Self>, offer: Bytes) -> Vec<u8> {
+        let pages: Vec<PageId> =
+            codec::decode(&offer).expect("members speak one version of the protocol");
+        codec::encode(&Pages(self).inherit(&pages).await)
+    }
+}
+
+impl Pages {
+    async fn inherit(&self, pages: &[PageId]) -> bool {
+        let Instance { cache, membership, me, .. } = &*self.0;
+        for wave in pages.chunks(cache.pin_limit().div_ceil(FREE_PART)) {
+            let has_room = cache.free_count() >= wave.len() + cache.capacity() / FREE_PART;
+            let wanted = Vec::from_iter(wave.iter().map(|&page| (page, Mode::Exclusive)));
+            if !has_room
+                || membership.view().draining.contains(me)
+                || self.claim(self.age_now()).acquire(&wanted).await.is_err()
+            {
+                return false;
+            }
+        }
+        true
+    }
+}
