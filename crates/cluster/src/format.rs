@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_disk::Survey;
 use conclave_runtime::Runtime;
-use conclave_types::{DiskId, Epoch};
+use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 
 use crate::change::check_vote_count;
 use crate::observe::survey_all;
-use crate::record::{FORMATTER, Record};
+use crate::record::{FORMATTER, Record, Seat, Token};
 use crate::{Config, Disk, DiskEvent, DiskState, Error, Event, Membership, ProposeError};
 
 /// How long the disks get to answer, as they may have just been started, and then to vote.
@@ -20,6 +20,13 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// caller lays out whatever else the disks should hold, then calls [`Membership::finish_format`].
 /// Until then no node can join, and formatting may be started over.
 pub async fn format(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
+    let membership = resume_format(runtime, config).await?;
+    membership.start_format_over().await?;
+    Ok(membership)
+}
+
+/// Like [`format()`], but keeps whatever an unfinished attempt has laid out.
+pub async fn resume_format(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
     let vote_disks = config.disks.values().filter(|disk| disk.vote).count();
     check_vote_count(vote_disks).map_err(ProposeError::from)?;
     let surveys = survey_every_disk(runtime, config).await?;
@@ -33,20 +40,37 @@ pub async fn format(runtime: &Runtime, config: &Config) -> Result<Membership, Er
         base = std::cmp::max_by_key(base, record, Record::epoch);
     }
     let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
-    let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
-    let start_over = |draft: &mut Record, _: &_| {
-        forget_earlier_attempt(draft);
-        Ok(())
-    };
-    membership.agent().amend(start_over).await?;
-    Ok(membership)
+    runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)?
 }
 
 impl Membership {
+    /// Forgets what [`resume_format`] kept.
+    pub async fn start_format_over(&self) -> Result<(), ProposeError> {
+        let start_over = |draft: &mut Record, _: &_| {
+            forget_earlier_attempt(draft);
+            Ok(())
+        };
+        self.agent().amend(start_over).await.map(drop)
+    }
+
     /// Ends what [`format()`] began, and leaves the cluster to the nodes.
     pub async fn finish_format(&self) -> Result<(), ProposeError> {
-        let finish = |draft: &mut Record, _: &_| {
+        self.finish_format_after(BTreeMap::new()).await
+    }
+
+    /// Like [`Membership::finish_format`], for data that comes from another cluster and may name
+    /// its members. Here the lives up to `lives` count as evicted, and are never given out.
+    pub async fn finish_format_after(
+        &self,
+        lives: BTreeMap<NodeId, Incarnation>,
+    ) -> Result<(), ProposeError> {
+        let finish = move |draft: &mut Record, _: &_| {
             if !std::mem::replace(&mut draft.formatted, true) {
+                for (&node, &incarnation) in lives.iter().filter(|(node, _)| **node != FORMATTER) {
+                    let member = Member { node, incarnation };
+                    draft.view.latest_lives.insert(node, incarnation);
+                    draft.seats.insert(node, Seat { member, token: Token(0), addresses: None });
+                }
                 draft.note(Event::Formatted);
             }
             Ok(())

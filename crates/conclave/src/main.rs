@@ -1,5 +1,6 @@
 //! The `conclave` command.
 
+mod backup;
 mod check;
 mod files;
 mod init;
@@ -15,6 +16,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use conclave_instance::backup::UnfinishedRestore;
 use conclave_instance::{Deployment, Directory, Settings, admin};
 use conclave_runtime::Runtime;
 use conclave_types::NodeId;
@@ -55,7 +57,11 @@ enum Command {
     /// Run one disk server.
     Disk(serve::DiskArguments),
     /// Make the running, blank disks into a disk group with an empty database.
-    Format,
+    Format {
+        /// Throw away what an unfinished `restore` has put on the disks.
+        #[arg(long)]
+        discard_restore: bool,
+    },
     /// Run one instance. SIGTERM drains it; Ctrl-C stops it at once.
     Instance(serve::InstanceArguments),
     /// Add, remove or restart instances of a running cluster.
@@ -74,6 +80,18 @@ enum Command {
     },
     /// Verify the disk group and the database of a running cluster.
     Check(check::Arguments),
+    /// Copy the running database, as it is at one instant, into a directory.
+    ///
+    /// If it is interrupted, run it again: it goes on from where it was while the redo since then
+    /// is still in the logs, and otherwise starts over.
+    Backup(backup::Arguments),
+    /// Read all of a backup, and say whether it can be restored. This needs no cluster.
+    VerifyBackup(backup::Place),
+    /// Put a backup on a new cluster's blank disks, in place of `format`.
+    ///
+    /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
+    /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
+    Restore(backup::Place),
     /// Work with the storage manager's files.
     Fs(files::Arguments),
     /// Load and run the settlement workload, check the books, and report rate and latency.
@@ -115,7 +133,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Down => block_on(async |runtime| local::down(runtime, directory).await),
         Command::Init(shape) => block_on(async |runtime| init::run(runtime, directory, &shape)),
         Command::Disk(arguments) => serve::disk(directory, arguments),
-        Command::Format => block_on(async |runtime| format(runtime, directory).await),
+        Command::Format { discard_restore } => {
+            block_on(async |runtime| format(runtime, directory, discard_restore).await)
+        }
         Command::Instance(arguments) => serve::instance(directory, &arguments),
         Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),
         Command::Instances(it) => block_on(async |runtime| it.run(runtime, directory).await),
@@ -123,6 +143,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Check(arguments) => {
             block_on(async |it| check::run(it, directory, arguments).await)
         }
+        Command::Backup(arguments) => backup::back_up(directory, arguments),
+        Command::VerifyBackup(place) => backup::verify(&place),
+        Command::Restore(place) => backup::restore(directory, &place),
         Command::Fs(arguments) => block_on(async |it| files::run(it, directory, arguments).await),
         Command::Bench(options) => conclave_bench::run(*options, || bench_target(directory)),
     }
@@ -132,10 +155,12 @@ fn block_on(command: impl AsyncFnOnce(&Runtime) -> Result<()>) -> Result<()> {
     Runtime::run(1, async |runtime| command(&runtime).await)?
 }
 
-async fn format(runtime: &Runtime, directory: &Directory) -> Result<()> {
+async fn format(runtime: &Runtime, directory: &Directory, discard_restore: bool) -> Result<()> {
     let deployment = directory.load()?;
     let settings = Settings::of(&deployment.config, &deployment.config.instances[0]);
-    conclave_instance::format(runtime, &deployment, &settings).await?;
+    let restore =
+        if discard_restore { UnfinishedRestore::Discard } else { UnfinishedRestore::Refuse };
+    conclave_instance::format_over(runtime, &deployment, &settings, restore).await?;
     print(format_args!("Formatted {} disks.\n", deployment.config.disks.len()))
 }
 

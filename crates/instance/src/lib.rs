@@ -15,6 +15,7 @@
 //!    confirmed that it is still a member.
 
 pub mod admin;
+pub mod backup;
 pub mod check;
 pub mod config;
 mod departure;
@@ -30,4 +31,4 @@ pub use departure::{DepartureSettings, Stop};
 pub use deployment::{Deployment, ServerIdentity};
 pub use directory::{Directory, DirectoryError};
 pub use life::Instance;
-pub use stack::{Settings, Stack, format};
+pub use stack::{Settings, Stack, format, format_over};

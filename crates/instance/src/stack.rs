@@ -12,6 +12,7 @@ use conclave_transaction::Database;
 use conclave_tree::Forest;
 
 use crate::Deployment;
+use crate::backup::{Formatting, UnfinishedRestore};
 use crate::config::{Config, InstanceConfig};
 
 /// The timeouts and sizes of every layer.
@@ -25,6 +26,7 @@ pub struct Settings {
     pub sql: conclave_sql::Settings,
     pub wire: conclave_wire::Settings,
     pub departure: crate::DepartureSettings,
+    pub backup: conclave_backup::Settings,
 }
 
 impl Settings {
@@ -63,6 +65,7 @@ pub struct Stack {
     pub forest: Forest,
     pub database: Database,
     pub engine: Engine,
+    pub backups: conclave_backup::Service,
 }
 
 impl Stack {
@@ -79,22 +82,30 @@ impl Stack {
             Pages::open(&runtime, &membership, &group, settings.pages, conclave_tree::apply)
                 .await
                 .context("cannot open the database's pages")?;
+        let backups = conclave_backup::Service::start(&pages, &group);
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
         let engine = Engine::start(runtime.clone(), database.clone(), settings.sql);
-        Ok(Self { runtime, membership, group, pages, forest, database, engine })
+        Ok(Self { runtime, membership, group, pages, forest, database, engine, backups })
     }
 }
 
 /// Makes running, blank disks into a disk group with an empty database. If it is interrupted, it
 /// can be run again.
 pub async fn format(runtime: &Runtime, deployment: &Deployment, settings: &Settings) -> Result<()> {
-    let scope = runtime.scope();
-    let runtime = scope.runtime();
-    let config = deployment.cluster_config(&settings.cluster);
-    let membership = conclave_cluster::format(&runtime, &config).await?;
-    let group = conclave_storage::format(&runtime, &membership, settings.storage.clone()).await?;
-    conclave_pages::format(&group).await?;
-    Ok(membership.finish_format().await?)
+    format_over(runtime, deployment, settings, UnfinishedRestore::Refuse).await
+}
+
+/// Like [`format()`], with a say in what becomes of an unfinished restore.
+pub async fn format_over(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    settings: &Settings,
+    restore: UnfinishedRestore,
+) -> Result<()> {
+    let formatting =
+        Formatting::begin(runtime, deployment, settings, |it| restore.keeps(it)).await?;
+    conclave_pages::format(&formatting.group).await?;
+    Ok(formatting.membership.finish_format().await?)
 }

@@ -57,6 +57,7 @@ pub enum Channel {
     Forward,
     Placement,
     Checkpoint,
+    Backup,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

@@ -10,6 +10,9 @@
 
 use crate::page::{PageId, Version};
 
+/// The version of this format and of images. Backups hold both.
+pub const FORMAT: u32 = 1;
+
 /// The most that an entry takes beyond its own bytes.
 pub(crate) const OVERHEAD_MAX: usize = 1 + 10 + 10 + 4;
 
@@ -23,8 +26,9 @@ pub(crate) enum Entry<'a> {
     Note(&'a [u8]),
 }
 
+/// An entry that brings a page to a version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Change<'a> {
+pub struct Change<'a> {
     pub page: PageId,
     pub version: Version,
     /// Whether the bytes are all of the page at that version, rather than a step from the last.
@@ -54,7 +58,8 @@ pub(crate) fn entries(mut rest: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || (!rest.is_empty()).then(|| take_entry(&mut rest)))
 }
 
-pub(crate) fn changes(record: &[u8]) -> impl Iterator<Item = Change<'_>> {
+/// The changes among some entries.
+pub fn changes(record: &[u8]) -> impl Iterator<Item = Change<'_>> {
     entries(record).filter_map(|entry| match entry {
         Entry::Change(change) => Some(change),
         Entry::Note(_) => None,

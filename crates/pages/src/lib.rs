@@ -13,6 +13,7 @@
 //! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
 //! | `handover` | leaving without a recovery |
 //! | `checkpoint`, `gather` | bounding the logs |
+//! | `export`, `hold` | what a backup needs |
 //!
 //! # Invariants
 //!
@@ -52,9 +53,11 @@ mod entry;
 mod error;
 mod event;
 mod evict;
+pub mod export;
 mod gather;
 mod generation;
 mod handover;
+mod hold;
 mod holder;
 mod image;
 mod inbox;
@@ -96,6 +99,7 @@ pub use conclave_redo::{LogPosition, Reservation};
 use directory::Directory;
 pub use error::Error;
 pub use event::{Event, Observation};
+pub use hold::Hold;
 use holder::Holder;
 pub use latch::{ReadLatch, WriteLatch};
 pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
@@ -128,6 +132,7 @@ struct Instance {
     group: DiskGroup,
     file: File,
     redo: Redo,
+    holds: Arc<hold::Holds>,
     apply: Apply,
     counters: statistics::Counters,
 
@@ -185,6 +190,7 @@ impl Pages {
             group: group.clone(),
             file: file?,
             redo: redo?,
+            holds: Arc::default(),
             apply,
             counters: statistics::Counters::default(),
             pins: Arc::new(Semaphore::new(cache.pin_limit())),

@@ -22,12 +22,16 @@ pub struct Record<'a> {
 impl Pages {
     /// Room in the log, if there is some now. May be called under latches. See [`record_size`].
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        self.0.redo.try_reserve(bytes)
+        if self.0.holds.any() { None } else { self.0.redo.try_reserve(bytes) }
     }
 
     /// Waits for room in the log.
     pub async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
-        self.0.unless_blocked(async { Ok(self.0.redo.reserve(bytes).await?) }).await
+        let reserve = async {
+            self.0.holds.released().await;
+            Ok(self.0.redo.reserve(bytes).await?)
+        };
+        self.0.unless_blocked(reserve).await
     }
 
     pub fn record(&self, reservation: Reservation) -> Record<'_> {

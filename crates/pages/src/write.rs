@@ -32,7 +32,7 @@ impl Batch {
 }
 
 /// One write for each run of neighbouring pages.
-fn join_neighbours(pages: &[PageId], mut blocks: Bytes) -> Vec<(u64, Bytes)> {
+pub(crate) fn join_neighbours(pages: &[PageId], mut blocks: Bytes) -> Vec<(u64, Bytes)> {
     let runs = pages.chunk_by(|a, b| a.next() == *b).flat_map(|run| run.chunks(WRITE_PAGES_MAX));
     runs.map(|run| (offset_of(run[0]), blocks.split_to(run.len() * BLOCK_SIZE))).collect()
 }

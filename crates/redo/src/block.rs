@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 use crate::LogPosition;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 const COMMON_BYTES: usize = 8;
 pub(crate) const HEADER_BYTES: usize = 32;

@@ -13,16 +13,20 @@ use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
 use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use crate::block::Kind;
 use crate::ring::{Register, Ring};
-use crate::{Error, LogPosition, LogSpan, seal};
+use crate::{Error, Life, LogPosition, LogSpan, seal};
 
 /// A log with this many unretired predecessors takes no records, and is forgotten when it ends. So a
 /// node that restarts over and over cannot outgrow its directory's one block.
 pub(crate) const MOST_UNRETIRED: usize = 64;
+
+/// So many ended logs are remembered, for a reader that follows the rings and was away for a while.
+const MOST_REMEMBERED: usize = 32;
 
 /// The logs of one ring.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +38,28 @@ struct Directory {
     open: Option<Incarnation>,
     /// Where that log starts, or the next will.
     next_start: LogPosition,
+    /// The last logs to be sealed, retired or not, oldest first and with what was cut from them.
+    ended: Vec<LogSpan>,
+}
+
+impl Directory {
+    fn lives(&self, node: NodeId) -> impl Iterator<Item = Life> {
+        let oldest = self.ended.first().map(|log| log.member);
+        let forgotten = self.sealed.iter().filter(move |log| Some(log.member) < oldest);
+        let ended = forgotten.chain(&self.ended).map(|log| Life {
+            member: log.member,
+            start: log.start,
+            end: Some(log.end),
+            kept_from: self.sealed.iter().find(|it| it.member == log.member).map(|it| it.start),
+        });
+        let open = self.open.map(|incarnation| Life {
+            member: Member { node, incarnation },
+            start: self.next_start,
+            end: None,
+            kept_from: Some(self.next_start),
+        });
+        ended.chain(open)
+    }
 }
 
 impl Register for Directory {
@@ -47,13 +73,17 @@ impl Register for Directory {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Request {
-    Start { capacity_bytes: u64 },
+    Start {
+        capacity_bytes: u64,
+    },
     ListSealed,
     Retire(Member),
     Discard(NodeId),
+    /// Answered with [`Life`]s in place of spans.
+    ListLives,
 }
 
-type Reply = Result<Vec<LogSpan>, Error>;
+type Reply<T = LogSpan> = Result<Vec<T>, Error>;
 
 /// Starts the caller's log. Returns its node's unretired logs, oldest first, ending with the new one.
 pub(crate) async fn start(membership: &Membership, capacity_bytes: u64) -> Reply {
@@ -65,7 +95,7 @@ pub(crate) async fn sealed_logs(membership: &Membership) -> Reply {
 }
 
 pub(crate) async fn retire(membership: &Membership, member: Member) -> Result<(), Error> {
-    ask(membership, Request::Retire(member)).await.map(drop)
+    ask::<LogSpan>(membership, Request::Retire(member)).await.map(drop)
 }
 
 /// Deletes a node's ring if it holds no log. Otherwise returns those that it holds.
@@ -73,14 +103,19 @@ pub(crate) async fn discard(membership: &Membership, node: NodeId) -> Reply {
     ask(membership, Request::Discard(node)).await
 }
 
-async fn ask(membership: &Membership, request: Request) -> Reply {
+pub(crate) async fn lives(membership: &Membership) -> Reply<Life> {
+    ask(membership, Request::ListLives).await
+}
+
+async fn ask<T: DeserializeOwned>(membership: &Membership, request: Request) -> Reply<T> {
     loop {
         let view = membership.view();
         let reply = membership
             .mesh()
             .call(view.control, Channel::Redo, &codec::encode(&(view.epoch, request)))
             .await;
-        match reply.map(|reply| codec::decode::<Reply>(&reply).expect("members speak one protocol"))
+        match reply
+            .map(|reply| codec::decode::<Reply<T>>(&reply).expect("members speak one protocol"))
         {
             // One of the two has been evicted, and the next view will tell which.
             Err(_) | Ok(Err(Error::Evicted)) => drop(membership.view_after(view.epoch).await?),
@@ -100,8 +135,15 @@ pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGrou
     membership.mesh().serve_calls(Channel::Redo, move |from, request| {
         let keeper = keeper.clone();
         let (epoch, request) = codec::decode(&request).expect("members speak one protocol");
-        async move { codec::encode(&keeper.answer(from, epoch, request).await) }
+        async move {
+            let answer = keeper.answer(from, epoch, request).await;
+            answer.unwrap_or_else(|error| codec::encode(&Reply::<()>::Err(error)))
+        }
     });
+}
+
+fn reply<T: Serialize>(logs: impl IntoIterator<Item = T>) -> Vec<u8> {
+    codec::encode(&Reply::Ok(Vec::from_iter(logs)))
 }
 
 struct Keeper {
@@ -122,7 +164,7 @@ struct Kept {
 }
 
 impl Keeper {
-    async fn answer(&self, from: Member, epoch: Epoch, request: Request) -> Reply {
+    async fn answer(&self, from: Member, epoch: Epoch, request: Request) -> Result<Vec<u8>, Error> {
         let mut view = self.membership.view();
         while view.epoch < epoch {
             view = self.membership.view_after(view.epoch).await?;
@@ -139,29 +181,32 @@ impl Keeper {
             ))
         });
         let shelves = shelves.await?;
-        match request {
+        let tidy_all = async || {
+            let shelves = shelves.lock().clone();
+            let tidy = async |(node, shelf)| Ok((node, self.tidy(node, shelf, None).await?));
+            let directories = join_all(shelves.into_iter().map(tidy)).await;
+            directories.into_iter().collect::<Result<Vec<_>, Error>>()
+        };
+        Ok(match request {
             Request::Start { capacity_bytes } => {
                 let shelf = shelves.lock().entry(from.node).or_default().clone();
-                self.start(shelf.lock_owned().await, from, capacity_bytes).await
+                reply(self.start(shelf.lock_owned().await, from, capacity_bytes).await?)
             }
-            Request::ListSealed => {
-                let shelves = shelves.lock().clone();
-                let lists =
-                    join_all(shelves.into_iter().map(|(node, shelf)| self.tidy(node, shelf, None)))
-                        .await;
-                Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+            Request::ListSealed => reply(tidy_all().await?.iter().flat_map(|(_, it)| &it.sealed)),
+            Request::ListLives => {
+                reply(tidy_all().await?.iter().flat_map(|(node, it)| it.lives(*node)))
             }
             Request::Discard(node) => {
                 let shelf = shelves.lock().entry(node).or_default().clone();
-                self.discard(node, shelf).await
+                reply(self.discard(node, shelf).await?)
             }
             Request::Retire(member) => {
                 let Some(shelf) = shelves.lock().get(&member.node).cloned() else {
-                    return Ok(Vec::new());
+                    return Ok(reply(None::<LogSpan>));
                 };
-                self.tidy(member.node, shelf, Some(member)).await
+                reply(self.tidy(member.node, shelf, Some(member)).await?.sealed)
             }
-        }
+        })
     }
 
     async fn start(
@@ -190,14 +235,21 @@ impl Keeper {
         Ok([&kept.directory.sealed[..], &[LogSpan { member, start, end: start }]].concat())
     }
 
-    /// Seals a node's log if its writer is gone, retires one if asked, and lists those that remain.
-    async fn tidy(&self, node: NodeId, shelf: Shelf, retired: Option<Member>) -> Reply {
+    /// Seals a node's log if its writer is gone, retires one if asked, and returns what remains.
+    async fn tidy(
+        &self,
+        node: NodeId,
+        shelf: Shelf,
+        retired: Option<Member>,
+    ) -> Result<Directory, Error> {
         let mut shelf = shelf.lock().await;
         let kept = match &mut *shelf {
             Some(kept) => kept,
             None => match Ring::open(&self.group, node).await {
                 // Its creation failed, or it was discarded.
-                Err(Error::Storage(conclave_storage::Error::NotFound(_))) => return Ok(Vec::new()),
+                Err(Error::Storage(conclave_storage::Error::NotFound(_))) => {
+                    return Ok(Directory::default());
+                }
                 ring => shelf.insert(self.load(ring?).await?),
             },
         };
@@ -210,7 +262,7 @@ impl Keeper {
         }
         directory.sealed.retain(|log| Some(log.member) != retired);
         kept.store(directory).await?;
-        Ok(kept.directory.sealed.clone())
+        Ok(kept.directory.clone())
     }
 
     /// The shelf's lock keeps the node from starting a log meanwhile. If it starts one later, that
@@ -248,6 +300,10 @@ impl Keeper {
         self.runtime.probe("redo: sealing begins");
         let span = seal::find_span(&self.runtime, ring, member, directory.next_start).await?;
         tracing::info!(%member, start = %span.start, end = %span.end, "sealed a redo log");
+        if directory.ended.len() == MOST_REMEMBERED {
+            directory.ended.remove(0);
+        }
+        directory.ended.push(LogSpan { start: directory.next_start, ..span });
         directory.next_start = span.end;
         if directory.sealed.len() < MOST_UNRETIRED {
             directory.sealed.push(span);

@@ -63,6 +63,18 @@ pub struct LogSpan {
     pub end: LogPosition,
 }
 
+/// The whole of one log. What was cut or retired can still be read, until it is overwritten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life {
+    pub member: Member,
+    /// Where the node's previous log ended, unless that is too long ago to be known.
+    pub start: LogPosition,
+    /// Known once it is sealed.
+    pub end: Option<LogPosition>,
+    /// All before this has been cut. `None` once it is retired.
+    pub kept_from: Option<LogPosition>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     #[error("this instance has been evicted from the cluster")]
@@ -236,6 +248,12 @@ impl Redo {
             |member| view.contains(member) || logs.iter().any(|it| it.member == member);
         self.0.rings.lock().retain(|&member, _| is_readable(member));
         Ok(logs)
+    }
+
+    /// The latest logs of every node, in order of member. The absent are sealed first, as for
+    /// [`Redo::sealed_logs`]. Every unretired log is among them.
+    pub async fn lives(&self) -> Result<Vec<Life>, Error> {
+        keeper::lives(&self.0.membership).await
     }
 
     /// Gives up all of a sealed log, as [`Redo::cut`] does part of a live one. It may be repeated.

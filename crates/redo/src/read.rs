@@ -24,6 +24,11 @@ impl Chunk {
     pub fn member(&self) -> Member {
         self.span.member
     }
+
+    /// Where the next chunk begins.
+    pub fn end(&self) -> LogPosition {
+        self.to
+    }
 }
 
 impl LogSpan {

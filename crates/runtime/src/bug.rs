@@ -59,6 +59,12 @@ bugs! {
     // Transactions.
     /// A read is answered from the cache without asking whether the instance is still a member.
     NoMembershipCheckOnReads,
+
+    // Backups.
+    /// A backup ends each log wherever it is when asked, instead of all at one instant.
+    BackupEndsRaggedly,
+    /// A backup follows the logs from their ends, and misses what was not yet in the pages on disk.
+    BackupStartsLate,
 }
 
 impl Bug {

@@ -80,6 +80,11 @@ impl DiskGroup {
         Options { copies: self.node.membership.view().log_copies, ..Options::database() }
     }
 
+    /// Drawn when the disks were formatted, so it tells this group from an earlier one on them.
+    pub fn identity(&self) -> u32 {
+        self.node.root.salt
+    }
+
     /// Makes a file of `size` zero bytes.
     pub async fn create(&self, name: &str, size: u64, options: Options) -> Result<File, Error> {
         let state = self.change(name, FileChange::Create { size, options }).await?;

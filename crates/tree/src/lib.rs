@@ -63,6 +63,7 @@ pub use key::{Key, Side};
 pub use latched::{Latched, Needs, Supplies, Write};
 pub use leaf::{Entries, Leaf, LeafCopy};
 pub use registry::TreeEntry;
+pub use space::FORMAT;
 
 /// The longest key, in bytes.
 pub const MAX_KEY_SIZE: usize = 960;

@@ -20,7 +20,7 @@ use crate::node::{Kind, Shape};
 use crate::{Error, Forest, Result, TreeId, change};
 
 /// The version of every layout in this crate.
-const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 1;
 
 pub(crate) const SPACE_PAGE: PageId = PageId(0);
 pub(crate) const FIRST_ALLOCATED_PAGE: u64 = 256;

@@ -83,6 +83,34 @@ pub async fn down(runtime: &Runtime, directory: &Directory) -> Result<()> {
     print(format_args!("Stopped {instances} instances and {disks} disk servers.\n"))
 }
 
+/// Disk servers that run for as long as one command needs them.
+pub struct BorrowedDisks(Vec<(Process, Child)>);
+
+/// Starts the disk servers that do not answer, if the whole cluster is on this machine.
+pub async fn borrow_disks(
+    runtime: &Runtime,
+    directory: &Directory,
+    deployment: &Deployment,
+) -> Result<BorrowedDisks> {
+    let disks = Process::disks(directory, &deployment.config);
+    let mut borrowed = BorrowedDisks(Vec::new());
+    if disks.iter().all(is_local) {
+        let status = status::gather(runtime, directory, deployment).await?;
+        for (disk, _) in disks.into_iter().zip(status.disks).filter(|it| it.1.unreachable.is_some())
+        {
+            borrowed.0.extend(disk.start()?.map(|child| (disk, child)));
+        }
+    }
+    Ok(borrowed)
+}
+
+impl Drop for BorrowedDisks {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|(disk, _)| disk.signal(Signal::TERM));
+        self.0.iter_mut().for_each(|(_, child)| drop(child.wait()));
+    }
+}
+
 /// Returns how many of them were running.
 async fn stop_all(runtime: &Runtime, processes: &[Process]) -> usize {
     let running = || processes.iter().filter(|process| process.pid().is_some()).count();

@@ -94,6 +94,15 @@ impl Session {
         self.call(Request::Check { repair }, Duration::MAX).await
     }
 
+    /// Asks for a piece of a backup.
+    pub async fn back_up(
+        &mut self,
+        request: conclave_backup::Request,
+        patience: Duration,
+    ) -> Result<Result<Bytes, conclave_backup::Refusal>, Error> {
+        self.call(Request::Backup(request), patience).await
+    }
+
     pub async fn list(&mut self) -> Result<Files, Error> {
         self.look(Request::List).await
     }

@@ -85,6 +85,7 @@ enum Request {
     Write { offset: u64, data: Bytes },
     ProvideRing { node: NodeId, bytes: u64 },
     DiscardRing(NodeId),
+    Backup(conclave_backup::Request),
 }
 
 /// Holds the encoding of the request's own kind of answer.

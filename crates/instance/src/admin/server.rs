@@ -143,6 +143,7 @@ impl Attachment {
                 done(self.stack.pages.provide_ring(node, bytes).await?)
             }
             Request::DiscardRing(node) => done(self.stack.pages.discard_ring(node).await?),
+            Request::Backup(request) => done(self.stack.backups.answer(request).await),
             Request::List => done(group.list().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;

@@ -1,0 +1,101 @@
+//! A backup in a directory of this machine, which only its owner can read.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::Store;
+
+/// It uses the machine directly, so it is not for simulations.
+pub struct Folder {
+    path: PathBuf,
+    /// Locked for as long as the folder is open.
+    _directory: File,
+}
+
+impl Folder {
+    /// Opens a directory for writing, making it if need be. Nobody else may have it open.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        if let Some(parent) = path.canonicalize()?.parent() {
+            // A parent that cannot be read cannot be flushed, and is not ours to mend.
+            File::open(parent).map_or(Ok(()), |parent| parent.sync_all())?;
+        }
+        Self::locked(path, File::try_lock)
+    }
+
+    /// Opens a directory for reading. Nobody may be writing it.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Self::locked(path, File::try_lock_shared)
+    }
+
+    fn locked(path: &Path, lock: fn(&File) -> Result<(), TryLockError>) -> io::Result<Self> {
+        let directory = File::open(path)?;
+        // Some network file systems cannot lock a directory, and are used without.
+        if let Err(TryLockError::WouldBlock) = lock(&directory) {
+            return Err(io::Error::other("another command is using it"));
+        }
+        Ok(Self { path: path.to_owned(), _directory: directory })
+    }
+
+    fn with<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'_, io::Result<T>> {
+        let path = self.path.join(name);
+        let named = move || {
+            work(&path).map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display())))
+        };
+        async { tokio::task::spawn_blocking(named).await? }.boxed()
+    }
+}
+
+impl Store for Folder {
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.with("", |path| {
+            let describe = |entry: io::Result<fs::DirEntry>| {
+                let entry = entry?;
+                let length = fs::metadata(entry.path())?.len();
+                Ok((entry.file_name().to_string_lossy().into_owned(), length))
+            };
+            let mut files: BTreeMap<_, _> =
+                fs::read_dir(path)?.map(describe).collect::<io::Result<_>>()?;
+            // The top of an otherwise empty file system is a natural place for a backup.
+            files.remove("lost+found");
+            Ok(files)
+        })
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        self.with(&name, move |path| {
+            let draft = path.with_added_extension("new");
+            let mut options = OpenOptions::new();
+            let mut file =
+                options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            file.write_all(&contents)?;
+            file.sync_all()?;
+            fs::rename(draft, path)?;
+            File::open(path.parent().expect("a file in a directory"))?.sync_all()
+        })
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        self.with(&name, move |path| {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            File::open(path)?.read_exact_at(&mut bytes, range.start)?;
+            Ok(bytes.into())
+        })
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.with(&name, |path| fs::remove_file(path))
+    }
+}

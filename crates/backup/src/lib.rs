@@ -1,0 +1,185 @@
+//! Consistent backups of a running database of any size, and restoring them.
+//!
+//! A backup copies the pages from the shared disks while they go on changing, and meanwhile follows
+//! every redo log. When it has all the pages it fixes the ends of all logs at one instant, and reads
+//! up to there. A restore merges the pages with their redo in one pass. The instances only answer
+//! requests (`service`); all state lies with the command (`take`) and in its files (`part`, `manifest`).
+//!
+//! # Invariants
+//!
+//! 1. **No change is missed.** Each log is followed from where it had been cut before the first page
+//!    was read, and what is cut is in the pages on disk. A node's logs continue one another, so a
+//!    break is noticed, and then the backup starts over. (`cursors`)
+//! 2. **A backup is one instant of history,** after the last page was read. Every member reported
+//!    the same end of its log twice, each second report was asked for after all the first had come,
+//!    and nobody joined or left. So between the two, all logs had just those ends. A commit appends
+//!    its record while it holds all that it read and wrote, so those records are a prefix of the
+//!    serial order, and hold every commit acknowledged by then. (`service`)
+//! 3. **The database never waits for a backup.** No redo is kept for it: one that falls a whole ring
+//!    behind has to start over. To find the instant, commits are held for a round trip or two, but
+//!    each member ends that hold by itself, and 2 does not rest on it.
+//! 4. **Only a whole, sound backup is used.** Files are durable before they are listed, the manifest
+//!    comes last, and each frame's checksum covers its file's identity and its place there. A page
+//!    whose versions have a gap is an error too. (`part`, `rebuild`)
+//! 5. **A restore serves all or nothing.** It runs as the formatting of new disks, which no instance
+//!    can join until it is finished. (`restore`)
+//! 6. **Memory does not grow with the pages.** Redo is stored in runs sorted by page, and a restore
+//!    needs one small buffer for each.
+
+mod cursors;
+mod folder;
+mod manifest;
+mod part;
+mod rebuild;
+mod restore;
+mod service;
+mod store;
+mod take;
+
+use std::io;
+use std::time::Duration;
+
+use conclave_pages::PageId;
+use conclave_runtime::{Runtime, Task};
+
+pub use folder::Folder;
+pub use manifest::Manifest;
+pub use rebuild::{Rebuild, verify};
+pub use restore::{Bookmark, restore};
+pub use service::{Refusal, Request, Service};
+pub use store::{MemoryStore, Store};
+pub use take::{Source, take};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no backup there")]
+    Absent,
+    #[error("the backup was never finished; run `conclave backup` on it again to finish it")]
+    Unfinished,
+    #[error("a finished backup is there already; choose another place, or remove it first")]
+    AlreadyFinished,
+    #[error("{0:?} is there, and is no part of a backup; choose an empty or new directory")]
+    Occupied(String),
+    #[error(
+        "an unfinished backup of another database is there; choose another place, or remove it"
+    )]
+    OtherDatabase,
+    #[error("the backup is damaged: {0}; use another copy of it")]
+    Damaged(String),
+    #[error(
+        "the backup's {what} are in format {found}, and this program knows only format {known}; \
+         use the release of Conclave that made it"
+    )]
+    UnknownFormat { what: &'static str, found: u32, known: u32 },
+    #[error(
+        "redo was overwritten before the backup had read it; back up to faster storage, while less \
+         is being written, or with larger redo logs"
+    )]
+    Overtaken,
+    #[error("the cluster cannot be read: {0}; run the command again to go on from here")]
+    Unavailable(String),
+    #[error("page {0} of the database has no sound copy; see `conclave check`")]
+    CorruptPage(PageId),
+    #[error(
+        "the data, its copies and the redo logs need {} MiB, and the disks have {} MiB for them; \
+         use more or larger disks",
+        needed >> 20, free >> 20
+    )]
+    NoRoom { needed: u64, free: u64 },
+    #[error(transparent)]
+    Storage(#[from] conclave_storage::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The most bytes of pages that a backup reads each second. Redo is read as fast as it comes.
+    pub bytes_per_second: u64,
+    /// How many pages are read, or restored, at once.
+    pub batch_pages: u64,
+    /// How much of a log is read at once.
+    pub chunk_bytes: usize,
+    /// Requests in flight for pages, and again for redo.
+    pub requests: usize,
+    /// A file of a backup is ended once it has this much. A backup's memory is about six times it.
+    pub part_bytes: usize,
+    /// What a restore reads ahead in the pages, and again in all runs of redo together.
+    pub read_ahead_bytes: usize,
+    /// Batches that a restore writes at once.
+    pub writes: usize,
+    /// How often the logs are looked at.
+    pub poll_period: Duration,
+    /// How often progress is recorded, for a later run to go on from.
+    pub save_period: Duration,
+    /// How long commits may be held to find an instant. It doubles on failure, up to half a second.
+    pub hold_limit: Duration,
+    /// How long an instance gets to answer before another is tried. It doubles each time.
+    pub request_patience: Duration,
+    /// How long a backup waits for a cluster that gives no answer.
+    pub patience: Duration,
+    /// How often one run starts over because its redo is gone.
+    pub restarts: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: 256 << 20,
+            batch_pages: 256,
+            chunk_bytes: 1 << 20,
+            requests: 4,
+            part_bytes: 128 << 20,
+            read_ahead_bytes: 16 << 20,
+            writes: 32,
+            poll_period: Duration::from_millis(200),
+            save_period: Duration::from_secs(10),
+            hold_limit: Duration::from_millis(20),
+            request_patience: Duration::from_secs(3),
+            patience: Duration::from_secs(120),
+            restarts: 2,
+        }
+    }
+}
+
+/// How far a backup, a verification or a restore has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub done_pages: u64,
+    pub total_pages: u64,
+    /// Of those done, the pages that an earlier run did.
+    pub resumed_pages: u64,
+    /// The redo that a backup has gathered.
+    pub redo_bytes: u64,
+    /// How often a backup has had to start over.
+    pub restarts: u32,
+}
+
+/// Work that goes on behind its caller, one piece at a time and in order.
+#[derive(Default)]
+struct Behind(Option<Task<Result<()>>>);
+
+impl Behind {
+    async fn start(
+        &mut self,
+        runtime: &Runtime,
+        work: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<()> {
+        self.finish().await?;
+        self.0 = Some(runtime.spawn_owned(work));
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        match self.0.take() {
+            Some(task) => outcome_of(task).await,
+            None => Ok(()),
+        }
+    }
+}
+
+async fn outcome_of<T>(task: Task<Result<T>>) -> Result<T> {
+    task.await.unwrap_or_else(|_| Err(io::Error::from(io::ErrorKind::Interrupted).into()))
+}

@@ -1,0 +1,158 @@
+//! The two files that describe a backup: `draft` while it is being taken, and then `manifest`.
+//!
+//! Each is [`MAGIC`], the version of the whole format, a value in the common encoding, and the
+//! CRC-32C of all that. Both numbers are little-endian `u32`s.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use conclave_types::{Incarnation, NodeId, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::cursors::Cursors;
+use crate::part::Part;
+use crate::{Error, Result, Store};
+
+const MAGIC: &[u8; 16] = b"CONCLAVE BACKUP\n";
+const FORMAT: u32 = 1;
+/// Room for the parts of some petabytes.
+const FILE_BYTES_MAX: u64 = 1 << 30;
+
+pub(crate) const MANIFEST: &str = "manifest";
+pub(crate) const DRAFT: &str = "draft";
+
+/// The versions of what a backup holds without understanding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Formats {
+    changes: u32,
+    trees: u32,
+}
+
+impl Formats {
+    pub const KNOWN: Self =
+        Self { changes: conclave_pages::export::FORMAT, trees: conclave_tree::FORMAT };
+
+    pub fn require_known(self) -> Result<()> {
+        require("changes", self.changes, Self::KNOWN.changes)?;
+        require("trees", self.trees, Self::KNOWN.trees)
+    }
+}
+
+fn require(what: &'static str, found: u32, known: u32) -> Result<()> {
+    if found == known { Ok(()) } else { Err(Error::UnknownFormat { what, found, known }) }
+}
+
+/// A finished backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(crate) formats: Formats,
+    /// Drawn at random.
+    pub id: u64,
+    /// The instant that it shows, by the wall clock of one instance.
+    pub instant: SystemTime,
+    pub page_count: u64,
+    /// The data may name these members and earlier ones, so a restored cluster must use later ones.
+    pub latest_lives: BTreeMap<NodeId, Incarnation>,
+    /// Those of pages are in order.
+    pub(crate) parts: Vec<Part>,
+}
+
+impl Manifest {
+    /// Reads the manifest, and sees that each file is there at its full length.
+    pub async fn open(store: &dyn Store) -> Result<Self> {
+        let files = store.list().await?;
+        let Some(manifest) = read::<Self>(store, &files, MANIFEST).await? else {
+            return Err(if files.contains_key(DRAFT) {
+                Error::Unfinished
+            } else if files.keys().any(|name| Part::is_name(name)) {
+                Error::Damaged("its manifest is missing".into())
+            } else {
+                Error::Absent
+            });
+        };
+        manifest.formats.require_known()?;
+        require_parts(&manifest.parts, &files)?;
+        Ok(manifest)
+    }
+
+    /// The size of its data.
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes).sum()
+    }
+}
+
+/// All that is needed to go on with a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub formats: Formats,
+    pub database: u32,
+    /// Later pages were blank when the backup began, so the redo has all of them.
+    pub page_count: u64,
+    /// The parts hold the pages before this one.
+    pub next_page: u64,
+    /// The parts hold the redo before these.
+    pub cursors: Cursors,
+    pub parts: Vec<Part>,
+}
+
+pub(crate) fn require_parts(parts: &[Part], files: &BTreeMap<String, u64>) -> Result<()> {
+    parts.iter().try_for_each(|part| {
+        let (name, expected) = (part.name(), part.bytes);
+        Err(Error::Damaged(match files.get(&name) {
+            Some(&length) if length == expected => return Ok(()),
+            Some(length) => format!("{name} has {length} bytes instead of {expected}"),
+            None => format!("{name} is missing"),
+        }))
+    })
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
+    codec::encode_into(value, &mut bytes);
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+pub(crate) async fn read<T: DeserializeOwned>(
+    store: &dyn Store,
+    files: &BTreeMap<String, u64>,
+    name: &str,
+) -> Result<Option<T>> {
+    let Some(&length) = files.get(name) else { return Ok(None) };
+    decode(name, &store.read(name.to_owned(), 0..length.min(FILE_BYTES_MAX)).await?).map(Some)
+}
+
+fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    let damaged = || Error::Damaged(format!("its {name} fails its checksum"));
+    let rest = bytes.strip_prefix(MAGIC).ok_or_else(damaged)?;
+    let (format, rest) = rest.split_first_chunk().ok_or_else(damaged)?;
+    require("files", u32::from_le_bytes(*format), FORMAT)?;
+    let (value, checksum) = rest.split_last_chunk::<4>().ok_or_else(damaged)?;
+    if *checksum != crc32c::crc32c(&bytes[..bytes.len() - checksum.len()]).to_le_bytes() {
+        return Err(damaged());
+    }
+    codec::decode(value).map_err(|_| damaged())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_manifests() {
+        let manifest = Manifest {
+            formats: Formats::KNOWN,
+            id: 7,
+            instant: SystemTime::UNIX_EPOCH,
+            page_count: 300,
+            latest_lives: [(NodeId(1), Incarnation(2))].into(),
+            parts: Vec::new(),
+        };
+        conclave_simulator::fuzz("manifests", &[&encode(&manifest)], |input| {
+            assert_eq!(decode::<Manifest>(MANIFEST, input).ok()?, manifest);
+            Some(input.to_vec())
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! Merging a backup's pages with their redo.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use conclave_pages::{PageCopy, PageId, Version};
+use conclave_runtime::Watched;
+
+use crate::part::{Kind, Reader};
+use crate::{Error, Manifest, Progress, Result, Settings, Store};
+
+/// Reads all of a backup and rebuilds every page, as a restore would, but writes nothing.
+pub async fn verify(
+    store: Arc<dyn Store>,
+    settings: &Settings,
+    progress: &Watched<Progress>,
+) -> Result<Manifest> {
+    let manifest = Manifest::open(&*store).await?;
+    progress.set(Progress { total_pages: manifest.page_count, ..Progress::default() });
+    let mut rebuild = Rebuild::start(&store, &manifest, PageId(0), settings).await?;
+    while let Some(last) = rebuild.next_pages(settings.batch_pages).await?.last() {
+        progress.update(|progress| progress.done_pages = last.page().0 + 1);
+    }
+    progress.update(|progress| progress.done_pages = manifest.page_count);
+    Ok(manifest)
+}
+
+/// Gives the pages as they were at the backup's instant, in order, leaving out the blank ones.
+pub struct Rebuild {
+    readers: Vec<Reader>,
+    /// The next change of each reader that has one.
+    heads: BinaryHeap<Reverse<(PageId, Version, usize)>>,
+    first: PageId,
+    page_count: u64,
+}
+
+impl Rebuild {
+    pub async fn start(
+        store: &Arc<dyn Store>,
+        manifest: &Manifest,
+        first: PageId,
+        settings: &Settings,
+    ) -> Result<Self> {
+        let parts = manifest.parts.iter().copied().filter(|part| part.last_page >= first);
+        let (pages, runs): (VecDeque<_>, _) = parts.partition(|part| part.kind == Kind::Pages);
+        let run_bytes = settings.read_ahead_bytes / runs.len().max(1);
+        let runs = runs.into_iter().map(|run| Reader::new(store.clone(), [run].into(), run_bytes));
+        let pages = Reader::new(store.clone(), pages, settings.read_ahead_bytes);
+        let readers = runs.chain([pages]).collect();
+        let page_count = manifest.page_count;
+        let mut rebuild = Self { readers, heads: BinaryHeap::new(), first, page_count };
+        for index in 0..rebuild.readers.len() {
+            rebuild.readers[index].fill().await?;
+            rebuild.enter(index);
+        }
+        Ok(rebuild)
+    }
+
+    /// The next `count` pages, or all that are left.
+    pub async fn next_pages(&mut self, count: u64) -> Result<Vec<PageCopy>> {
+        let mut pages = Vec::new();
+        while (pages.len() as u64) < count
+            && let Some(&Reverse((page, ..))) = self.heads.peek()
+        {
+            let (copy, latest) = self.replay(page).await?;
+            if page < self.first || latest == Version(0) {
+                continue;
+            } else if page.0 >= self.page_count {
+                return Err(Error::Damaged(format!("page {page} lies beyond its end")));
+            } else if copy.version() != latest {
+                let missing = copy.version().next();
+                return Err(Error::Damaged(format!("change {missing} of page {page} is missing")));
+            }
+            pages.push(copy);
+        }
+        Ok(pages)
+    }
+
+    /// Takes all changes of `page`. Returns as far as they lead, and the latest version among them.
+    async fn replay(&mut self, page: PageId) -> Result<(PageCopy, Version)> {
+        let (mut copy, mut latest) = (PageCopy::blank(page), Version(0));
+        while let Some(&Reverse((next, version, index))) = self.heads.peek()
+            && next == page
+        {
+            self.heads.pop();
+            let reader = &mut self.readers[index];
+            let change = reader.peek().expect("a head is a reader's next change");
+            copy.advance(conclave_tree::apply, &change);
+            latest = version;
+            reader.skip(change.encoded.len());
+            reader.fill().await?;
+            self.enter(index);
+        }
+        Ok((copy, latest))
+    }
+
+    fn enter(&mut self, index: usize) {
+        let head = self.readers[index].peek().map(|it| Reverse((it.page, it.version, index)));
+        self.heads.extend(head);
+    }
+}

@@ -1,0 +1,263 @@
+//! An instance's part in a backup. It keeps nothing between requests, so any member can answer any.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use conclave_cluster::View;
+use conclave_mesh::Channel;
+use conclave_pages::export::changes;
+use conclave_pages::{PageId, Pages};
+use conclave_redo::{Chunk, Life, LogSpan};
+use conclave_runtime::{Bug, Task};
+use conclave_storage::DiskGroup;
+use conclave_types::{Incarnation, Member, NodeId, codec};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::cursors::Log;
+use crate::manifest::Formats;
+
+const PAGES_MAX: u64 = 4096;
+/// No request makes a member hold its commits for longer.
+pub(crate) const HOLD_MAX: Duration = Duration::from_millis(500);
+/// How often the logs' ends are read in one hold.
+const LOOKS_MAX: usize = 8;
+/// A silent member must not keep the others' logs from being followed.
+const PEER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a backup asks of an instance.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Where the logs are. With a time for which commits may be held: where they were at one instant.
+    Survey { hold_limit: Option<Duration> },
+    /// Images of these pages.
+    Pages(Range<u64>),
+    /// The changes in this part of a log.
+    Redo(Chunk),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// That redo has been overwritten.
+    Overtaken,
+    CorruptPage(PageId),
+    /// Asking again, perhaps elsewhere, may succeed.
+    ForNow(String),
+}
+
+impl From<conclave_pages::Error> for Refusal {
+    fn from(error: conclave_pages::Error) -> Self {
+        match error {
+            conclave_pages::Error::Corrupt(page) => Self::CorruptPage(page),
+            other => Self::ForNow(other.to_string()),
+        }
+    }
+}
+
+impl From<conclave_redo::Error> for Refusal {
+    fn from(error: conclave_redo::Error) -> Self {
+        match error {
+            conclave_redo::Error::Cut => Self::Overtaken,
+            other => Self::ForNow(other.to_string()),
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub formats: Formats,
+    /// Tells this database from an earlier one of the same cluster.
+    pub database: u32,
+    pub taken: SystemTime,
+    /// The latest of every node, in order of member.
+    pub logs: Vec<Log>,
+    /// Whether every open log's writer answered. One that did not is given as empty.
+    pub is_complete: bool,
+    /// Counted after the logs were looked at.
+    pub page_count: u64,
+    pub latest_lives: BTreeMap<NodeId, Incarnation>,
+}
+
+/// From one member to another. Each is answered with the receiver's log, from its cut.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Call {
+    /// As far as it is durable.
+    Durable,
+    /// To its end, after holding back commits for at most this long.
+    Hold(Duration),
+    /// To its end.
+    Look,
+    /// As far as it is durable, once the hold is over and all that had been appended is.
+    Release,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Service {
+    pages: Pages,
+    database: u32,
+    /// Keeps a hold until its time is up.
+    holding: Arc<Mutex<Option<Task<()>>>>,
+}
+
+impl Service {
+    /// Every member must start one, since each is asked about its log.
+    pub fn start(pages: &Pages, group: &DiskGroup) -> Self {
+        let service =
+            Self { pages: pages.clone(), database: group.identity(), holding: Arc::default() };
+        let served = service.clone();
+        pages.membership().mesh().serve_calls(Channel::Backup, move |_, call| {
+            let (service, call) = (served.clone(), codec::decode(&call));
+            async move { codec::encode(&service.take(call.expect("one protocol")).await) }
+        });
+        service
+    }
+
+    /// The caller must confirm the instance's membership before the answer leaves.
+    pub async fn answer(&self, request: Request) -> Result<Bytes, Refusal> {
+        let answer = match request {
+            Request::Survey { hold_limit: None } => codec::encode(&self.survey().await?),
+            Request::Survey { hold_limit: Some(it) } => codec::encode(&self.instant(it).await?),
+            Request::Pages(pages) => {
+                let is_fit = pages.start < pages.end && pages.end - pages.start <= PAGES_MAX;
+                if !is_fit || pages.end > u64::MAX >> 16 {
+                    return Err(Refusal::ForNow(format!("pages {pages:?} cannot be read at once")));
+                }
+                self.pages.export(pages).await?
+            }
+            Request::Redo(chunk) => {
+                let records = self.pages.logs().read(chunk).await?;
+                let mut all = Vec::with_capacity(records.buffer().len());
+                let found = records.iter().flat_map(|(_, record)| changes(record));
+                found.for_each(|change| all.extend_from_slice(change.encoded));
+                all
+            }
+        };
+        Ok(answer.into())
+    }
+
+    async fn take(&self, call: Call) -> Option<LogSpan> {
+        let (runtime, logs) = (self.pages.runtime(), self.pages.logs());
+        match call {
+            Call::Durable => return Some(logs.span()),
+            Call::Hold(limit) => {
+                let (hold, expiry) = (self.pages.hold_log(), runtime.sleep(limit.min(HOLD_MAX)));
+                let holding = runtime.spawn_owned(async move {
+                    expiry.await;
+                    drop(hold);
+                });
+                drop(self.holding.lock().replace(holding));
+            }
+            Call::Look => {}
+            Call::Release => {
+                drop(self.holding.lock().take());
+                logs.durable(logs.end()).await.ok()?;
+                return Some(logs.span());
+            }
+        }
+        Some(LogSpan { end: logs.end(), ..logs.span() })
+    }
+
+    /// The logs of those members that answer.
+    async fn call_all(&self, view: &View, call: Call) -> Vec<LogSpan> {
+        let (mesh, call) = (self.pages.membership().mesh(), codec::encode(&call));
+        let ask = async |member: Member| {
+            let reply = mesh.call(member, Channel::Backup, &call);
+            let reply = self.pages.runtime().timeout(PEER_PATIENCE, reply).await.ok()?.ok()?;
+            codec::decode::<Option<LogSpan>>(&reply).expect("members speak one protocol")
+        };
+        join_all(view.members.iter().copied().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    async fn survey(&self) -> Result<Survey, Refusal> {
+        let view = self.pages.membership().view();
+        let live = self.call_all(&view, Call::Durable).await;
+        self.describe(&view, &live).await
+    }
+
+    async fn instant(&self, hold_limit: Duration) -> Result<Survey, Refusal> {
+        let view = self.pages.membership().view();
+        let still = self.still_logs(&view, hold_limit).await;
+        let taken = self.pages.runtime().wall_clock();
+        let durable = self.call_all(&view, Call::Release).await;
+        let Some(live) = still.filter(|_| durable.len() == view.members.len()) else {
+            self.pages.runtime().probe("backup: the logs did not stand still");
+            return Err(Refusal::ForNow("its logs did not all stand still".into()));
+        };
+        let survey = self.describe(&view, &live).await?;
+        // A joiner can append nothing until every member, this one included, has seen it join.
+        let is_same = self.pages.membership().view().members_since == view.members_since;
+        let is_final = |span: &LogSpan| {
+            survey.logs.iter().any(|log| (log.span.member, log.span.end) == (span.member, span.end))
+        };
+        if !(is_same && survey.is_complete && live.iter().all(is_final)) {
+            self.pages.runtime().probe("backup: the members changed during an instant");
+            return Err(Refusal::ForNow("its members keep changing".into()));
+        }
+        Ok(Survey { taken, ..survey })
+    }
+
+    /// The members' logs as they all were at one instant, if one can be caught.
+    async fn still_logs(&self, view: &View, hold_limit: Duration) -> Option<Vec<LogSpan>> {
+        let runtime = self.pages.runtime();
+        if runtime.planted(Bug::BackupEndsRaggedly) {
+            return Some(self.call_all(view, Call::Durable).await);
+        }
+        let first = match runtime.buggify("backup: look for an instant without holding commits") {
+            true => Call::Look,
+            false => Call::Hold(hold_limit),
+        };
+        let mut before = self.call_all(view, first).await;
+        for _ in 0..LOOKS_MAX {
+            if before.len() < view.members.len() {
+                break;
+            }
+            let after = self.call_all(view, Call::Look).await;
+            if after.iter().map(|log| log.end).eq(before.iter().map(|log| log.end)) {
+                return Some(after);
+            }
+            before = after;
+        }
+        None
+    }
+
+    async fn describe(&self, view: &View, live: &[LogSpan]) -> Result<Survey, Refusal> {
+        let mut is_complete = true;
+        let log = |Life { member, start, end, kept_from }| {
+            let reported = live.iter().find(|log| log.member == member);
+            let (needed_from, end) = match (end, reported) {
+                (Some(end), _) => (kept_from.unwrap_or(end), end),
+                (None, Some(reported)) => (reported.start, reported.end),
+                (None, None) => {
+                    is_complete = false;
+                    (start, start)
+                }
+            };
+            Log { span: LogSpan { member, start, end }, needed_from }
+        };
+        let logs = self.pages.logs().lives().await?.into_iter().map(log).collect();
+        Ok(Survey {
+            formats: Formats::KNOWN,
+            database: self.database,
+            taken: self.pages.runtime().wall_clock(),
+            logs,
+            is_complete,
+            page_count: self.pages.page_count().await?,
+            latest_lives: view.latest_lives.clone(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!((Request, Call), (Refusal, Log));
+    }
+}

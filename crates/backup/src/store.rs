@@ -1,0 +1,54 @@
+//! Where a backup's files are kept.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
+
+/// Named files that are written whole.
+pub trait Store: Send + Sync {
+    /// Each file's name and length.
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>>;
+
+    /// Makes or replaces a file, durably, and entirely or not at all.
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>>;
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>>;
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>>;
+}
+
+/// A store in memory, which is what a simulation can use.
+#[derive(Default)]
+pub struct MemoryStore {
+    pub files: Mutex<BTreeMap<String, Bytes>>,
+}
+
+impl Store for MemoryStore {
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        let files = self.files.lock();
+        let lengths = files.iter().map(|(name, file)| (name.clone(), file.len() as u64));
+        ready(Ok(lengths.collect())).boxed()
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        self.files.lock().insert(name, contents);
+        ready(Ok(())).boxed()
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        let file = self.files.lock().get(&name).cloned();
+        let file = file.filter(|file| range.end <= file.len() as u64);
+        let part = file.map(|file| file.slice(range.start as usize..range.end as usize));
+        ready(part.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())).boxed()
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.files.lock().remove(&name);
+        ready(Ok(())).boxed()
+    }
+}

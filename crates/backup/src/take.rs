@@ -1,0 +1,365 @@
+//! Taking a backup: one task copies the pages, while another follows the logs until it has.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_runtime::{Bug, Instant, Runtime, Task, Watched};
+use conclave_types::{BLOCK_SIZE, codec};
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::cursors::Cursors;
+use crate::manifest::{self, DRAFT, Draft, MANIFEST, Manifest, require_parts};
+use crate::part::{Kind, Part};
+use crate::service::{HOLD_MAX, Survey};
+use crate::{Behind, Error, Progress, Refusal, Request, Result, Settings, Store, outcome_of};
+
+/// The way to a cluster.
+pub trait Source: Send + Sync {
+    /// Puts a request to some member's [`Service`](crate::Service), and gives up after `patience`.
+    fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>>;
+}
+
+/// Backs up `source` into `store`, going on from an earlier run if its redo can still be followed.
+/// It may be dropped at any point.
+pub async fn take(
+    runtime: &Runtime,
+    source: Arc<dyn Source>,
+    store: Arc<dyn Store>,
+    settings: &Settings,
+    progress: &Watched<Progress>,
+) -> Result<Manifest> {
+    let (settings, progress) = (settings.clone(), progress.clone());
+    let job = Job { runtime: runtime.clone(), source, store, settings, progress };
+    let mut earlier = job.earlier_draft().await?;
+    loop {
+        let draft = match earlier.take() {
+            Some(draft) => draft,
+            None => job.new_draft().await?,
+        };
+        let attempt = Arc::new(Attempt { job: job.clone(), draft: Mutex::new(draft) });
+        match attempt.run().await {
+            Err(Error::Overtaken) if job.progress.get().restarts < job.settings.restarts => {
+                runtime.probe("backup: redo was overwritten, and it started over");
+                job.progress.update(|progress| progress.restarts += 1);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Job {
+    runtime: Runtime,
+    source: Arc<dyn Source>,
+    store: Arc<dyn Store>,
+    settings: Settings,
+    progress: Watched<Progress>,
+}
+
+/// Whether a backup could have left this file, perhaps half written.
+fn is_ours(name: &str) -> bool {
+    let name = name.strip_suffix(".new").unwrap_or(name);
+    [MANIFEST, DRAFT].contains(&name) || Part::is_name(name)
+}
+
+impl Job {
+    async fn earlier_draft(&self) -> Result<Option<Draft>> {
+        let files = self.store.list().await?;
+        if let Some(foreign) = files.keys().find(|name| !is_ours(name)) {
+            return Err(Error::Occupied(foreign.clone()));
+        } else if files.contains_key(MANIFEST) {
+            return Err(Error::AlreadyFinished);
+        }
+        let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {
+            Err(Error::Damaged(_)) => None,
+            draft => draft?,
+        };
+        Ok(draft.filter(|draft| require_parts(&draft.parts, &files).is_ok()))
+    }
+
+    async fn new_draft(&self) -> Result<Draft> {
+        // Freeing the space may take long, and no redo is followed meanwhile.
+        self.remove_all_but(&[]).await?;
+        let deadline = self.runtime.now() + self.settings.patience;
+        let Survey { formats, database, logs, page_count, .. } = loop {
+            let survey = self.survey().await?;
+            if survey.is_complete {
+                break survey;
+            } else if self.runtime.now() > deadline {
+                return Err(Error::Unavailable("an instance does not answer".into()));
+            }
+            self.runtime.sleep(self.settings.poll_period).await;
+        };
+        formats.require_known()?;
+        let mut cursors = Cursors::at_start(&logs);
+        if self.runtime.planted(Bug::BackupStartsLate) {
+            cursors.pass(&logs);
+        }
+        let draft = Draft { formats, database, page_count, next_page: 0, cursors, parts: vec![] };
+        self.store.put(DRAFT.into(), manifest::encode(&draft)).await?;
+        Ok(draft)
+    }
+
+    async fn remove_all_but(&self, parts: &[Part]) -> Result<()> {
+        let mut files = self.store.list().await?;
+        for part in parts {
+            files.remove(&part.name());
+        }
+        for name in files.into_keys().filter(|name| is_ours(name) && name != MANIFEST) {
+            // A write that was given up may have renamed it meanwhile.
+            match self.store.remove(name).await {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                removed => removed?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn survey(&self) -> Result<Survey> {
+        decode(&self.insist(Request::Survey { hold_limit: None }).await?)
+    }
+
+    /// Asks until some instance answers.
+    async fn insist(&self, request: Request) -> Result<Bytes> {
+        let deadline = self.runtime.now() + self.settings.patience;
+        let mut patience = self.settings.request_patience;
+        loop {
+            let asked = self.runtime.now();
+            let why = match self.source.ask(request.clone(), patience).await {
+                Ok(answer) => return Ok(answer),
+                Err(Refusal::Overtaken) => return Err(Error::Overtaken),
+                Err(Refusal::CorruptPage(page)) => return Err(Error::CorruptPage(page)),
+                Err(Refusal::ForNow(why)) => why,
+            };
+            tracing::debug!(?request, why, "a request of a backup was not answered");
+            self.runtime.probe("backup: a request was repeated");
+            if self.runtime.now() > deadline {
+                return Err(Error::Unavailable(why));
+            } else if self.runtime.now() - asked >= patience {
+                patience *= 2;
+            }
+            self.runtime.sleep(self.settings.poll_period).await;
+        }
+    }
+
+    /// As a task, so that it goes on while the caller waits for the store.
+    fn spawn_request(&self, request: Request, at: Instant) -> Task<Result<Bytes>> {
+        let job = self.clone();
+        self.runtime.spawn_owned(async move {
+            job.runtime.sleep_until(at).await;
+            job.insist(request).await
+        })
+    }
+}
+
+fn decode(survey: &[u8]) -> Result<Survey> {
+    codec::decode(survey).map_err(|error| Error::Unavailable(error.to_string()))
+}
+
+/// Answers that are not yet in a file.
+struct Pending {
+    pieces: Vec<Bytes>,
+    bytes: usize,
+    since: Instant,
+}
+
+impl Pending {
+    fn new(job: &Job) -> Self {
+        Self { pieces: Vec::new(), bytes: 0, since: job.runtime.now() }
+    }
+
+    fn push(&mut self, piece: &[u8]) {
+        self.bytes += piece.len();
+        // A short answer would otherwise keep the whole buffer that it arrived in.
+        self.pieces.push(Bytes::copy_from_slice(piece));
+    }
+
+    fn is_due(&self, Job { runtime, settings, .. }: &Job) -> bool {
+        self.bytes >= settings.part_bytes || runtime.now() - self.since >= settings.save_period
+    }
+}
+
+struct Attempt {
+    job: Job,
+    /// Lists only what is durable.
+    draft: Mutex<Draft>,
+}
+
+impl Attempt {
+    async fn run(self: Arc<Self>) -> Result<Manifest> {
+        let Job { runtime, store, progress, .. } = &self.job;
+        let draft = self.draft.lock().clone();
+        let survey = self.job.survey().await?;
+        self.require_same_database(&survey)?;
+        let redo = draft.parts.iter().filter(|part| part.kind == Kind::Redo);
+        progress.update(|progress| {
+            *progress = Progress {
+                done_pages: draft.next_page,
+                total_pages: draft.page_count,
+                resumed_pages: draft.next_page,
+                redo_bytes: redo.map(|part| part.bytes).sum(),
+                ..*progress
+            };
+        });
+        if draft.next_page > 0 {
+            runtime.probe("backup: it went on from an earlier run");
+        }
+
+        let copying = outcome_of(runtime.spawn_owned(self.clone().copy_pages()));
+        let following = outcome_of(runtime.spawn_owned(self.clone().follow_logs()));
+        let ((), instant) = tokio::try_join!(biased; copying, following)?;
+        let manifest = Manifest {
+            formats: instant.formats,
+            id: runtime.random(),
+            instant: instant.taken,
+            page_count: instant.page_count,
+            latest_lives: instant.latest_lives,
+            parts: self.draft.lock().parts.clone(),
+        };
+        store.put(MANIFEST.into(), manifest::encode(&manifest)).await?;
+        self.job.remove_all_but(&manifest.parts).await?;
+        Ok(manifest)
+    }
+
+    fn require_same_database(&self, survey: &Survey) -> Result<()> {
+        let draft = self.draft.lock();
+        let is_same = (survey.database, survey.formats) == (draft.database, draft.formats);
+        if is_same { Ok(()) } else { Err(Error::OtherDatabase) }
+    }
+
+    async fn copy_pages(self: Arc<Self>) -> Result<()> {
+        let Job { runtime, settings, progress, .. } = &self.job;
+        let (first, end) = progress.read(|it| (it.resumed_pages, it.total_pages));
+        let batch_bytes = (settings.batch_pages * BLOCK_SIZE as u64) as f64;
+        let pace = Duration::from_secs_f64(batch_bytes / settings.bytes_per_second as f64);
+        let mut due = runtime.now();
+        let request = |first: u64| {
+            let (pages, at) = (first..end.min(first + settings.batch_pages), due);
+            due = runtime.now().max(due + pace);
+            let (next_page, task) = (pages.end, self.job.spawn_request(Request::Pages(pages), at));
+            async move { (next_page, outcome_of(task).await) }
+        };
+        let firsts = (first..end).step_by(settings.batch_pages as usize);
+        let mut answers = stream::iter(firsts).map(request).buffered(settings.requests);
+
+        let (mut pending, mut saving) = (Pending::new(&self.job), Behind::default());
+        while let Some((next_page, images)) = answers.next().await {
+            pending.push(&images?);
+            progress.update(|progress| progress.done_pages = next_page);
+            if pending.is_due(&self.job) || next_page == end {
+                let full = mem::replace(&mut pending, Pending::new(&self.job));
+                saving.start(runtime, self.clone().save_pages(full, next_page)).await?;
+            }
+        }
+        saving.finish().await
+    }
+
+    /// Returns the instant up to which all redo has been saved.
+    async fn follow_logs(self: Arc<Self>) -> Result<Survey> {
+        let mut saving = Behind::default();
+        let instant = self.follow_logs_saving(&mut saving).await;
+        // A save that was left running could write its draft over that of the next attempt.
+        saving.finish().await.and(instant)
+    }
+
+    async fn follow_logs_saving(self: &Arc<Self>, saving: &mut Behind) -> Result<Survey> {
+        let Job { runtime, settings, progress, .. } = &self.job;
+        let (mut cursors, mut pending) =
+            (self.draft.lock().cursors.clone(), Pending::new(&self.job));
+        let mut search = Search { hold_limit: settings.hold_limit, since: None };
+        loop {
+            let next_poll = runtime.now() + settings.poll_period;
+            let (survey, is_last) = match self.try_for_instant(&mut search).await? {
+                Some(instant) => (instant, true),
+                None => (self.job.survey().await?, false),
+            };
+            self.require_same_database(&survey)?;
+            let request = |chunk| {
+                let task = self.job.spawn_request(Request::Redo(chunk), runtime.now());
+                async move { (chunk, outcome_of(task).await) }
+            };
+            let chunks = cursors.ahead(&survey.logs, settings.chunk_bytes)?;
+            let mut answers = stream::iter(chunks).map(request).buffered(settings.requests);
+            loop {
+                let answer = answers.next().await;
+                let has_all = answer.is_none();
+                if let Some((chunk, changes)) = answer {
+                    let changes = changes?;
+                    pending.push(&changes);
+                    cursors.advance(chunk.member(), chunk.end());
+                    progress.update(|progress| progress.redo_bytes += changes.len() as u64);
+                } else {
+                    cursors.pass(&survey.logs);
+                }
+                if pending.is_due(&self.job) || has_all && is_last {
+                    let full = mem::replace(&mut pending, Pending::new(&self.job));
+                    saving.start(runtime, self.clone().save_redo(full, cursors.clone())).await?;
+                }
+                if has_all {
+                    break;
+                }
+            }
+            if is_last {
+                return Ok(survey);
+            }
+            runtime.sleep_until(next_poll).await;
+        }
+    }
+
+    /// Tries once, if all pages have been copied. Between tries the logs must still be followed.
+    async fn try_for_instant(&self, search: &mut Search) -> Result<Option<Survey>> {
+        let Job { runtime, source, settings, .. } = &self.job;
+        let has_all_pages = |draft: &Draft| draft.next_page == draft.page_count;
+        if !has_all_pages(&self.draft.lock()) {
+            return Ok(None);
+        }
+        let since = *search.since.get_or_insert(runtime.now());
+        let request = Request::Survey { hold_limit: Some(search.hold_limit) };
+        search.hold_limit = HOLD_MAX.min(2 * search.hold_limit);
+        match source.ask(request, settings.request_patience + (runtime.now() - since) / 4).await {
+            Ok(instant) => decode(&instant).map(Some),
+            Err(Refusal::ForNow(why)) if runtime.now() - since > settings.patience => {
+                Err(Error::Unavailable(why))
+            }
+            Err(_) => Ok(None),
+        }
+    }
+
+    async fn save_pages(self: Arc<Self>, pending: Pending, next_page: u64) -> Result<()> {
+        let part = self.put(Kind::Pages, pending).await?;
+        let mut draft = self.draft.lock();
+        draft.parts.extend(part);
+        draft.next_page = next_page;
+        Ok(())
+    }
+
+    /// Also records the pages that have been saved so far.
+    async fn save_redo(self: Arc<Self>, pending: Pending, cursors: Cursors) -> Result<()> {
+        let part = self.put(Kind::Redo, pending).await?;
+        let encoded = {
+            let mut draft = self.draft.lock();
+            draft.parts.extend(part);
+            draft.cursors = cursors;
+            manifest::encode(&*draft)
+        };
+        Ok(self.job.store.put(DRAFT.into(), encoded).await?)
+    }
+
+    async fn put(&self, kind: Kind, pending: Pending) -> Result<Option<Part>> {
+        let runtime = &self.job.runtime;
+        let encoding = async move { Part::encode(kind, runtime.random(), &pending.pieces) };
+        let Some((part, file)) = runtime.aside(encoding).await else { return Ok(None) };
+        self.job.store.put(part.name(), file).await?;
+        Ok(Some(part))
+    }
+}
+
+/// The tries for an instant so far.
+struct Search {
+    hold_limit: Duration,
+    since: Option<Instant>,
+}

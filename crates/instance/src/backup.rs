@@ -1,0 +1,161 @@
+//! Backing up a cluster through its admin service, and restoring in place of a format.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use conclave_backup::{Bookmark, Manifest, Progress, Refusal, Request, Source, Store};
+use conclave_cluster::Membership;
+use conclave_runtime::{Runtime, Scope, Watched};
+use conclave_storage::DiskGroup;
+use conclave_types::NodeId;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use crate::admin::Session;
+use crate::{Deployment, Settings};
+
+/// A running cluster, as the source of a backup.
+pub struct Cluster {
+    runtime: Runtime,
+    deployment: Deployment,
+    instance: Option<NodeId>,
+    idle: Mutex<Vec<Session>>,
+}
+
+impl Cluster {
+    /// Reaches `instance`, or else any that serves. Later it moves on from one that fails.
+    pub async fn reach(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        instance: Option<NodeId>,
+    ) -> Result<Self> {
+        let idle = Mutex::new(vec![Session::attach(runtime, deployment, instance).await?]);
+        Ok(Self { runtime: runtime.clone(), deployment: deployment.clone(), instance, idle })
+    }
+
+    async fn session(&self) -> Result<Session, crate::admin::Error> {
+        if let Some(session) = self.idle.lock().pop() {
+            return Ok(session);
+        }
+        match Session::attach(&self.runtime, &self.deployment, self.instance).await {
+            Err(_) if self.instance.is_some() => {
+                Session::attach(&self.runtime, &self.deployment, None).await
+            }
+            session => session,
+        }
+    }
+}
+
+impl Source for Cluster {
+    fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>> {
+        let for_now = |error: crate::admin::Error| {
+            let (crate::admin::Error::Failed(why) | crate::admin::Error::Unknown(why)) = error;
+            // The others probably lead to the same instance.
+            self.idle.lock().clear();
+            Refusal::ForNow(why)
+        };
+        async move {
+            let mut session = self.session().await.map_err(for_now)?;
+            let answer = session.back_up(request, patience).await.map_err(for_now)?;
+            self.idle.lock().push(session);
+            answer
+        }
+        .boxed()
+    }
+}
+
+/// Makes running, blank disks into a disk group with the database of a backup. Until it has
+/// succeeded no instance can join. Run again, it goes on from where it was.
+pub async fn restore(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    settings: &Settings,
+    store: Arc<dyn Store>,
+    progress: &Watched<Progress>,
+) -> Result<Manifest> {
+    let manifest = Manifest::open(&*store).await?;
+    let keeps = |bookmark: Bookmark| Ok(bookmark.backup == Some(manifest.id));
+    let Formatting { scope, membership, group } =
+        Formatting::begin(runtime, deployment, settings, keeps).await.map_err(
+            |error| match error.downcast_ref() {
+                Some(conclave_cluster::Error::AlreadyFormatted(_)) => anyhow!(
+                    "{error}, and a restore never overwrites one; make a new cluster with \
+                     `conclave init`, and restore into it in place of `conclave format`"
+                ),
+                _ => error,
+            },
+        )?;
+    let ring_bytes = |redo: u64| redo.next_multiple_of(group.extent_size());
+    let rings: u64 = deployment.config.instances.iter().map(|it| ring_bytes(it.redo.0)).sum();
+    let target = (&group, rings * u64::from(group.log_options().copies));
+    conclave_backup::restore(
+        &scope.runtime(),
+        (&store, &manifest),
+        target,
+        &settings.backup,
+        progress,
+    )
+    .await?;
+    membership.finish_format_after(manifest.latest_lives.clone()).await?;
+    Ok(manifest)
+}
+
+/// What becomes of an unfinished restore when the disks are formatted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnfinishedRestore {
+    Refuse,
+    Discard,
+}
+
+impl UnfinishedRestore {
+    /// An empty database must not quietly take the place of one that was being restored.
+    pub(crate) fn keeps(self, _: Bookmark) -> Result<bool> {
+        ensure!(
+            self == Self::Discard,
+            "the disks hold an unfinished restore; run `conclave restore` again, or make an empty \
+             database with `conclave format --discard-restore`"
+        );
+        Ok(false)
+    }
+}
+
+/// A disk group that no instance can join yet.
+pub(crate) struct Formatting {
+    pub scope: Scope,
+    pub membership: Membership,
+    pub group: DiskGroup,
+}
+
+impl Formatting {
+    /// Makes an empty group, unless the disks hold an unfinished restore that the caller `keeps`.
+    pub async fn begin(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        settings: &Settings,
+        keeps: impl FnOnce(Bookmark) -> Result<bool>,
+    ) -> Result<Self> {
+        let config = deployment.cluster_config(&settings.cluster);
+        let mut scope = runtime.scope();
+        let mut membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
+        if !membership.view().storage_root.is_empty() {
+            match DiskGroup::open(&scope.runtime(), &membership, settings.storage.clone()).await {
+                Ok(group) => {
+                    if Bookmark::find(&group).await?.map_or(Ok(false), keeps)? {
+                        return Ok(Self { scope, membership, group });
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "an unfinished format cannot be read"),
+            }
+            // A member opens a disk group only once.
+            scope = runtime.scope();
+            membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
+        }
+        membership.start_format_over().await?;
+        let storage = settings.storage.clone();
+        let group = conclave_storage::format(&scope.runtime(), &membership, storage).await?;
+        Ok(Self { scope, membership, group })
+    }
+}
