@@ -14,94 +14,146 @@ pub(crate) struct Log {
     pub span: LogSpan,
     /// What lies before this is in the pages on disk.
     pub needed_from: LogPosition,
+    pub is_sealed: bool,
 }
 
-/// For each node, a log of it and a place there. All records that begin earlier are accounted for.
+/// What there is to follow of one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cursors(BTreeMap<NodeId, (Incarnation, LogPosition)>);
+pub(crate) struct Ring {
+    /// Its latest logs, each of which continues the last. There are none if the node was removed.
+    pub logs: Vec<Log>,
+    /// The node's lives up to this one had ended before the logs were listed.
+    pub ended: Incarnation,
+}
 
-/// `logs` are always the latest of every node, in order of member.
+pub(crate) type Rings = BTreeMap<NodeId, Ring>;
+
+/// All records of earlier lives, and those of this one that begin before the position, are
+/// accounted for. The default comes before a node's first life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Cursor {
+    life: Incarnation,
+    position: LogPosition,
+    /// Whether that life has no more.
+    is_at_end: bool,
+}
+
+impl Cursor {
+    /// Where to go on reading in `ring`, unless records may have been lost from it.
+    fn place_in(self, ring: &Ring) -> Option<LogPosition> {
+        if ring.logs.iter().any(|log| log.span.member.incarnation == self.life) {
+            return Some(self.position);
+        }
+        // The ring has been discarded, or is new. No life may have come and gone unseen.
+        let is_unbroken = match ring.logs.first() {
+            Some(first) => first.span.member.incarnation == self.life.next(),
+            None => ring.ended <= self.life,
+        };
+        let is_at_end = self.is_at_end || self == Self::default();
+        (is_at_end && is_unbroken).then(LogPosition::default)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursors(BTreeMap<NodeId, Cursor>);
+
 impl Cursors {
     /// Before all that the pages on disk may lack.
-    pub fn at_start(logs: &[Log]) -> Self {
-        let mut cursors = Self::default();
-        for logs in by_node(logs) {
-            let first = logs.iter().find(|log| log.needed_from < log.span.end);
-            let first = first.unwrap_or(&logs[logs.len() - 1]);
-            cursors.advance(first.span.member, first.needed_from);
-        }
-        cursors
+    pub fn at_start(rings: &Rings) -> Self {
+        let cursor = |Ring { logs, ended }: &Ring| {
+            let first = logs.iter().find(|log| log.needed_from < log.span.end).or(logs.last());
+            match first {
+                Some(log) => {
+                    let life = log.span.member.incarnation;
+                    Cursor { life, position: log.needed_from, is_at_end: false }
+                }
+                None => Cursor { life: *ended, is_at_end: true, ..Cursor::default() },
+            }
+        };
+        Self(rings.iter().map(|(&node, ring)| (node, cursor(ring))).collect())
     }
 
     /// All that lies beyond the cursors, in an order in which they can advance.
-    pub fn ahead(&self, logs: &[Log], chunk_bytes: usize) -> Result<Vec<Chunk>> {
-        let is_listed = |(&node, &(incarnation, _)): (&NodeId, &(_, _))| {
-            logs.iter().any(|log| log.span.member == Member { node, incarnation })
-        };
-        if !self.0.iter().all(is_listed) {
-            return Err(Error::Overtaken);
-        }
+    pub fn ahead(&self, rings: &Rings, chunk_bytes: usize) -> Result<Vec<Chunk>> {
         let mut chunks = Vec::new();
-        for logs in by_node(logs) {
-            // A node that is new must be followed from the very start of its ring.
-            let (life, mut at) = self.0.get(&logs[0].span.member.node).copied().unwrap_or_default();
-            for Log { span, .. } in logs.iter().filter(|it| it.span.member.incarnation >= life) {
+        for (node, ring) in rings {
+            let cursor = self.0.get(node).copied().unwrap_or_default();
+            let mut at = cursor.place_in(ring).ok_or(Error::Overtaken)?;
+            let spans = ring.logs.iter().map(|log| log.span);
+            for span in spans.filter(|span| span.member.incarnation >= cursor.life) {
                 if span.start > at {
                     return Err(Error::Overtaken);
                 }
-                chunks.extend(LogSpan { start: at, ..*span }.chunks(chunk_bytes));
+                chunks.extend(LogSpan { start: at, ..span }.chunks(chunk_bytes));
                 at = at.max(span.end);
             }
         }
         Ok(chunks)
     }
 
-    pub fn advance(&mut self, member: Member, to: LogPosition) {
-        let cursor = self.0.entry(member.node).or_default();
-        *cursor = (member.incarnation, to).max(*cursor);
+    pub fn advance(&mut self, chunk: &Chunk) {
+        self.raise(chunk.member(), chunk.end(), false);
     }
 
     /// Notes that all of [`Cursors::ahead`] has been read, which also passes logs that are empty.
-    pub fn pass(&mut self, logs: &[Log]) {
-        logs.iter().for_each(|log| self.advance(log.span.member, log.span.end));
+    pub fn pass(&mut self, rings: &Rings) {
+        for log in rings.values().flat_map(|ring| &ring.logs) {
+            self.raise(log.span.member, log.span.end, log.is_sealed);
+        }
     }
-}
 
-fn by_node(logs: &[Log]) -> impl Iterator<Item = &[Log]> {
-    logs.chunk_by(|one, other| one.span.member.node == other.span.member.node)
+    fn raise(&mut self, member: Member, position: LogPosition, is_at_end: bool) {
+        let cursor = self.0.entry(member.node).or_default();
+        *cursor = Cursor { life: member.incarnation, position, is_at_end }.max(*cursor);
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Positions are in blocks.
-    fn log(node: u16, life: u64, [start, needed_from, end]: [u64; 3]) -> Log {
-        let member = Member { node: NodeId(node), incarnation: Incarnation(life) };
-        let [start, needed_from, end] = [start, needed_from, end].map(|it| LogPosition(it << 12));
-        Log { span: LogSpan { member, start, end }, needed_from }
+    /// One node's logs: each a life and its start, cut and end in blocks. Those up to `ended` are sealed.
+    fn ring(ended: u64, logs: &[(u64, [u64; 3])]) -> Rings {
+        let log = |&(life, places): &(u64, [u64; 3])| {
+            let member = Member { node: NodeId(1), incarnation: Incarnation(life) };
+            let [start, needed_from, end] = places.map(|block| LogPosition(block << 12));
+            Log { span: LogSpan { member, start, end }, needed_from, is_sealed: life <= ended }
+        };
+        let ring = Ring { logs: logs.iter().map(log).collect(), ended: Incarnation(ended) };
+        [(NodeId(1), ring)].into()
     }
 
-    fn ends(cursors: &Cursors, logs: &[Log]) -> Option<Vec<(u64, u64)>> {
-        let chunks = cursors.ahead(logs, 1 << 30).ok()?;
+    fn ends(cursors: &Cursors, rings: &Rings) -> Option<Vec<(u64, u64)>> {
+        let chunks = cursors.ahead(rings, 1 << 30).ok()?;
         Some(chunks.iter().map(|it| (it.member().incarnation.0, it.end().0 >> 12)).collect())
     }
 
     #[test]
     fn logs_are_followed_from_the_oldest_that_is_needed_through_every_later_life() {
-        let logs = [log(1, 1, [0, 4, 4]), log(1, 2, [4, 6, 9]), log(1, 4, [9, 9, 12])];
-        let mut cursors = Cursors::at_start(&logs);
-        assert_eq!(ends(&cursors, &logs), Some(vec![(2, 9), (4, 12)]));
-        cursors.pass(&logs);
-        let logs = [log(1, 4, [9, 20, 20]), log(1, 5, [20, 22, 22]), log(2, 7, [0, 3, 3])];
-        assert_eq!(ends(&cursors, &logs), Some(vec![(4, 20), (5, 22), (7, 3)]));
+        let first = ring(3, &[(1, [0, 4, 4]), (2, [4, 6, 9]), (4, [9, 9, 12])]);
+        let mut cursors = Cursors::at_start(&first);
+        assert_eq!(ends(&cursors, &first), Some(vec![(2, 9), (4, 12)]));
+        cursors.pass(&first);
+        let later = ring(6, &[(4, [9, 20, 20]), (6, [20, 22, 22])]);
+        assert_eq!(ends(&cursors, &later), Some(vec![(4, 20), (6, 22)]));
+    }
+
+    #[test]
+    fn a_node_may_be_removed_once_it_has_been_read_to_its_end_and_be_added_again() {
+        let (mut cursors, last) = (Cursors::default(), ring(1, &[(1, [0, 4, 4])]));
+        assert_eq!(ends(&cursors, &last), Some(vec![(1, 4)]));
+        cursors.pass(&last);
+        assert_eq!(ends(&cursors, &ring(1, &[])), Some(vec![]));
+        assert_eq!(ends(&cursors, &ring(1, &[(2, [0, 0, 3])])), Some(vec![(2, 3)]));
+        assert_eq!(ends(&cursors, &ring(2, &[])), None, "a life has come and gone");
+        assert_eq!(ends(&cursors, &ring(2, &[(3, [0, 0, 3])])), None, "with a ring of its own");
     }
 
     #[test]
     fn a_break_is_never_passed_over() {
-        let cursors = Cursors::at_start(&[log(1, 1, [0, 2, 4])]);
-        assert_eq!(ends(&cursors, &[log(1, 2, [4, 4, 9])]), None, "its log is forgotten");
-        assert_eq!(ends(&cursors, &[]), None, "its ring is gone");
-        assert_eq!(ends(&cursors, &[log(1, 1, [0, 2, 4]), log(2, 40, [8, 8, 9])]), None);
+        let cursors = Cursors::at_start(&ring(0, &[(1, [0, 2, 4])]));
+        assert_eq!(ends(&cursors, &ring(1, &[(2, [4, 4, 9])])), None, "its log is forgotten");
+        assert_eq!(ends(&cursors, &ring(1, &[])), None, "its ring is gone");
+        assert_eq!(ends(&Cursors::default(), &ring(39, &[(40, [8, 8, 9])])), None);
     }
 }

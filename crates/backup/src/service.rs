@@ -18,7 +18,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::cursors::Log;
+use crate::cursors::{Log, Ring, Rings};
 use crate::manifest::Formats;
 
 const PAGES_MAX: u64 = 4096;
@@ -73,8 +73,8 @@ pub(crate) struct Survey {
     /// Tells this database from an earlier one of the same cluster.
     pub database: u32,
     pub taken: SystemTime,
-    /// The latest of every node, in order of member.
-    pub logs: Vec<Log>,
+    /// Of every node that was ever a member.
+    pub rings: Rings,
     /// Whether every open log's writer answered. One that did not is given as empty.
     pub is_complete: bool,
     /// Counted after the logs were looked at.
@@ -192,7 +192,8 @@ impl Service {
         // A joiner can append nothing until every member, this one included, has seen it join.
         let is_same = self.pages.membership().view().members_since == view.members_since;
         let is_final = |span: &LogSpan| {
-            survey.logs.iter().any(|log| (log.span.member, log.span.end) == (span.member, span.end))
+            let last = survey.rings[&span.member.node].logs.last();
+            last.is_some_and(|log| (log.span.member, log.span.end) == (span.member, span.end))
         };
         if !(is_same && survey.is_complete && live.iter().all(is_final)) {
             self.pages.runtime().probe("backup: the members changed during an instant");
@@ -226,25 +227,29 @@ impl Service {
     }
 
     async fn describe(&self, view: &View, live: &[LogSpan]) -> Result<Survey, Refusal> {
-        let mut is_complete = true;
-        let log = |Life { member, start, end, kept_from }| {
-            let reported = live.iter().find(|log| log.member == member);
+        let ring = |(&node, &latest): (&NodeId, &Incarnation)| {
+            let ended = Incarnation(latest.0 - u64::from(view.member_on(node).is_some()));
+            (node, Ring { logs: Vec::new(), ended })
+        };
+        let (mut rings, mut is_complete) =
+            (Rings::from_iter(view.latest_lives.iter().map(ring)), true);
+        for Life { member, start, end, kept_from } in self.pages.logs().lives().await? {
+            let (reported, is_sealed) =
+                (live.iter().find(|log| log.member == member), end.is_some());
+            is_complete &= is_sealed || reported.is_some();
             let (needed_from, end) = match (end, reported) {
                 (Some(end), _) => (kept_from.unwrap_or(end), end),
                 (None, Some(reported)) => (reported.start, reported.end),
-                (None, None) => {
-                    is_complete = false;
-                    (start, start)
-                }
+                (None, None) => (start, start),
             };
-            Log { span: LogSpan { member, start, end }, needed_from }
-        };
-        let logs = self.pages.logs().lives().await?.into_iter().map(log).collect();
+            let log = Log { span: LogSpan { member, start, end }, needed_from, is_sealed };
+            rings.entry(member.node).or_default().logs.push(log);
+        }
         Ok(Survey {
             formats: Formats::KNOWN,
             database: self.database,
             taken: self.pages.runtime().wall_clock(),
-            logs,
+            rings,
             is_complete,
             page_count: self.pages.page_count().await?,
             latest_lives: view.latest_lives.clone(),
@@ -258,6 +263,6 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!((Request, Call), (Refusal, Log));
+        conclave_simulator::fuzz_codec!((Request, Call), (Refusal, Rings));
     }
 }

@@ -85,7 +85,7 @@ impl Job {
         // Freeing the space may take long, and no redo is followed meanwhile.
         self.remove_all_but(&[]).await?;
         let deadline = self.runtime.now() + self.settings.patience;
-        let Survey { formats, database, logs, page_count, .. } = loop {
+        let Survey { formats, database, rings, page_count, .. } = loop {
             let survey = self.survey().await?;
             if survey.is_complete {
                 break survey;
@@ -95,9 +95,9 @@ impl Job {
             self.runtime.sleep(self.settings.poll_period).await;
         };
         formats.require_known()?;
-        let mut cursors = Cursors::at_start(&logs);
+        let mut cursors = Cursors::at_start(&rings);
         if self.runtime.planted(Bug::BackupStartsLate) {
-            cursors.pass(&logs);
+            cursors.pass(&rings);
         }
         let draft = Draft { formats, database, page_count, next_page: 0, cursors, parts: vec![] };
         self.store.put(DRAFT.into(), manifest::encode(&draft)).await?;
@@ -282,7 +282,7 @@ impl Attempt {
                 let task = self.job.spawn_request(Request::Redo(chunk), runtime.now());
                 async move { (chunk, outcome_of(task).await) }
             };
-            let chunks = cursors.ahead(&survey.logs, settings.chunk_bytes)?;
+            let chunks = cursors.ahead(&survey.rings, settings.chunk_bytes)?;
             let mut answers = stream::iter(chunks).map(request).buffered(settings.requests);
             loop {
                 let answer = answers.next().await;
@@ -290,10 +290,10 @@ impl Attempt {
                 if let Some((chunk, changes)) = answer {
                     let changes = changes?;
                     pending.push(&changes);
-                    cursors.advance(chunk.member(), chunk.end());
+                    cursors.advance(&chunk);
                     progress.update(|progress| progress.redo_bytes += changes.len() as u64);
                 } else {
-                    cursors.pass(&survey.logs);
+                    cursors.pass(&survey.rings);
                 }
                 if pending.is_due(&self.job) || has_all && is_last {
                     let full = mem::replace(&mut pending, Pending::new(&self.job));
