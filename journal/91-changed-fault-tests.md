@@ -32,15 +32,17 @@ granted even when only one device fails reads, and lasts for the rest of the see
 
 **51dc766: three seconds' wait before data is destroyed.** Seed 29 corrupted a disk whose mirror was about to go offline. That harms both copies,
 against the test's own stated premise, so it was wrong. But the wait applies after every fault, not only after slow devices, and so destruction
-comes later after any recovery than it did. The loss is small, as the test already waited for a whole, settled cluster. Not restored.
+comes later after any recovery than it did. The loss is small, as the test already waited for a whole, settled cluster.
+*Restored:* it now waits only for what is left of 3 s since a slowed device was repaired.
 
 **pages: one probe is no longer demanded of `pages_in_transit_…`** (6591cda). Its faults, seeds and oracles are unchanged. The directed test
 that replaced the assertion demands the probe on every seed, which is stricter, but only for a join. Nothing now *demands* that a page in
-transit meets a death. Not restored.
+transit meets a death. *Restored* by `dirty_pages_that_are_in_transit_survive_the_death_of_any_node`.
 
 **1e28286: zeros beside a damaged copy are believed.** A unit test demanded an error there, but one bad disk can bring that about for a page never
 written, and one bad disk must be survived. So the test was wrong. The price is that a page that did have contents, and lost both copies in these
-two ways, is no longer an error in the page layer, and no test shows that the tree notices. It is listed as not promised.
+two ways, is no longer an error in the page layer, and no test shows that the tree notices. *Restored* in the tree layer: see
+[33](33-damage-that-looked-sound.md), which also lists two tests that it changed.
 
 ## As strict as before
 

@@ -16,6 +16,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [30. Extent maps are stripes, so all metadata is small](30-extent-maps-and-the-metadata-log.md)
 - [31. Resync: dirty maps in memory, and copies that take no lock](31-resync.md)
 - [32. Plain files take turns; database files do not](32-plain-files-and-quarantine.md)
+- [33. Damage that looked sound](33-damage-that-looked-sound.md)
 - [35. An independent review of disk, cluster, storage and redo](35-review-of-the-lower-layers.md)
 - [40. Redo: rings, and finding the end of a dead log](40-redo-rings.md)
 - [41. Group commit: when to write](41-group-commit.md)

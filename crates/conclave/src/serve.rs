@@ -1,7 +1,8 @@
 //! `conclave disk` and `conclave instance`: the two kinds of long-lived process.
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
@@ -110,6 +111,12 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         tokio::select! {
             biased;
             _ = stop => tracing::info!("stopping"),
+            () = until_unlinked(&runtime, &path), if is_file => anyhow::bail!(
+                "{} was removed or replaced while disk {} was running; start it again, and it \
+                 will be refilled from its mirrors",
+                path.display(),
+                disk.id
+            ),
             () = server.replaced() => {
                 // Writes may have made an emptied file grow again, to a size too small to serve.
                 if is_file {
@@ -126,6 +133,14 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         }
         Ok(())
     })?
+}
+
+/// Resolves once the file now at `path` has no name left, so that what is written to it is doomed.
+async fn until_unlinked(runtime: &Runtime, path: &Path) {
+    let Ok(file) = std::fs::File::open(path) else { return };
+    while !file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+        runtime.sleep(conclave_disk::Settings::default().contents_check).await;
+    }
 }
 
 pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<()> {

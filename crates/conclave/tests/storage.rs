@@ -238,3 +238,38 @@ fn a_disk_that_returns_current_old_or_blank_is_resynced() {
         }
     }
 }
+
+#[test]
+fn a_disk_file_that_is_replaced_under_its_server_is_never_read() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 2, ..Options::default() });
+    done(&cluster, "create file 4096", &[]);
+    let disk = find(&cluster, "file").unwrap().extents[0][0].disk.0;
+    let (server, path) = (Process::Disk(disk), cluster.disk_path(disk));
+    let shell = |script: &str| {
+        cluster.pause(server);
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).env("DISK", &path).env("OLD", path.with_extension("old"));
+        assert!(command.status().unwrap().success());
+        cluster.resume(server);
+    };
+    let swaps = [
+        "cp $OLD $DISK",
+        "dd if=$OLD of=$DISK bs=1M conv=notrunc,sparse status=none",
+        "truncate -s 0 $DISK && truncate -r $OLD $DISK",
+        "mv $OLD $DISK",
+    ];
+    for (round, swap) in (1..).zip(swaps) {
+        shell("cp --sparse=always $DISK $OLD");
+        done(&cluster, "write file 0", &[round; BLOCK_SIZE]);
+        thread::sleep(std::time::Duration::from_millis(200));
+        shell(swap);
+        assert_eq!(done(&cluster, "read file 0 4096", &[]), [round; BLOCK_SIZE], "{swap}");
+        assert!(!cluster.await_exit(server).success(), "{swap}");
+        cluster.await_status("the disk is offline", |status| {
+            status.disks[usize::from(disk - 1)].state == DiskState::Offline
+        });
+        cluster.launch(server);
+        await_online(&cluster);
+        cluster.succeed(["check"]);
+    }
+}

@@ -24,8 +24,9 @@
 //!    one after the other, so neither a torn write nor one damaged copy can take back a fence or a
 //!    promise.
 //! 7. A server that finds blank or older contents on its device stops serving, and leaves them as
-//!    they are for the next start to show. It looks around each durable change, and ten times a
-//!    second; until then it cannot know that what it reads is stale.
+//!    they are for the next start to show. It looks after each read, around each durable change,
+//!    and ten times a second. Contents pass for current only if they lack no more than the last
+//!    tenth of a second's writes.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.

@@ -15,7 +15,8 @@ pub struct Settings {
     /// How often a busy server tells a waiting client that its device is still getting work done,
     /// and how often a waiting control client tests its connection.
     pub keepalive: Duration,
-    /// How often a server looks whether its device's contents have been replaced.
+    /// How often a server looks whether its device's contents have been replaced, and marks
+    /// them so that older ones can be told apart.
     pub contents_check: Duration,
     /// For making a connection, handshake included.
     pub connect_timeout: Duration,

@@ -107,6 +107,7 @@ impl<'a> Block<'a> {
 
     /// The newest sound one of a page's copies. Without one, zeros mean that it was never written,
     /// even beside a damaged copy: that takes one bad disk, and any other reading takes two.
+    /// Only the layer above can know better, and it sees such a page at version 0.
     pub fn best(copies: &[Self]) -> Option<(Version, &'a Body)> {
         let sound = copies.iter().filter_map(|copy| match *copy {
             Self::Sound(version, body) => Some((version, body)),

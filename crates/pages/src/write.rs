@@ -182,6 +182,12 @@ impl Pages {
         self.0.file.size() / BLOCK_SIZE as u64
     }
 
+    /// Whether somebody has asked for more than `page_count` pages, as far as the size shows.
+    pub fn has_grown_beyond(&self, page_count: u64) -> bool {
+        let ample = self.0.ample_size(offset_of(PageId(page_count)));
+        self.0.file.size() > ample.next_multiple_of(self.0.group.extent_size())
+    }
+
     /// Makes sure that the pages below `page_count` exist.
     pub async fn ensure_capacity(&self, page_count: u64) -> Result<(), Error> {
         let needed = offset_of(PageId(page_count));
@@ -193,10 +199,13 @@ impl Pages {
 }
 
 impl Instance {
+    fn ample_size(&self, needed: u64) -> u64 {
+        needed + (needed / 4).min(self.settings.growth_bytes)
+    }
+
     async fn grow_file(&self, needed: u64) -> Result<(), Error> {
         let _alone = self.growing.lock().await;
-        let ample = needed + (needed / 4).min(self.settings.growth_bytes);
-        for size in [ample, needed] {
+        for size in [self.ample_size(needed), needed] {
             if needed <= self.file.size() {
                 return Ok(());
             }

@@ -6,8 +6,7 @@
 //!
 //! Each LOAD is run in turn on every node: `rate:N` is N records a second whatever their latency,
 //! and `clients:N` is N clients that each commit again as soon as they can. At the end, one node
-//! leaves, and another seals and reads its log. The disks are files in `TMPDIR`. Setting
-//! `NO_ZEROS_AHEAD` leaves each ring's first lap a hole.
+//! leaves, and another seals and reads its log. The disks are files in `TMPDIR`.
 
 #![expect(clippy::disallowed_methods, reason = "an even load needs finer sleeps than a runtime's")]
 
@@ -173,10 +172,7 @@ fn main() {
     };
     let (count, write_interval) =
         (count.parse::<u16>().unwrap(), Duration::from_micros(interval.parse().unwrap()));
-    let mut settings = Settings { write_interval, ..Settings::default() };
-    if std::env::var_os("NO_ZEROS_AHEAD").is_some() {
-        settings.zeros_ahead_bytes = 0;
-    }
+    let settings = Settings { write_interval, ..Settings::default() };
     let directory = tempfile::tempdir().unwrap();
     let run = async |runtime: Runtime| {
         let (config, _servers) = start_disks(&runtime, count + 1, directory.path()).await;

@@ -1,53 +1,56 @@
-//! Writing zeros a little ahead of a ring's first lap.
+//! Writing fillers ahead of a ring's first lap.
 //!
-//! A new ring is a hole in a sparse file, and a durable write into a hole waits for the file system
-//! to journal the allocation. Filling the hole a stretch at a time takes that wait off the commits.
-//! No log block is written in a stretch, or beyond it, while its zeros may yet land.
+//! The place after a log's last block always holds something sound: a block of an earlier lap, or a
+//! filler. So zeros there are damage, and a log that has lost its last blocks does not pass for a
+//! shorter one.
+//!
+//! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
+//! for the file system to journal the allocation. Fillers take that wait off the commits.
 
 use std::ops::Range;
 
-/// The most blocks in one stretch.
-const STRETCH_MAX: u64 = 256;
+/// A stretch is begun once it would have this many blocks, and has at most so many.
+const STRETCH_DUE: u64 = 256;
+const STRETCH_MAX: u64 = 1024;
+
+/// The lead starts at this many blocks and grows with the log, so an idle one writes little.
+const FIRST_LEAD: u64 = 64;
 
 pub(crate) struct Ahead {
-    /// How far ahead of the log the zeros go, and how long a stretch is, in blocks.
+    first: u64,
+    /// How far ahead of the log the fillers go at the most, in blocks.
     lead: u64,
-    stretch: u64,
-    /// A log that has not got this far is too idle to be worth it.
-    idle_until: u64,
     lap_end: u64,
-    /// Where the next stretch may begin.
-    next: u64,
-    under_way_from: Option<u64>,
+    /// The places before this one hold something sound.
+    filled: u64,
+    under_way_to: Option<u64>,
 }
 
 impl Ahead {
-    /// For a log that begins at block `first` of a ring of `blocks`.
+    /// For a log that begins at block `first` of a ring of `blocks`. Whoever sealed the last log, or
+    /// made the ring, has seen to that place.
     pub(crate) fn new(first: u64, blocks: u64, lead: u64) -> Self {
-        let lead = lead.min(blocks / 4);
-        let stretch = (lead / 4).min(STRETCH_MAX);
-        let (idle_until, lap_end) = (first + stretch, blocks);
-        Self { lead, stretch, idle_until, lap_end, next: first, under_way_from: None }
+        let lead = lead.min(blocks / 4).max(4);
+        Self { first, lead, lap_end: blocks, filled: first + 1, under_way_to: None }
     }
 
-    /// The stretch to zero now, if any, given the first block that no write has taken.
+    /// The stretch to fill now, if any, given the first block that no write has taken.
     pub(crate) fn begin(&mut self, untaken: u64) -> Option<Range<u64>> {
-        // Closer in, the log could reach the stretch and have to wait for it.
-        let start = self.next.max(untaken + self.lead / 2);
-        let blocks = start..self.lap_end.min(start + self.stretch);
-        let is_due = untaken >= self.idle_until && blocks.end <= untaken + self.lead;
-        (is_due && self.under_way_from.is_none() && !blocks.is_empty()).then(|| {
-            (self.under_way_from, self.next) = (Some(blocks.start), blocks.end);
+        let lead = self.lead.min(FIRST_LEAD + 2 * (untaken - self.first));
+        let is_due = self.filled + STRETCH_DUE.min(lead / 4) <= untaken + lead;
+        let blocks = self.filled..self.lap_end.min(untaken + lead).min(self.filled + STRETCH_MAX);
+        (is_due && self.under_way_to.is_none() && !blocks.is_empty()).then(|| {
+            self.under_way_to = Some(blocks.end);
             blocks
         })
     }
 
     pub(crate) fn finish(&mut self) {
-        self.under_way_from = None;
+        self.filled = self.under_way_to.take().expect("a stretch was begun");
     }
 
     /// The log may write the blocks before this one.
     pub(crate) fn limit(&self) -> u64 {
-        self.under_way_from.unwrap_or(u64::MAX)
+        if self.filled < self.lap_end { self.filled - 1 } else { u64::MAX }
     }
 }

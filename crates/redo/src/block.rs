@@ -1,10 +1,11 @@
 //! The bytes of a ring. Every block is 4 KiB, so it cannot tear, and numbers are little-endian.
 //!
 //! ```text
-//! file:      directory  cut-mark  log-block*
+//! file:      directory  cut-mark  (log-block | filler)*
 //! any block: checksum:u32 kind:u8 version:u8 node:u16 ...
 //! directory: ... a postcard `Directory`, written by the control node
 //! cut mark:  ... a postcard `CutMark`, written by the node itself
+//! filler:    ... zeros, in a place that the first lap has yet to reach
 //! log block: ... incarnation:u64 number:u64 lag:u16 used:u16 first_start:u16 last_end:u16 payload
 //! ```
 //!
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use crate::LogPosition;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 const COMMON_BYTES: usize = 8;
 pub(crate) const HEADER_BYTES: usize = 32;
@@ -32,6 +33,7 @@ pub(crate) enum Kind {
     Directory = b'D',
     CutMark = b'C',
     Log = b'L',
+    Filler = b'F',
 }
 
 impl LogPosition {
@@ -115,6 +117,10 @@ pub(crate) fn encode<T: Serialize>(kind: Kind, node: NodeId, value: &T) -> Vec<u
     block.resize(BLOCK_SIZE, 0);
     stamp(&mut block, kind, node);
     block
+}
+
+pub(crate) fn filler(node: NodeId) -> Vec<u8> {
+    encode(Kind::Filler, node, &())
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(kind: Kind, node: NodeId, block: &[u8]) -> Option<T> {

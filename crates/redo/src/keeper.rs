@@ -287,6 +287,12 @@ impl Keeper {
     /// now is put on every copy before it is used, so that no successor can take another.
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
         let (directory, equal) = ring.read_register::<Directory>().await?;
+        if directory.writes == 0 {
+            if ring.has_been_used().await? {
+                return Err(ring.damage("every copy of its directory has turned to zeros".into()));
+            }
+            ring.fill(0..1).await?;
+        }
         if !equal {
             self.runtime.probe("redo: the copies of a directory are made equal");
             ring.write_register(&directory).await?;

@@ -14,7 +14,7 @@
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
 //! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** Its
 //!    end is the first block that no copy has. If a later block shows that this one had been durable,
-//!    or its remains show that it was written, that is an error rather than a shorter log.
+//!    or its place is damaged on every copy, that is an error rather than a shorter log; see `ahead`.
 //! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
 //!    fenced. It makes the copies equal and records the end before it tells anyone, and its successor
 //!    begins only when it too has been fenced.
@@ -115,8 +115,8 @@ pub struct Settings {
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
-    /// How far ahead of a ring's first lap zeros are written.
-    pub zeros_ahead_bytes: u64,
+    /// How far ahead of a ring's first lap fillers are written.
+    pub fillers_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
     pub retirement_poll: Duration,
 }
@@ -129,7 +129,7 @@ impl Default for Settings {
             write_bytes: 256 << 10,
             writes_in_flight: 4,
             write_interval: Duration::from_millis(1),
-            zeros_ahead_bytes: 8 << 20,
+            fillers_ahead_bytes: 8 << 20,
             retirement_poll: Duration::from_millis(100),
         }
     }

@@ -170,19 +170,37 @@ impl Ring {
         Ok((found, pieces.iter().all(|copies| copies.agree())))
     }
 
-    /// Whether a block that no copy has was evidently written, and has rotted on all of them.
+    /// Writes fillers durably.
+    pub(crate) async fn fill(&self, numbers: Range<u64>) -> Result<(), Error> {
+        let count = (numbers.end - numbers.start) as usize;
+        self.write(numbers.start, block::filler(self.node).repeat(count).into()).await
+    }
+
+    /// Whether any copy shows that a log was written here.
+    pub(crate) async fn has_been_used(&self) -> Result<bool, Error> {
+        let copies = self.copies_at(0).await?;
+        Ok(copies.iter().any(|copy| Header::read(copy, self.node).is_some()))
+    }
+
+    /// Whether the place of a block that no copy has is damaged on all of them, so that the block
+    /// may well have been written.
     ///
-    /// Blocks cannot tear, so one that was not written holds zeros or a sound block of an earlier
+    /// Blocks cannot tear, so a place that was not written holds a filler or a block of an earlier
     /// log. Mere garbage proves nothing if the copies agree: a resync spreads the rot of one disk.
     pub(crate) async fn has_rotted(&self, member: Member, number: u64) -> Result<bool, Error> {
-        let (offset, length) = self.pieces(number..number + 1).next().expect("one block");
-        let copies = self.file.read_copies(offset, length, Priority::Redo).await?.current;
-        let is_garbage = |copy: &Bytes| {
-            copy.iter().any(|&byte| byte != 0) && Header::read(copy, self.node).is_none()
+        let (copies, filler) = (self.copies_at(number).await?, block::filler(self.node));
+        let is_sound = |copy: &Bytes| *copy == filler || Header::read(copy, self.node).is_some();
+        let is_evidence = |copy: &Bytes| {
+            *copy != copies[0]
+                || block::is_labelled(copy, member, number)
+                || copy.iter().all(|&byte| byte == 0)
         };
-        let is_evidence =
-            |copy: &Bytes| *copy != copies[0] || block::is_labelled(copy, member, number);
-        Ok(copies.iter().all(is_garbage) && copies.iter().any(is_evidence))
+        Ok(!copies.iter().any(is_sound) && copies.iter().any(is_evidence))
+    }
+
+    async fn copies_at(&self, number: u64) -> Result<Vec<Bytes>, Error> {
+        let (offset, length) = self.pieces(number..number + 1).next().expect("one block");
+        Ok(self.file.read_copies(offset, length, Priority::Redo).await?.current)
     }
 
     /// The offset and length in the file of each stretch of these blocks: two if they wrap.

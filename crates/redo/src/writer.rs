@@ -20,7 +20,7 @@ use crate::{Error, LogPosition};
 /// Writes until the member is evicted. The log closes when this ends, or is dropped.
 pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output = ()> {
     let pacer = Pacer::new(log.settings.write_interval);
-    let (first, lead) = (log.durable_position().block(), log.settings.zeros_ahead_bytes);
+    let (first, lead) = (log.durable_position().block(), log.settings.fillers_ahead_bytes);
     let ahead = Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64);
     let mut writer = Writer { durable: first, log, pacer, ahead };
     async move {
@@ -59,15 +59,16 @@ struct Written {
 impl Writer {
     async fn write_for_ever(&mut self) -> Result<Infallible, Error> {
         let log = self.log.clone();
-        let (mut writes, mut zeroing) = (FuturesOrdered::new(), FuturesOrdered::new());
-        let mut timer_fired = false;
+        let (mut writes, mut filling) = (FuturesOrdered::new(), FuturesOrdered::new());
+        let (mut timer_fired, mut untaken) = (false, self.durable);
         loop {
+            filling.extend(self.ahead.begin(untaken).map(|blocks| fill(&log, blocks)));
             let now = log.runtime.now();
             let after_silence = std::mem::take(&mut timer_fired) && writes.is_empty();
             let due = match self.next(now, writes.len()) {
                 Next::Write(batch) => {
                     self.pacer.begin(now, after_silence);
-                    zeroing.extend(self.ahead.begin(batch.next()).map(|it| write_zeros(&log, it)));
+                    untaken = batch.next();
                     writes.push_back(write(&log, batch, self.durable));
                     continue;
                 }
@@ -83,7 +84,7 @@ impl Writer {
             tokio::select! {
                 biased;
                 Some(written) = writes.next() => self.acknowledge(written?),
-                Some(zeroed) = zeroing.next() => zeroed.map(|()| self.ahead.finish())?,
+                Some(filled) = filling.next() => filled.map(|()| self.ahead.finish())?,
                 () = log.work.notified() => {}
                 () = timer => timer_fired = true,
             }
@@ -132,8 +133,7 @@ async fn write(log: &Log, batch: Batch, durable: u64) -> Result<Written, Error> 
     Ok(written)
 }
 
-async fn write_zeros(log: &Log, blocks: Range<u64>) -> Result<(), Error> {
-    log.runtime.probe("redo: zeros are written ahead of the first lap");
-    let zeros = vec![0; (blocks.end - blocks.start) as usize * BLOCK_SIZE];
-    log.ring.write(blocks.start, zeros.into()).await
+async fn fill(log: &Log, blocks: Range<u64>) -> Result<(), Error> {
+    log.runtime.probe("redo: fillers are written ahead of the first lap");
+    log.ring.fill(blocks).await
 }

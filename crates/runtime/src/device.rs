@@ -32,6 +32,12 @@ pub trait BlockDevice: Send + Sync {
 
     fn read(&self, offset: u64, length: usize) -> DeviceFuture<Bytes>;
 
+    /// Like a read, but the machine's cache may answer, at next to no cost. It shows what any process
+    /// of this machine has written, and may lag behind anything else.
+    fn glance(&self, offset: u64, length: usize) -> DeviceFuture<Bytes> {
+        self.read(offset, length)
+    }
+
     fn write(&self, offset: u64, data: Bytes, durability: Durability) -> DeviceFuture<()>;
 
     /// Makes a range read as zeros, durably.

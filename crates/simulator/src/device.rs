@@ -301,6 +301,14 @@ impl BlockDevice for OpenDevice {
         self.start(offset, length as u64, Action::Read)
     }
 
+    fn glance(&self, offset: u64, length: usize) -> DeviceFuture<Bytes> {
+        let state = self.opening.world.lock();
+        let medium = &state.devices[self.opening.index].medium;
+        let checked = self.check_range(offset, length as u64);
+        let answer = checked.map(|()| medium.read(blocks_of(offset, length as u64)));
+        Box::pin(async { answer })
+    }
+
     fn write(&self, offset: u64, data: Bytes, durability: Durability) -> DeviceFuture<()> {
         Box::pin(
             self.start(offset, data.len() as u64, |_| Action::Write { offset, data, durability })

@@ -120,6 +120,8 @@ where
     let Some((seed, message)) = failures.pop_first() else {
         panic!("{bug:?} survived {} seeds", seeds.len())
     };
+    // The failure is the bug's only if the same seed passes without it.
+    drop(run(seed, &test, true));
     println!("{bug:?} was caught by seed {seed}: {message}");
     message
 }

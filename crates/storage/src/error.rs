@@ -36,6 +36,11 @@ pub enum Error {
     TooFewFailureGroups(u8),
     #[error("no disk that holds a copy of these blocks can read them")]
     Unreadable,
+    #[error(
+        "the copies of {name:?} differ at offset {offset}, and nothing shows which is right: write \
+         these bytes again, or let `conclave check --repair` choose the first copy"
+    )]
+    CopiesDiffer { name: String, offset: u64 },
     #[error("the disk group's metadata is damaged: {0}")]
     Damaged(String),
     #[error("the disk group cannot be formatted: {0}")]

@@ -312,6 +312,12 @@ impl Testbed {
         self.end(&[process], Signal::TERM)[0]
     }
 
+    /// Waits for a process that is expected to end by itself.
+    pub fn await_exit(&self, process: Process) -> ExitStatus {
+        let mut child = self.children.lock().remove(&process).expect("it is not running");
+        self.await_until(&format!("{process} ends"), || child.try_wait().ok().flatten())
+    }
+
     /// Stops an instance so that the caller can join in its place, and be reached by the others.
     pub fn stand_in_for(&self, instance: Process) {
         self.terminate(instance);

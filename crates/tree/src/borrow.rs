@@ -7,6 +7,7 @@ use crate::announce::Boundary;
 use crate::find::{Descent, Search};
 use crate::key::Place;
 use crate::node::{Bearing, Node};
+use crate::space::require_written;
 use crate::{Forest, LeafCopy, Result, Side, TreeId, Want};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +80,12 @@ impl Forest {
         Ok(copies.await?.into_iter().map(LeafCopy).collect())
     }
 
+    pub(crate) async fn borrow_page(&self, page: PageId) -> Result<PageCopy> {
+        let copy = self.pages().borrow(page).await?;
+        require_written(page, copy.version())?;
+        Ok(copy)
+    }
+
     pub(crate) async fn borrow_nodes(
         &self,
         stretch: Stretch<'_>,
@@ -89,7 +96,7 @@ impl Forest {
             self.descend(stretch.first(), Descent::Hinted).await?;
             likely = self.likely_pages(stretch, count);
         }
-        let borrows = likely.into_iter().flatten().map(|page| self.pages().borrow(page));
+        let borrows = likely.into_iter().flatten().map(|page| self.borrow_page(page));
         let mut fetched = try_join_all(borrows.collect::<Vec<_>>()).await?;
         fetched.reverse();
 
@@ -119,7 +126,7 @@ impl Forest {
         let mut search = Search::default();
         let mut page = self.descend(want, Descent::Hinted).await?;
         loop {
-            let copy = self.pages().borrow(page).await?;
+            let copy = self.borrow_page(page).await?;
             page = match want.bearing(copy.body()) {
                 Bearing::Here(_) => return Ok(copy),
                 Bearing::Right(fence, right) if search.should_follow_link() => {

@@ -4,7 +4,7 @@
 //! made the claim had the same version before and after the other was read.
 
 use conclave_pages::{Mode, PageCopy, PageId, Version};
-use conclave_types::{HashSet, NodeId};
+use conclave_types::HashSet;
 use futures::future::{BoxFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ impl Forest {
 
     /// Checks every tree, and that every page is either in one or listed as free.
     pub async fn check_all(&self) -> Result<ForestReport> {
-        let pages = Space::of(self.pages().borrow(SPACE_PAGE).await?.body()).frontier;
+        let pages = Space::of(self.borrow_page(SPACE_PAGE).await?.body()).frontier;
         let (mut total, mut seen) =
             (ForestReport { pages, ..Default::default() }, PageSet::default());
         let registered = self.trees().await?.into_iter().map(|entry| entry.id);
@@ -76,6 +76,10 @@ impl Forest {
             total.entries += report.entries;
             total.pages_in_trees += report.leaves + report.inner_nodes;
             total.problems.extend(report.problems);
+        }
+        if !total.problems.is_empty() {
+            // Whatever lies beyond the damage would seem to have leaked.
+            return Ok(total);
         }
         self.mark_listed(&mut seen).await?;
         let mut unseen =
@@ -94,12 +98,15 @@ impl Forest {
     }
 
     async fn check_tree(&self, tree: TreeId, seen: &mut PageSet) -> Result<TreeReport> {
-        let root = self.pages().borrow(tree.root).await?;
+        let root = self.borrow_page(tree.root).await?;
         let level = Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?.level();
         let report = TreeReport { levels: level + 1, ..TreeReport::default() };
         let mut walk = Walk { forest: self, tree, seen, report };
         match walk.check_range(level, &[], None).await {
             Err(Error::Damaged(problem)) => walk.report.problems.push(problem),
+            Err(lost @ Error::Pages(conclave_pages::Error::Corrupt(_))) => {
+                walk.report.problems.push(format!("tree {tree} is damaged: {lost}"));
+            }
             outcome => drop(outcome?),
         }
         Ok(walk.report)
@@ -109,9 +116,8 @@ impl Forest {
     /// from the space page to the stack to a ledger, so the lists are read in that order.
     async fn mark_listed(&self, listed: &mut PageSet) -> Result<()> {
         while !self.mark_stack(listed).await? {}
-        let last_node = Space::of(self.pages().borrow(SPACE_PAGE).await?.body()).last_node;
-        for node in (1..=last_node.0).map(NodeId) {
-            for batch in Ledger::of(self.pages().borrow(Ledger::page(node)).await?.body()).batches {
+        for node in Space::of(self.borrow_page(SPACE_PAGE).await?.body()).ledgers {
+            for batch in Ledger::of(self.borrow_page(Ledger::page(node)).await?.body()).batches {
                 let pages = self.pages_of(batch).await?.unwrap_or_default();
                 pages.into_iter().for_each(|page| listed.insert(page));
                 if let Batch::Trunk(page) = batch {
@@ -124,12 +130,12 @@ impl Forest {
 
     /// Returns false if a trunk was taken and used up before the walk down the stack came to it.
     async fn mark_stack(&self, listed: &mut PageSet) -> Result<bool> {
-        let copy = self.pages().borrow(SPACE_PAGE).await?;
+        let copy = self.borrow_page(SPACE_PAGE).await?;
         let space = Space::of(copy.body());
         space.freed.iter().for_each(|&page| listed.insert(page));
         let mut next = space.top_trunk;
         while let Some(page) = next {
-            let Some(trunk) = Trunk::read(self.pages().borrow(page).await?.body()) else {
+            let Some(trunk) = Trunk::read(self.borrow_page(page).await?.body()) else {
                 if self.version_of(SPACE_PAGE).await? == copy.version() {
                     return Err(Error::Damaged(format!(
                         "page {page} is not the trunk it should be"
@@ -145,7 +151,7 @@ impl Forest {
 
     /// Those of `suspects` that nothing led to over a time in which they did not change.
     async fn leaked_among(&self, suspects: &[PageId]) -> Result<Vec<PageId>> {
-        let borrows: Vec<_> = suspects.iter().map(|&page| self.pages().borrow(page)).collect();
+        let borrows: Vec<_> = suspects.iter().map(|&page| self.borrow_page(page)).collect();
         let copies = try_join_all(borrows).await?;
         let mut trees: HashSet<_> = self.trees().await?.iter().map(|entry| entry.id).collect();
         trees.extend([TreeId::REGISTRY, TreeId::ROOT]);
@@ -181,7 +187,7 @@ impl Forest {
     }
 
     async fn version_of(&self, page: PageId) -> Result<Version> {
-        Ok(self.pages().borrow(page).await?.version())
+        Ok(self.borrow_page(page).await?.version())
     }
 }
 
@@ -261,7 +267,7 @@ impl Walk<'_> {
         target: PageId,
     ) -> Result<()> {
         let (forest, tree, page) = (self.forest, self.tree, from.page());
-        let copy = forest.pages().borrow(target).await?;
+        let copy = forest.borrow_page(target).await?;
         let node = Node::of(copy.body(), tree);
         if node.is_some_and(|node| (node.level(), node.low()) == (level, low))
             || forest.version_of(page).await? != from.version()
@@ -269,7 +275,7 @@ impl Walk<'_> {
             return Ok(());
         }
         // While a tree is destroyed, parents outlive their children.
-        let root = forest.pages().borrow(tree.root).await?;
+        let root = forest.borrow_page(tree.root).await?;
         Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?;
         if self.report.problems.len() < MAX_PROBLEMS {
             self.report

@@ -50,7 +50,7 @@ impl Forest {
         // The level that is being freed, and a node above it whose children come next.
         let mut guide = (usize::MAX, None);
         loop {
-            let root = self.pages().borrow(tree.root).await?;
+            let root = self.borrow_page(tree.root).await?;
             if let Some(root) = Node::of(root.body(), tree) {
                 self.condemn(root).await?;
                 continue;
@@ -80,7 +80,7 @@ impl Forest {
             let Some(page) = start else { return Ok(()) };
             starts[level] = Some(page);
             if level > 0 {
-                let copy = self.pages().borrow(page).await?;
+                let copy = self.borrow_page(page).await?;
                 start = Node::of(copy.body(), tree).map(|node| node.child(0));
             }
         }
@@ -101,12 +101,12 @@ impl Forest {
         start: PageId,
         guide: &mut Option<PageId>,
     ) -> Result<Vec<PageId>> {
-        let start = self.pages().borrow(start).await?;
+        let start = self.borrow_page(start).await?;
         let Some(high) = Node::of(start.body(), tree).and_then(Node::high) else {
             return Ok(Vec::new());
         };
         while let Some(page) = *guide {
-            let copy = self.pages().borrow(page).await?;
+            let copy = self.borrow_page(page).await?;
             let parent = Node::of(copy.body(), tree).filter(|parent| parent.level() > 0);
             match parent {
                 Some(parent) if parent.covers(Place::at(high)) => {

@@ -318,7 +318,7 @@ impl Forest {
                 return Ok(Some(hint));
             }
         }
-        let copy = self.pages().borrow(page).await?;
+        let copy = self.borrow_page(page).await?;
         let node = Node::of(copy.body(), tree).filter(|node| node.level() > 0 || page == tree.root);
         if node.is_none() {
             hints.forget(page);

@@ -8,6 +8,7 @@ use conclave_pages::{
 };
 use smallvec::SmallVec;
 
+use crate::space::require_written;
 use crate::{Forest, Result};
 
 enum Latch<'a> {
@@ -57,6 +58,10 @@ impl<'a> Latches<'a> {
             Latch::Read(latch) => (latch.body(), latch.version(), latch.logged_at()),
             Latch::Write(latch) => (latch.body(), latch.version(), latch.logged_at()),
         }
+    }
+
+    pub fn require_written(&self, page: PageId) -> Result<()> {
+        require_written(page, self.state(page).1)
     }
 
     /// Makes `changes`, logs them together with `note` (unless it is empty), and lets go.
@@ -133,6 +138,20 @@ impl Forest {
     /// Holds `pages` exclusively, and commits the changes that `plan` asks for. `plan` may be
     /// called more than once.
     pub(crate) async fn rewrite<R>(
+        &self,
+        claim: &mut Claim,
+        pages: &[PageId],
+        mut plan: impl FnMut(&Latches, &mut Changes) -> R,
+    ) -> Result<R> {
+        let checked = |latches: &Latches, changes: &mut Changes| {
+            pages.iter().try_for_each(|&page| latches.require_written(page))?;
+            Ok(plan(latches, changes))
+        };
+        self.rewrite_unchecked(claim, pages, checked).await?
+    }
+
+    /// Like [`Forest::rewrite`], for a plan that knows which of its pages may be blank.
+    pub(crate) async fn rewrite_unchecked<R>(
         &self,
         claim: &mut Claim,
         pages: &[PageId],

@@ -23,6 +23,9 @@
 //! 7. A [`TreeId`] holds the version that its root page had before, and versions never restart, so
 //!    no id repeats.
 //! 8. Latches are awaited only in the order of their pages. Spare pages are merely tried.
+//! 9. No page is used, listed as a spare or pointed at before it has had a change, and the pages
+//!    that have had none are listed exactly. So one that has lost its contents is an error, even if
+//!    it reads as never written, and is never handed out again.
 //!
 //! [`Forest::check_all`] verifies 1, 3 and 6.
 
@@ -168,8 +171,8 @@ struct Shared {
 }
 
 impl Forest {
-    /// Opens the trees on `pages`, which must apply changes with [`apply`]. If the pages are all
-    /// blank, it first lays them out. It waits for as long as a failure blocks them.
+    /// Opens the trees on `pages`, which must apply changes with [`apply`]. If the pages have never
+    /// been used, it first lays them out. It waits for as long as a failure blocks them.
     pub async fn open(pages: Pages, settings: Settings) -> Result<Self> {
         assert!((1..=space::MAX_BATCH_PAGES).contains(&settings.batch_pages));
         let forest = Self(Arc::new(Shared {

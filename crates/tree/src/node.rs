@@ -46,7 +46,6 @@ const RIGHT: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Kind {
-    /// Zero, so that a page that was never written is free.
     Free = 0,
     Node = 1,
     Space = 2,

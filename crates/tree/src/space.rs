@@ -9,6 +9,12 @@
 //! Freed pages are listed on the space page until they make a batch. The next page to be freed then
 //! becomes a trunk, which lists them and joins a stack. Each of these pages holds its kind, then
 //! one value in the common encoding.
+//!
+//! A page that has lost its copies can read as one that was never written. So the space page and the
+//! ledgers say exactly which pages are blank, and any other page that looks so is an error.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use conclave_pages::{Body, PageId, Version};
 use conclave_types::{NodeId, codec};
@@ -20,7 +26,7 @@ use crate::node::{Kind, Shape};
 use crate::{Error, Forest, Result, TreeId, change};
 
 /// The version of every layout in this crate.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 pub(crate) const SPACE_PAGE: PageId = PageId(0);
 pub(crate) const FIRST_ALLOCATED_PAGE: u64 = 256;
@@ -30,6 +36,11 @@ pub(crate) const MAX_BATCH_PAGES: usize = 512;
 
 /// So many batches fit a ledger.
 pub(crate) const MAX_LEDGER_BATCHES: usize = 256;
+
+/// For a page that is not known to be blank.
+pub(crate) fn require_written(page: PageId, version: Version) -> Result<()> {
+    if version == Version(0) { Err(conclave_pages::Error::Corrupt(page).into()) } else { Ok(()) }
+}
 
 /// A value that has a page to itself.
 pub(crate) trait Stored: Serialize + DeserializeOwned {
@@ -52,8 +63,8 @@ pub(crate) struct Space {
     format: u32,
     /// No page from here on has ever been handed out.
     pub frontier: u64,
-    /// No higher node has a ledger.
-    pub last_node: NodeId,
+    /// The nodes whose ledgers are not blank.
+    pub ledgers: BTreeSet<NodeId>,
     pub top_trunk: Option<PageId>,
     pub freed: Vec<PageId>,
 }
@@ -100,6 +111,8 @@ pub(crate) enum Batch {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     pub batches: Vec<Batch>,
+    /// The pages of the newest fresh batch that are still blank, and so cannot be used yet.
+    pub blank: Range<u64>,
 }
 
 impl Stored for Ledger {
@@ -122,25 +135,26 @@ impl Ledger {
 impl Forest {
     /// Checks the format, after laying out the first pages if that has never been done.
     pub(crate) async fn lay_out(&self) -> Result<()> {
+        // Looked at first, since another instance may lay the pages out and use them at any moment.
+        let is_new = !self.pages().has_grown_beyond(FIRST_ALLOCATED_PAGE);
         self.pages().ensure_capacity(FIRST_ALLOCATED_PAGE).await?;
-        let mut space = self.pages().borrow(SPACE_PAGE).await?;
-        if space.version() == Version(0) {
+        if is_new && self.pages().borrow(SPACE_PAGE).await?.version() == Version(0) {
             let trees = [TreeId::REGISTRY, TreeId::ROOT];
             let pages = [SPACE_PAGE, trees[0].root, trees[1].root];
-            self.rewrite(&mut self.claim(), &pages, |latches, changes| {
+            self.rewrite_unchecked(&mut self.claim(), &pages, |latches, changes| {
                 if pages.iter().any(|&page| latches.state(page).1 != Version(0)) {
                     return;
                 }
-                let (frontier, last_node) = (FIRST_ALLOCATED_PAGE, NodeId(0));
-                Space { format: FORMAT, frontier, last_node, top_trunk: None, freed: Vec::new() }
+                let (frontier, ledgers) = (FIRST_ALLOCATED_PAGE, BTreeSet::new());
+                Space { format: FORMAT, frontier, ledgers, top_trunk: None, freed: Vec::new() }
                     .write(SPACE_PAGE, changes);
                 for tree in trees {
                     plant(tree, changes);
                 }
             })
             .await?;
-            space = self.pages().borrow(SPACE_PAGE).await?;
         }
+        let space = self.borrow_page(SPACE_PAGE).await?;
         match codec::decode_prefix::<(u8, u32)>(space.body()) {
             Ok(((kind, FORMAT), _)) if kind == Kind::Space as u8 => Ok(()),
             _ => Err(Error::Damaged(format!("the trees are not in format {FORMAT}"))),
@@ -154,7 +168,7 @@ impl Forest {
                 Some((start..start + u64::from(count)).map(PageId).collect())
             }
             Batch::Trunk(page) => {
-                Trunk::read(self.pages().borrow(page).await?.body()).map(|trunk| trunk.pages)
+                Trunk::read(self.borrow_page(page).await?.body()).map(|trunk| trunk.pages)
             }
         })
     }

@@ -5,17 +5,18 @@
 //! incarnation starts again from the ledger, and finds out which pages are still free.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_pages::{Claim, Error as PagesError, Mode, PageId, WriteLatch};
+use conclave_pages::{Claim, Error as PagesError, Mode, PageId, Version, WriteLatch};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::latches::{Changes, Latches};
 use crate::node::Kind;
 use crate::space::{Batch, Ledger, MAX_LEDGER_BATCHES, SPACE_PAGE, Space, Stored, Trunk};
-use crate::{Error, Forest, Result};
+use crate::{Error, Forest, Result, change};
 
 /// How long the pool rests after it could not be filled.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -64,6 +65,8 @@ struct PoolState {
     ready: VecDeque<Spare>,
     /// To be fetched before they can be used.
     cold: VecDeque<Spare>,
+    /// Those that the ledger lists as blank, in order.
+    blank: VecDeque<Spare>,
     /// How many spares of each batch are not yet spent.
     unspent: BTreeMap<Batch, usize>,
     waiters: VecDeque<(usize, oneshot::Sender<Result<Spares>>)>,
@@ -111,11 +114,13 @@ impl Pool {
         spare.is_some()
     }
 
-    fn add_batch(&self, batch: Batch, pages: &[PageId], is_ready: bool) {
+    fn add_batch(&self, batch: Batch, pages: &[PageId], blank: &Range<u64>) {
         let mut state = self.state.lock();
         state.unspent.insert(batch, pages.len());
-        let queue = if is_ready { &mut state.ready } else { &mut state.cold };
-        queue.extend(pages.iter().map(|&page| Spare { page, batch }));
+        for &page in pages {
+            let queue = if blank.contains(&page.0) { &mut state.blank } else { &mut state.cold };
+            queue.push_back(Spare { page, batch });
+        }
     }
 
     /// Serves the waiters that can be served, in order. Returns how many more spares are wanted.
@@ -172,6 +177,8 @@ impl Forest {
             }
             let spare = spares.list[latches.len()];
             match self.pages().try_write(spare.page) {
+                // It is lost, and may have been in use. It stays listed in the ledger.
+                Some(latch) if latch.version() == Version(0) => {}
                 Some(latch) if Kind::Free.is(latch.body()) => {
                     latches.push(latch);
                     continue;
@@ -209,6 +216,8 @@ impl Forest {
             self.adopt_ledger().await?;
             filler.has_adopted_ledger = true;
             Ok(())
+        } else if !self.0.pool.state.lock().blank.is_empty() {
+            self.mark_blank_spares_free().await
         } else if self.0.pool.state.lock().cold.is_empty() {
             self.take_batch(filler, wanted).await
         } else {
@@ -217,14 +226,43 @@ impl Forest {
     }
 
     async fn adopt_ledger(&self) -> Result<()> {
-        let ledger = self.pages().borrow(Ledger::page(self.0.me.node)).await?;
+        let node = self.0.me.node;
+        if !Space::of(self.borrow_page(SPACE_PAGE).await?.body()).ledgers.contains(&node) {
+            return Ok(());
+        }
+        let ledger = Ledger::of(self.borrow_page(Ledger::page(node)).await?.body());
         let mut batches = Vec::new();
-        for batch in Ledger::of(ledger.body()).batches {
+        for batch in ledger.batches {
             self.0.runtime.probe("tree: a batch of an earlier incarnation was adopted");
             let pages = self.pages_of(batch).await?;
             batches.push((batch, pages.expect("only this node retires the trunks in its ledger")));
         }
-        batches.iter().for_each(|(batch, pages)| self.0.pool.add_batch(*batch, pages, false));
+        for (batch, pages) in batches {
+            self.0.pool.add_batch(batch, &pages, &ledger.blank);
+        }
+        Ok(())
+    }
+
+    /// Gives some blank pages their first change, in the record that stops listing them as blank.
+    /// That costs no write unless one is still unused at a checkpoint.
+    async fn mark_blank_spares_free(&self) -> Result<()> {
+        let (state, ledger_page) = (&self.0.pool.state, Ledger::page(self.0.me.node));
+        let blank: Vec<PageId> =
+            state.lock().blank.iter().take(self.0.settings.batch_pages).map(|it| it.page).collect();
+        self.pages().acquire_blank(&blank).await?;
+        let mark = |latches: &Latches, changes: &mut Changes| {
+            latches.require_written(ledger_page)?;
+            let mut ledger = Ledger::of(latches.body(ledger_page));
+            assert_eq!(ledger.blank.start, blank[0].0, "only this task changes its ledger");
+            ledger.blank.start += blank.len() as u64;
+            ledger.write(ledger_page, changes);
+            blank.iter().for_each(|&page| changes.add(page, |output| change::store(&[], output)));
+            Ok::<_, Error>(())
+        };
+        let pages = [&blank[..], &[ledger_page]].concat();
+        self.rewrite_unchecked(&mut self.claim(), &pages, mark).await??;
+        let PoolState { ready, blank: listed, .. } = &mut *state.lock();
+        ready.extend(listed.drain(..blank.len()));
         Ok(())
     }
 
@@ -253,15 +291,20 @@ impl Forest {
 
     /// Retires the batches that are used up, and takes another: freed pages if there are enough.
     async fn take_batch(&self, filler: &mut Filler, wanted: usize) -> Result<()> {
-        let mut claim = self.claim();
+        let (node, mut claim) = (self.0.me.node, self.claim());
         self.retire_batches(&mut claim).await?;
-        let mut pages = vec![SPACE_PAGE, Ledger::page(self.0.me.node)];
+        let mut pages = vec![SPACE_PAGE, Ledger::page(node)];
         let (batch, pages) = loop {
             let capacity = filler.capacity;
             let plan = |latches: &Latches, changes: &mut Changes| {
-                self.plan_batch(latches, changes, wanted, capacity)
+                latches.require_written(SPACE_PAGE)?;
+                let has_ledger = Space::of(latches.body(SPACE_PAGE)).ledgers.contains(&node);
+                let mut written =
+                    pages.iter().filter(|&&it| has_ledger || it != Ledger::page(node));
+                written.try_for_each(|&page| latches.require_written(page))?;
+                Ok::<_, Error>(self.plan_batch(latches, changes, wanted, capacity))
             };
-            match self.rewrite(&mut claim, &pages, plan).await? {
+            match self.rewrite_unchecked(&mut claim, &pages, plan).await?? {
                 Taken::Batch(batch, pages) => break (batch, pages),
                 Taken::NeedsTrunk(trunk) => pages = vec![pages[0], pages[1], trunk],
                 Taken::NeedsCapacity(capacity) => {
@@ -273,10 +316,11 @@ impl Forest {
                 Taken::LedgerFull => return Err(PagesError::TooLarge.into()),
             }
         };
-        drop(claim);
-        let is_blank = matches!(batch, Batch::Fresh { .. });
-        let is_ready = is_blank && self.pages().acquire_blank(&pages).await.is_ok();
-        self.0.pool.add_batch(batch, &pages, is_ready);
+        let blank = match batch {
+            Batch::Fresh { start, count } => start..start + u64::from(count),
+            Batch::Trunk(_) => 0..0,
+        };
+        self.0.pool.add_batch(batch, &pages, &blank);
         Ok(())
     }
 
@@ -309,10 +353,11 @@ impl Forest {
                     // Other nodes move the frontier too, so ask for some slack.
                     return Taken::NeedsCapacity(space.frontier + 8 * batch_pages as u64);
                 }
-                (Batch::Fresh { start, count }, (start..space.frontier).map(PageId).collect())
+                ledger.blank = start..space.frontier;
+                (Batch::Fresh { start, count }, ledger.blank.clone().map(PageId).collect())
             }
         };
-        space.last_node = space.last_node.max(node);
+        space.ledgers.insert(node);
         ledger.batches.push(batch);
         space.write(SPACE_PAGE, changes);
         ledger.write(Ledger::page(node), changes);

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::Event;
+use super::data::may_have_lost_writes;
 use super::gate::Gate;
+use super::pulse::Pulse;
 use super::superblock::{Sentry, State, Superblock, check_member, check_size};
 use crate::protocol::{self, ControlRequest, DurableRequest, MemoryRequest, Reply, RequestId};
 use crate::{
@@ -292,13 +294,20 @@ impl ControlLane {
         Ok(Vote { header: self.header(), granted, register })
     }
 
-    /// Closes the disk if its contents are replaced while nothing is being stored.
-    pub async fn watch_contents(self: Arc<Self>) {
+    /// Keeps the pulse, and closes the disk if its contents are replaced while nobody reads them.
+    pub async fn watch_contents(self: Arc<Self>, pulse: Arc<Pulse>) {
+        let period = self.settings.contents_check;
         loop {
-            self.runtime.sleep(self.settings.contents_check).await;
-            if let Err(error) = self.sentry.check().await {
+            let is_due = self.runtime.timeout(period, pulse.due.notified()).await.is_ok();
+            if let Err(error) = pulse.check().await {
                 self.gate.device_failed(&error, true);
                 return;
+            }
+            if is_due {
+                if let Some(error) = pulse.beat().await.err().filter(may_have_lost_writes) {
+                    self.gate.device_failed(&error, true);
+                }
+                self.runtime.sleep(period).await;
             }
         }
     }

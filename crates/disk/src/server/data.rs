@@ -14,6 +14,7 @@ use conclave_types::BLOCK_SIZE;
 use tokio::sync::Semaphore;
 
 use super::gate::{Access, Gate, Stopped, Ticket};
+use super::pulse::Pulse;
 use super::superblock::Label;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Reply, RequestId};
@@ -31,6 +32,7 @@ pub(super) struct DataLane {
     label: Label,
     device: Device,
     gate: Gate,
+    pulse: Arc<Pulse>,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; 3],
 }
@@ -42,9 +44,10 @@ impl DataLane {
         label: Label,
         device: Device,
         gate: Gate,
+        pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        Self { runtime, settings, label, device, gate, places }
+        Self { runtime, settings, label, device, gate, pulse, places }
     }
 
     pub async fn serve(
@@ -172,7 +175,7 @@ impl Session {
     async fn read(&self, offset: u64, length: u64) -> Result<Bytes, Stopped> {
         let _in_flight = self.ticket.enter(Access::Read { bytes: length })?;
         let result = self.lane.device.read(RESERVED_BYTES + offset, length as usize).await;
-        self.judge(result, |_| false)
+        self.judge_read(result).await
     }
 
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
@@ -186,7 +189,7 @@ impl Session {
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         self.observe_write(offset, length, Some(data));
-        self.judge(result, may_have_lost_writes)
+        self.judge_write(result)
     }
 
     async fn zero(&self, offset: u64, length: u64) -> Result<(), Stopped> {
@@ -196,7 +199,7 @@ impl Session {
             let _in_flight = self.ticket.enter(Access::Write { bytes: 0 })?;
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
-            self.judge(result, may_have_lost_writes)?;
+            self.judge_write(result)?;
         }
         Ok(())
     }
@@ -208,7 +211,20 @@ impl Session {
 
     async fn holds_data(&self, offset: u64, length: u64) -> Result<bool, Stopped> {
         let _in_flight = self.ticket.enter(Access::Read { bytes: 0 })?;
-        self.judge(self.lane.device.holds_data(RESERVED_BYTES + offset, length).await, |_| false)
+        self.judge_read(self.lane.device.holds_data(RESERVED_BYTES + offset, length).await).await
+    }
+
+    /// What was read counts only if the device still has this server's contents afterwards.
+    async fn judge_read<T>(&self, result: io::Result<T>) -> Result<T, Stopped> {
+        if let Err(error) = self.lane.pulse.glance().await {
+            self.lane.gate.device_failed(&error, true);
+            return Err(Stopped::Refused(Error::Rebooted));
+        }
+        self.judge(result, |_| false)
+    }
+
+    fn judge_write(&self, result: io::Result<()>) -> Result<(), Stopped> {
+        self.judge(result, may_have_lost_writes).inspect(|()| self.lane.pulse.due.notify_one())
     }
 
     /// A success counts only if no other request's failure has ended the boot meanwhile.
@@ -243,6 +259,6 @@ impl Session {
 
 /// Running out of space spoils only the write that hit it. After any other error, the operating
 /// system may have dropped earlier writes that it had not flushed.
-fn may_have_lost_writes(error: &io::Error) -> bool {
+pub(super) fn may_have_lost_writes(error: &io::Error) -> bool {
     !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

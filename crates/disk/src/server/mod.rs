@@ -3,6 +3,7 @@
 mod control;
 mod data;
 mod gate;
+mod pulse;
 mod superblock;
 
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use conclave_types::{BLOCK_SIZE, DiskId, Member};
 use self::control::ControlLane;
 use self::data::DataLane;
 use self::gate::Gate;
+use self::pulse::Pulse;
 pub use self::superblock::RESERVED_BYTES;
 use self::superblock::{Label, Superblock};
 use crate::{FenceRecord, Header, Settings, StartError, VolumeId};
@@ -78,15 +80,22 @@ impl DiskServer {
             capacity: size - size % BLOCK_SIZE as u64 - RESERVED_BYTES,
         };
         let control_queue = device.separate_queue().unwrap_or_else(|| device.clone());
-        let (superblock, state) = Superblock::open(control_queue, blank).await?;
+        let (superblock, state) = Superblock::open(control_queue.clone(), blank).await?;
+        let pulse = Arc::new(Pulse::new(control_queue, superblock.sentry(), runtime.random()));
 
         let control_runtime = runtime.dedicated("control");
         let listener = control_runtime
             .listen(&config.listen)
             .map_err(|source| StartError::Listen { address: config.listen, source })?;
         let gate = Gate::new(&runtime, &state);
-        let data =
-            DataLane::new(runtime.clone(), settings.clone(), state.label, device, gate.clone());
+        let data = DataLane::new(
+            runtime.clone(),
+            settings.clone(),
+            state.label,
+            device,
+            gate.clone(),
+            pulse.clone(),
+        );
         let control =
             ControlLane::new(control_runtime.clone(), settings.clone(), gate, superblock, state);
         let door = Arc::new(Door {
@@ -98,7 +107,7 @@ impl DiskServer {
             lobby: Lobby::default(),
         });
         let (address, control) = (listener.address().to_owned(), door.control.clone());
-        control_runtime.spawn(control.clone().watch_contents());
+        control_runtime.spawn(control.clone().watch_contents(pulse));
         control_runtime.spawn(door.accept_all(listener));
         Ok(Self { address, control, _scope: scope })
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! 0        copy 0:  "CONCLDSK" checksum:u32 version:u32 sequence:u64 length:u32 State
 //! 256 KiB  copy 1:  the same
-//! 512 KiB  unused
+//! 512 KiB  the two blocks of `pulse`
 //! 1 MiB    the blocks that the data lane addresses
 //! ```
 //!
@@ -19,6 +19,7 @@ use conclave_runtime::{Device, Durability, Watched};
 use conclave_types::{BLOCK_SIZE, ClusterId, DiskId, Epoch, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
+use super::pulse;
 use crate::{
     Error, FenceRecord, MAX_NODES, MAX_RECORD_BYTES, Register, Stamp, StartError, VolumeId,
 };
@@ -167,7 +168,9 @@ impl Superblock {
         let (stored, replaced) = Default::default();
         let sentry = Sentry { device: device.clone(), stored, replaced };
         let mut superblock = Self { device, sentry, sequence: 0, weaker: 0 };
-        if reserved.iter().all(|&byte| byte == 0) {
+        // The last server may have beaten once more on contents that had just been wiped.
+        let mut others = reserved[..pulse::PLACE.start].iter().chain(&reserved[pulse::PLACE.end..]);
+        if others.all(|&byte| byte == 0) {
             // Claims the space now, so that a full file system cannot stop a fence later.
             superblock
                 .device
@@ -257,7 +260,7 @@ impl Sentry {
         found < sequence
     }
 
-    fn raise_alarm(&self) -> io::Error {
+    pub fn raise_alarm(&self) -> io::Error {
         self.replaced.set(true);
         io::Error::other("its contents were replaced while it was in use")
     }

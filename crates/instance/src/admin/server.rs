@@ -164,7 +164,7 @@ impl Attachment {
                 Err(Error::Failed(format!("one request reads at most {MAX_TRANSFER} bytes")))
             }
             Request::Read { offset, length } => {
-                done(self.file()?.read(offset, length, Priority::Read).await?)
+                done(self.file()?.read_verified(offset, length, Priority::Read).await?)
             }
             Request::Write { offset, data } => {
                 done(self.file()?.write(offset, data, Priority::Background).await?)

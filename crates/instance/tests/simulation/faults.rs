@@ -62,6 +62,8 @@ pub struct Faults {
     nodes: Vec<Process>,
     disks: Vec<Process>,
     ambush: Ambush,
+    /// When the last operation that was given to a slowed device will have ended.
+    slow_until: Mutex<Duration>,
 }
 
 impl Faults {
@@ -83,7 +85,8 @@ impl Faults {
             }
         });
         let (nodes, disks) = (run.cluster.nodes(), run.cluster.disks());
-        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, disks, ambush }
+        let slow_until = Mutex::default();
+        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, disks, ambush, slow_until }
     }
 
     /// Goes through a few episodes. The last one's faults are over, but not its consequences.
@@ -282,7 +285,8 @@ impl Faults {
             DeviceFailure::Full,
             DeviceFailure::Everything,
         ];
-        if self.world.chance(0.7) {
+        let fails = self.world.chance(0.7);
+        if fails {
             let failure = *self.world.choose(&failures);
             if matches!(failure, DeviceFailure::Reads | DeviceFailure::Everything) {
                 self.run.expect(Trouble::ReadErrors);
@@ -295,6 +299,9 @@ impl Faults {
         }
         self.world.sleep(self.length()).await;
         drives.iter().for_each(Drive::repair);
+        if !fails {
+            *self.slow_until.lock() = self.world.elapsed() + SLOWEST_OPERATION;
+        }
     }
 
     /// An instance caches an account and is paused. The others change the account, and the instance
@@ -429,7 +436,8 @@ impl Faults {
 
     /// A device that was slow may yet be taken offline for the operations that it was given then.
     async fn await_sound_disks(&self) {
-        self.world.sleep(SLOWEST_OPERATION).await;
+        let slow_until = *self.slow_until.lock();
+        self.world.sleep(slow_until.saturating_sub(self.world.elapsed())).await;
         self.world.within(PATIENCE, self.run.settle_down()).await;
     }
 

@@ -59,7 +59,15 @@ fn a_missing_fence_is_caught() {
 #[test]
 fn acknowledging_before_the_flush_is_caught() {
     // Whatever rested on the lost record may be the first thing to be missed.
-    let symptoms = ["is lost", "never true", "no serial order", "stale", "page", "after change"];
+    let symptoms = [
+        "is lost",
+        "never true",
+        "no serial order",
+        "stale",
+        "page",
+        "after change",
+        "an account is wrong",
+    ];
     assert_caught(Bug::AcknowledgeBeforeDurable, &symptoms);
 }
 

@@ -133,6 +133,32 @@ fn dirty_pages_that_are_in_transit_at_a_join_arrive_and_are_not_recovered() {
     });
 }
 
+#[test]
+fn dirty_pages_that_are_in_transit_survive_the_death_of_any_node() {
+    simulate(0..6, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        change_all(&rig, 1).await;
+        let slow =
+            LinkQuality { delay: SECOND / 2..SECOND / 2 + Duration::from_millis(1), loss: 0.0 };
+        world.set_link_quality(&rig.cluster.node(1), &rig.cluster.node(2), slow);
+        let receiver = rig.life(2);
+        for page in (0..rig.workload.page_count).map(|index| rig.workload.page(index)) {
+            let pages = receiver.layers.clone();
+            receiver.runtime.spawn(async move {
+                drop(pages.claim(pages.age_now()).acquire(&[(page, Mode::Exclusive)]).await);
+            });
+        }
+        world.sleep(Duration::from_millis(20)).await;
+        // The sender, the receiver, or the node that directed some of the transfers.
+        let victim = 1 + world.seed() as u16 % 3;
+        rig.cluster.node(victim).kill();
+        rig.verify_on(1 + victim % 3).await;
+        if victim == 3 {
+            assert!(world.probe_count("pages: a page arrived from an earlier generation") > 0);
+        }
+    });
+}
+
 /// Each page goes back and forth between nodes 1 and 2, while node 3 pauses, is evicted and rejoins.
 #[test]
 fn work_that_needs_nothing_of_a_paused_node_goes_on_throughout() {

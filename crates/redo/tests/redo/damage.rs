@@ -101,6 +101,8 @@ fn blocks_beyond_a_torn_write_never_come_back() {
         let written = fill(&cluster).await;
         // One write of five blocks, of which the third reaches neither disk.
         let old = cluster.next_life(2).await.layers.redo;
+        let unwritten = copies_of(&cluster, &written[RECORDS - 1].1).remove(0);
+        let unwritten = unwritten.0.peek(unwritten.1 + BLOCK_SIZE as u64, BLOCK_SIZE);
         let padded =
             |number: u8| [format!("torn record {number}").into_bytes(), vec![0; 4047]].concat();
         let ends: Vec<_> = (0..5)
@@ -108,7 +110,7 @@ fn blocks_beyond_a_torn_write_never_come_back() {
             .collect();
         old.durable(old.end()).await.unwrap();
         for (drive, offset) in copies_of(&cluster, b"torn record 2") {
-            drive.poke(offset, &[0; BLOCK_SIZE]);
+            drive.poke(offset, &unwritten);
         }
 
         // The next life fills the hole, right in front of the two blocks that did land.
@@ -157,5 +159,43 @@ fn rot_just_beyond_the_end_of_a_log_is_no_error() {
         let redo = restart(&cluster, 2).await.layers.redo;
         let span = redo.sealed_logs().await.unwrap()[0];
         assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+    });
+}
+
+#[test]
+fn a_log_whose_last_blocks_have_turned_to_zeros_is_an_error_and_not_a_shorter_log() {
+    simulate(0..8, |world| async move {
+        // The smaller ring is in its second lap.
+        let size = [1 << 20, 56 * BLOCK_SIZE as u64][world.seed() as usize % 2];
+        let cluster = start(&world, 2, 2, ring_of(size)).await;
+        let redo = cluster.next_life(2).await.layers.redo;
+        for _ in 0..30 {
+            redo.cut(commit(&redo, b"earlier").await.unwrap()).await.unwrap();
+        }
+        let written = fill(&cluster).await;
+        for (_, record) in &written[RECORDS - [1, 2, 9, RECORDS][world.seed() as usize / 2 % 4]..] {
+            for (drive, offset) in copies_of(&cluster, record) {
+                drive.poke(offset, &[0; BLOCK_SIZE]);
+            }
+        }
+        cluster.node(2).kill();
+        cluster.members([1]).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        assert!(matches!(redo.sealed_logs().await, Err(Error::Corrupt { .. })));
+    });
+}
+
+#[test]
+fn a_directory_that_has_turned_to_zeros_is_an_error_and_not_an_empty_ring() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        cluster.nodes().iter().for_each(|node| node.kill());
+        for (drive, offset) in copies_of(&cluster, &written[0].1) {
+            drive.poke(offset - 2 * BLOCK_SIZE as u64, &[0; BLOCK_SIZE]);
+        }
+        cluster.node(1).restart();
+        let redo = cluster.next_life(1).await.layers.redo;
+        assert!(matches!(redo.sealed_logs().await, Err(Error::Corrupt { .. })));
     });
 }

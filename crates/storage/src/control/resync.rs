@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use super::Control;
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{Location, Mirrors};
-use crate::mirror::{Changes, ChunkMask, Chunks, Span};
+use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span};
 use crate::protocol::{MemberRequest, WatchId};
 use crate::{Error, File, FileMap, ResyncProgress};
 
@@ -40,6 +40,8 @@ struct Suspect {
     index: u64,
     extent: u32,
     chunks: ChunkMask,
+    /// Which blocks of the disk are in doubt, if they lie in those chunks.
+    blocks: Arc<Blocks>,
     races: u32,
 }
 
@@ -167,6 +169,7 @@ impl Resync<'_> {
         drop(changing.lock().await);
         let mut maps: Vec<Arc<FileMap>> = self.control.list();
         maps.push(Arc::new(node.root.metadata_file()));
+        let (written, all) = (Arc::new(changes.blocks.clone()), Arc::new(Blocks::ALL));
         let mut suspects = Vec::new();
         for map in maps {
             // A dead control node may have left a record on this disk alone, beyond the log's end.
@@ -183,6 +186,7 @@ impl Resync<'_> {
                     index,
                     extent,
                     chunks,
+                    blocks: if is_in_full { all.clone() } else { written.clone() },
                     races: 0,
                 }));
             }
@@ -303,9 +307,8 @@ impl Resync<'_> {
         let spans = disks.grain.pieces(suspect.chunks).into_iter();
         let spans: Vec<Span> =
             spans.map(|bytes| Span { mirrors: mirrors.clone(), bytes }).collect();
-        for copied in
-            join_all(spans.iter().map(|span| disks.copy_to(self.disk, span, priority))).await
-        {
+        let copy = |span| disks.copy_to(self.disk, span, &suspect.blocks, priority);
+        for copied in join_all(spans.iter().map(copy)).await {
             if !copied? {
                 return Err(Stop::Interrupted);
             }

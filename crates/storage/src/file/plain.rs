@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
+use conclave_types::BLOCK_SIZE;
 
 use super::{Access, BLOCK, File, blocks_of, unstoppable};
 use crate::metadata::catalog::Intent;
@@ -15,6 +16,55 @@ use crate::{Copies, Error};
 const REPAIR_STEP: usize = 4 << 20;
 
 impl File {
+    /// Like [`File::read`], but a copy of a plain file that has rotted is outvoted by two others,
+    /// or else is an error. This reads every copy.
+    pub async fn read_verified(
+        &self,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> Result<Bytes, Error> {
+        let file = self.clone();
+        let read = async move {
+            match file.read_by_vote(offset, length, false, priority).await {
+                // It may be no more than a write under way.
+                Err(Error::CopiesDiffer { .. }) => {
+                    let blocks = blocks_of(&(offset..offset + length as u64));
+                    file.in_turn(blocks, file.read_by_vote(offset, length, true, priority)).await
+                }
+                outcome => outcome,
+            }
+        };
+        unstoppable(&self.node.runtime, read).await
+    }
+
+    /// A majority counts only if the blocks are at rest: a write reaches the first copy last.
+    async fn read_by_vote(
+        &self,
+        offset: u64,
+        length: usize,
+        is_at_rest: bool,
+        priority: Priority,
+    ) -> Result<Bytes, Error> {
+        let access = self.access_to(offset, length).await?;
+        let blocks = blocks_of(&(offset..offset + length as u64));
+        let mut data = Vec::with_capacity((blocks.end - blocks.start) as usize);
+        for copies in self.node.disks.read_copies(&access.spans(blocks.clone()), priority).await? {
+            for start in (0..copies.current[0].len()).step_by(BLOCK_SIZE) {
+                let offset = blocks.start + data.len() as u64;
+                let differ = || Error::CopiesDiffer { name: self.name().to_owned(), offset };
+                let agreed = match vote(&copies, start) {
+                    Vote::Unanimous(block) => block,
+                    Vote::Majority(block) if is_at_rest => block,
+                    Vote::Majority(_) | Vote::Split => return Err(differ()),
+                };
+                data.extend_from_slice(agreed);
+            }
+        }
+        let skipped = (offset % BLOCK) as usize;
+        Ok(Bytes::from(data).slice(skipped..skipped + length))
+    }
+
     pub(super) async fn write_plain(
         self,
         offset: u64,
@@ -147,5 +197,22 @@ impl File {
             [_, second, third] if second == third => Some(second.clone()),
             _ => current.first().cloned(),
         }))
+    }
+}
+
+enum Vote<'a> {
+    Unanimous(&'a [u8]),
+    Majority(&'a [u8]),
+    Split,
+}
+
+/// What the copies say of the block at `start`.
+fn vote(copies: &Copies, start: usize) -> Vote<'_> {
+    let blocks = || copies.current.iter().map(|copy| &copy[start..start + BLOCK_SIZE]);
+    let votes = |block: &[u8]| blocks().filter(|other| *other == block).count();
+    match blocks().map(|block| (block, votes(block))).find(|it| 2 * it.1 > copies.current.len()) {
+        Some((block, votes)) if votes == copies.current.len() => Vote::Unanimous(block),
+        Some((block, _)) => Vote::Majority(block),
+        None => Vote::Split,
     }
 }

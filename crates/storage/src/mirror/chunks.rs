@@ -18,8 +18,9 @@ pub(crate) struct Grain {
 }
 
 impl Grain {
-    pub fn new(extent_size: u64) -> Self {
-        let chunk_size = (extent_size / u64::from(ChunkMask::BITS)).max(BLOCK_SIZE as u64);
+    pub const fn new(extent_size: u64) -> Self {
+        let chunk_size = extent_size.div_ceil(ChunkMask::BITS as u64 * BLOCK_SIZE as u64);
+        let chunk_size = chunk_size * BLOCK_SIZE as u64;
         Self { extent_size, chunk_size }
     }
 
@@ -93,6 +94,47 @@ impl Chunks {
         chunks: impl Iterator<Item = (u32, ChunkMask)>,
     ) -> impl Iterator<Item = (u32, ChunkMask)> {
         chunks.map(|(extent, mask)| (extent, mask & self.of(extent))).filter(|(_, mask)| *mask != 0)
+    }
+}
+
+/// Some blocks of one disk, or all of them once they have become too many to list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Blocks(Option<Chunks>);
+
+impl Default for Blocks {
+    fn default() -> Self {
+        Self(Some(Chunks::default()))
+    }
+}
+
+impl Blocks {
+    pub const ALL: Self = Self(None);
+
+    /// Each mask has a bit for every block.
+    const GRAIN: Grain = Grain::new(ChunkMask::BITS as u64 * BLOCK_SIZE as u64);
+    /// About 2 MiB of memory, and of a message.
+    const MASKS_MAX: usize = 100_000;
+
+    pub fn add(&mut self, bytes: Range<u64>) {
+        let masks = Self::GRAIN.touched(bytes).take(Self::MASKS_MAX + 1);
+        self.change(|chunks| chunks.add(masks));
+    }
+
+    pub fn merge(&mut self, other: &Blocks) {
+        match &other.0 {
+            Some(other) => self.change(|chunks| chunks.merge(other)),
+            None => *self = Self::ALL,
+        }
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut Chunks)) {
+        self.0.as_mut().map(change);
+        self.0.take_if(|chunks| chunks.0.len() > Self::MASKS_MAX);
+    }
+
+    pub fn contains(&self, offset: u64) -> bool {
+        let block = Self::GRAIN.touched(offset..offset + 1);
+        self.0.as_ref().is_none_or(|chunks| chunks.among(block).next().is_some())
     }
 }
 

@@ -60,7 +60,12 @@ impl Put {
         }
     }
 
-    fn send(&self, client: &DataClient, durability: Durability, priority: Priority) -> Pending<()> {
+    pub(super) fn send(
+        &self,
+        client: &DataClient,
+        durability: Durability,
+        priority: Priority,
+    ) -> Pending<()> {
         match &self.payload {
             Payload::Data(data) => client.write(self.offset, data.clone(), durability, priority),
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
@@ -262,7 +267,12 @@ impl Disks {
         Ok(())
     }
 
-    fn report_failed_write(&self, routes: &Routes, client: &DataClient, error: &DiskError) {
+    pub(super) fn report_failed_write(
+        &self,
+        routes: &Routes,
+        client: &DataClient,
+        error: &DiskError,
+    ) {
         if matches!(error, DiskError::Device(_) | DiskError::Full | DiskError::OutOfRange { .. }) {
             let (disk, boot) = (client.disk(), client.boot());
             self.complain(routes, disk, Change::DiskFailed { disk, boot });
@@ -288,31 +298,5 @@ impl Disks {
             }
         }
         Ok(true)
-    }
-
-    /// Makes the copy of `span` on `disk` equal to an online one, unless a write races with that.
-    /// Returns whether it could: one attempt is made, and the disk may be gone again.
-    pub async fn copy_to(
-        &self,
-        disk: DiskId,
-        span: &Span,
-        priority: Priority,
-    ) -> Result<bool, Error> {
-        let routes = self.routes()?;
-        let Some(client) = routes.client(disk) else { return Ok(false) };
-        let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
-        let offset = self.offset(*copy, span.bytes.start);
-        let found = client.read(offset, span.len(), priority);
-        let wanted = self.read(span, priority).await?;
-        if found.await.is_ok_and(|found| found == wanted) {
-            return Ok(true);
-        }
-        let payload = match wanted.iter().all(|byte| *byte == 0) {
-            true => Payload::Zeros(wanted.len() as u64),
-            false => Payload::Data(wanted),
-        };
-        let written =
-            Put { disk, offset, payload }.send(client, Durability::Durable, priority).await;
-        Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 }

@@ -2,12 +2,13 @@
 //! the memory of what a returning disk may lack. It knows extents, but not files.
 
 mod chunks;
+mod copy;
 mod io;
 mod routes;
 mod stamps;
 mod tracker;
 
-pub(crate) use chunks::{ChunkMask, Chunks, Grain};
+pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
 pub(crate) use io::{Payload, Put, Span};
 pub(crate) use routes::Disks;
 pub(crate) use stamps::Stamps;

@@ -10,13 +10,15 @@ use conclave_runtime::{Instant, Runtime, Watched};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::{Chunks, Grain};
+use super::{Blocks, Chunks, Grain};
 use crate::protocol::WatchId;
 
 /// Where a disk may differ from its mirrors.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
     pub chunks: Chunks,
+    /// Within those chunks, the disk's other blocks are as good as its mirrors', and may be better.
+    pub blocks: Blocks,
     /// There may have been writes that nobody remembers.
     pub anywhere: bool,
 }
@@ -24,6 +26,7 @@ pub(crate) struct Changes {
 impl Changes {
     pub fn merge(&mut self, other: &Changes) {
         self.chunks.merge(&other.chunks);
+        self.blocks.merge(&other.blocks);
         self.anywhere |= other.anywhere;
     }
 
@@ -175,6 +178,7 @@ impl Drop for Ticket {
         self.tracker.0.update(|state| {
             let bytes = state.writes.remove(self.key).bytes;
             state.recent.chunks.add(state.grain.touched(bytes.clone()));
+            state.recent.blocks.add(bytes.clone());
             if let Some(Watch { chunks, written, .. }) = &mut state.watch {
                 written.add(chunks.among(state.grain.touched(bytes)));
             }

@@ -6,6 +6,7 @@ mod metadata;
 mod mirrors;
 mod quarantine;
 mod rollbacks;
+mod rot;
 mod takeover;
 
 use std::ops::Deref;

@@ -1,13 +1,13 @@
 //! The blocking operations on a file or block device.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, IoSlice, Seek};
+use std::io::{self, IoSlice, IoSliceMut, Seek};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Aligned, Direction, Transfer};
@@ -36,6 +36,20 @@ pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u
         size = create_size;
     }
     Ok((file, size))
+}
+
+pub(super) fn open_cached(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    // Blocks that were read ahead into the cache would slow the direct writes to them.
+    let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+    Ok(file)
+}
+
+/// Never waits for the device. Returns whether all of `bytes` were read.
+pub(super) fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> bool {
+    let length = bytes.len();
+    rustix::io::preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT)
+        == Ok(length)
 }
 
 /// The writes of a killed process can outlive it in the kernel. They keep its open file alive, and

@@ -9,6 +9,7 @@ mod ring;
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -28,11 +29,14 @@ pub(super) fn open(handle: Handle, path: &Path, create_size: Option<u64>) -> io:
     let file = Arc::new(file);
     let wants_ring = std::env::var_os(ENGINE_VARIABLE).is_none_or(|engine| engine != "threads");
     let ring = wants_ring.then(|| Ring::start(&handle, file.clone()).ok()).flatten();
-    Ok(Arc::new(RealDevice { file, size, handle, ring }))
+    let cached = Arc::new(file::open_cached(path)?);
+    Ok(Arc::new(RealDevice { file, cached, size, handle, ring }))
 }
 
 struct RealDevice {
     file: Arc<File>,
+    /// The same, without direct I/O.
+    cached: Arc<File>,
     size: u64,
     handle: Handle,
     ring: Option<Ring>,
@@ -73,6 +77,16 @@ impl BlockDevice for RealDevice {
         })
     }
 
+    fn glance(&self, offset: u64, length: usize) -> DeviceFuture<Bytes> {
+        let mut bytes = vec![0; length];
+        if file::read_if_cached(&self.cached, &mut bytes, offset) {
+            return Box::pin(std::future::ready(Ok(bytes.into())));
+        }
+        let cached = self.cached.clone();
+        let read = move |_: &File| cached.read_exact_at(&mut bytes, offset).map(|()| bytes.into());
+        self.on_thread(offset, length as u64, read)
+    }
+
     fn write(&self, offset: u64, data: Bytes, durability: Durability) -> DeviceFuture<()> {
         let direction = Direction::Write(durability);
         let writing =
@@ -94,8 +108,8 @@ impl BlockDevice for RealDevice {
 
     /// The pool starts a thread whenever none is idle, so nothing sent to it waits for the ring.
     fn separate_queue(&self) -> Option<Device> {
-        let (file, handle) = (self.file.clone(), self.handle.clone());
-        Some(Arc::new(Self { file, size: self.size, handle, ring: None }))
+        let (file, cached, handle) = (self.file.clone(), self.cached.clone(), self.handle.clone());
+        Some(Arc::new(Self { file, cached, size: self.size, handle, ring: None }))
     }
 }
 

@@ -1,0 +1,151 @@
+//! Blocks that have gone bad on one copy.
+
+use conclave_cluster::DiskState;
+use conclave_simulator::simulate;
+use conclave_storage::Options;
+
+use crate::mirrors::until_state;
+use crate::*;
+
+/// Large enough for a chunk to have several blocks.
+fn settings() -> Settings {
+    Settings { extent_size: 1 << 20, ..testing::settings() }
+}
+
+/// A block that begins with a checksum of the rest, as pages and redo do.
+fn sealed_block(value: u64) -> Bytes {
+    let rest = &block_of(value)[4..];
+    [&crc32c::crc32c(rest).to_le_bytes(), rest].concat().into()
+}
+
+/// A file of one extent whose first two blocks are at 1, and its copies.
+async fn prepare(world: &World, options: Options) -> (Cluster, File, Vec<(u16, u64)>) {
+    let cluster = Cluster::start(world, Shape::new(2, 4), settings()).await;
+    let group = cluster.group(1).await;
+    let file = group.create("file", 1 << 20, options).await.unwrap();
+    file.write(0, sealed_block(1).repeat(2).into(), Priority::Read).await.unwrap();
+    world.sleep(Duration::from_secs(6)).await;
+    let mirrors = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+    let copies = mirrors.iter().map(|copy| (copy.disk.0, device_offset(&group, *copy))).collect();
+    (cluster, file, copies)
+}
+
+async fn while_away(cluster: &Cluster, disk: u16, work: impl Future<Output = ()>) {
+    cluster.disk(disk).kill();
+    until_state(cluster, disk, DiskState::Offline, PATIENCE).await;
+    work.await;
+    cluster.disk(disk).restart();
+    until_state(cluster, disk, DiskState::Online, PATIENCE).await;
+}
+
+#[test]
+fn a_resync_leaves_alone_the_neighbours_of_the_blocks_that_were_written() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let [(away, target), (present, source)] = copies[..] else { panic!("two copies") };
+        while_away(&cluster, away, async {
+            file.write(BLOCK, sealed_block(2), Priority::Read).await.unwrap();
+            cluster.drive(present).poke(source, &block_of(world.seed() % 2 * 77));
+        })
+        .await;
+        let expected = [sealed_block(1), sealed_block(2)].concat();
+        assert!(cluster.drive(away).peek(target, 2 * BLOCK_SIZE) == expected);
+    });
+}
+
+#[test]
+fn a_full_resync_keeps_a_block_whose_source_has_rotted_but_never_an_older_one() {
+    simulate(0..8, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let [(away, target), (present, source)] = copies[..] else { panic!("two copies") };
+        let old = cluster.drive(away).snapshot();
+        while_away(&cluster, away, async {
+            file.write(BLOCK, sealed_block(2), Priority::Read).await.unwrap();
+            cluster.drive(present).corrupt(source);
+            cluster.drive(present).corrupt(source + BLOCK);
+            cluster.drive(away).restore(old);
+        })
+        .await;
+        assert!(cluster.drive(away).peek(target, BLOCK_SIZE) == sealed_block(1));
+        assert!(cluster.drive(away).peek(target + BLOCK, BLOCK_SIZE) != sealed_block(1));
+    });
+}
+
+#[test]
+fn a_full_resync_keeps_a_block_that_a_third_copy_agrees_with() {
+    simulate(0..4, |world| async move {
+        let (cluster, _, copies) = prepare(&world, Options { copies: 3, ..Options::plain() }).await;
+        let [(rotten, source), (away, target), _] = copies[..] else { panic!("three copies") };
+        let old = cluster.drive(away).snapshot();
+        cluster.group(1).await.raise_stamp().await.unwrap();
+        while_away(&cluster, away, async {
+            cluster.drive(rotten).poke(source, &block_of(77));
+            cluster.drive(away).restore(old);
+        })
+        .await;
+        assert!(cluster.drive(away).peek(target, BLOCK_SIZE) == sealed_block(1));
+    });
+}
+
+#[test]
+fn no_stale_block_is_read_from_a_disk_that_was_rolled_back_under_its_server() {
+    simulate(0..16, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let (server, drive) = (cluster.disk(copies[0].0), cluster.drive(copies[0].0));
+        let old = if world.chance(0.8) { drive.snapshot() } else { Default::default() };
+        write_block(&file, 0, 2).await;
+        world.sleep(Duration::from_millis(120)).await;
+        if world.chance(0.5) {
+            server.pause();
+        }
+        drive.restore(old);
+        let resume = async {
+            world.sleep(Duration::from_millis(200)).await;
+            server.resume();
+        };
+        assert_eq!(tokio::join!(biased; read_block(&file, 0), resume).0, 2);
+
+        server.restart();
+        world.sleep(Duration::from_secs(1)).await;
+        assert_sound(&cluster).await;
+        assert!(drive.peek(copies[0].1, BLOCK_SIZE) == block_of(2));
+    });
+}
+
+#[test]
+fn a_rotten_copy_of_a_plain_file_is_outvoted_or_is_an_error() {
+    simulate(0..6, |world| async move {
+        let options = Options { copies: 2 + world.seed() as u8 % 2, ..Options::plain() };
+        let (cluster, file, copies) = prepare(&world, options).await;
+        let (disk, offset) = copies[world.seed() as usize / 2 % copies.len()];
+        cluster.drive(disk).corrupt(offset + BLOCK);
+        assert_eq!(file.read_verified(0, BLOCK_SIZE, Priority::Read).await, Ok(sealed_block(1)));
+        let expected = match copies.len() {
+            2 => Err(Error::CopiesDiffer { name: "file".into(), offset: BLOCK }),
+            _ => Ok(sealed_block(1).slice(7..)),
+        };
+        assert_eq!(file.read_verified(BLOCK + 7, BLOCK_SIZE - 7, Priority::Read).await, expected);
+    });
+}
+
+#[test]
+fn a_write_under_way_is_not_taken_for_rot() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, _) = prepare(&world, Options::plain()).await;
+        let other = cluster.file(2, "file").await;
+        let write = async {
+            for value in 1..30 {
+                write_block(&other, 5, value).await;
+            }
+        };
+        let read = async {
+            let mut seen = 0;
+            while seen < 29 {
+                let block = file.read_verified(5 * BLOCK, BLOCK_SIZE, Priority::Read).await;
+                let value = value_of(&block.unwrap());
+                assert!(std::mem::replace(&mut seen, value) <= value);
+            }
+        };
+        tokio::join!(biased; write, read);
+    });
+}
