@@ -69,7 +69,7 @@ impl Default for Settings {
             turn: Duration::from_millis(4),
             patience: Duration::from_millis(40),
             requests_max: 16_384,
-            blocked_limit: Duration::from_secs(10),
+            blocked_limit: Duration::from_millis(8500),
             redo_target_bytes: None,
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_duration: Duration::from_secs(30),

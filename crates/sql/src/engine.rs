@@ -9,6 +9,7 @@ use conclave_value::SqlError;
 use parking_lot::RwLock;
 
 use crate::catalog::{Catalog, SchemaVersion, read_version};
+use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::{MemoryPool, Stocks};
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
@@ -37,6 +38,9 @@ pub struct Settings {
     pub deadlock_timeout: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
+    /// How long a short request may take. It must outlast the limits of the waits below, which can
+    /// better tell whether there was an effect.
+    pub request_limit: Duration,
 }
 
 impl Default for Settings {
@@ -52,6 +56,7 @@ impl Default for Settings {
             hold_wait_limit: Duration::from_secs(3600),
             deadlock_timeout: Duration::from_secs(30),
             holder_silence_limit: Duration::from_secs(120),
+            request_limit: Duration::from_secs(9),
         }
     }
 }
@@ -69,6 +74,7 @@ struct Shared {
     catalog: RwLock<Arc<Catalog>>,
     statements: StatementCache,
     stocks: Stocks,
+    pulse: Pulse,
     memory: Arc<MemoryPool>,
 }
 
@@ -77,6 +83,7 @@ impl Engine {
     pub fn start(runtime: Runtime, database: Database, settings: Settings) -> Self {
         let (catalog, statements, stocks, memory) = Default::default();
         let engine = Self(Arc::new(Shared {
+            pulse: Pulse::start(&runtime, &database, settings.request_limit),
             runtime,
             database,
             settings,
@@ -134,14 +141,18 @@ impl Engine {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// Runs `work`, but not past the end of this incarnation. Its tasks die with it, so whatever
-    /// `work` waits for may never come; a moment is left for a layer that can still give a reason.
-    pub(crate) async fn unless_evicted<T>(
+    /// Runs `work`, but not past its deadline or the end of this incarnation. Its tasks die with
+    /// it, so whatever `work` waits for may never come; a moment is left for a layer that can still
+    /// give a reason.
+    pub(crate) async fn unless_given_up<T>(
         &self,
+        deadline: Option<&Deadline>,
         work: impl Future<Output = Flow<T>>,
     ) -> Option<Flow<T>> {
         let end = async {
-            self.database().evicted().await;
+            if self.0.pulse.verdict(deadline).await == Verdict::Overdue {
+                return self.runtime().probe("sql: gave up an overdue request");
+            }
             self.runtime().sleep(Duration::from_millis(250)).await;
             self.runtime().probe("sql: gave up a request after an eviction");
         };
@@ -153,7 +164,7 @@ impl Engine {
     }
 
     async fn serving<T>(&self, work: impl Future<Output = Flow<T>>) -> Result<T, SqlError> {
-        self.unless_evicted(work).await.ok_or_else(not_serving)?.map_err(Stop::into_error)
+        self.unless_given_up(None, work).await.ok_or_else(not_serving)?.map_err(Stop::into_error)
     }
 
     /// It may be out of date.

@@ -36,6 +36,7 @@ mod bind;
 mod catalog;
 mod check;
 mod configuration;
+mod deadline;
 mod define;
 mod engine;
 mod execute;

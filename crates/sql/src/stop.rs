@@ -1,7 +1,7 @@
 //! The ways in which a statement can end early.
 
 use conclave_transaction::Error;
-use conclave_value::SqlError;
+use conclave_value::{SqlError, SqlState};
 
 use crate::Disconnected;
 
@@ -52,6 +52,10 @@ pub(crate) use {error, fail, unsupported};
 pub(crate) fn not_serving() -> SqlError {
     error!(CANNOT_CONNECT_NOW, "{}", Error::Unavailable)
         .with_hint("Nothing was changed. Try again, here or on another instance.")
+}
+
+pub(crate) fn blames_a_failure(error: &SqlError) -> bool {
+    [SqlState::CANNOT_CONNECT_NOW, SqlState::TRANSACTION_RESOLUTION_UNKNOWN].contains(&error.state)
 }
 
 pub(crate) fn not_serializable(detail: &str) -> SqlError {

@@ -2,7 +2,7 @@
 
 use conclave_pages::{LogPosition, Mode, PageId};
 use conclave_runtime::Bug;
-use conclave_tree::{Latched, Needs, Side, Supplies, Want, Write};
+use conclave_tree::{Latched, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
 use crate::forward::Ticket;
@@ -159,6 +159,11 @@ impl Transaction {
             Obstacle::Changed => return Err(Error::Conflict),
             Obstacle::MissingLeaves => {
                 let mut wants = wants(&self.attempt, goal, located);
+                // Every transaction reads the root tree. Recalling it from all instances while one
+                // is silent would hold them all up until its eviction; this holds up only us.
+                if wants.iter().any(|it| it.tree == TreeId::ROOT && it.mode == Mode::Exclusive) {
+                    shared.pages.call_roll().await?;
+                }
                 shared.forest.acquire(&mut self.claim, &mut wants).await?;
                 *located = wants.iter().map(|want| want.near).collect();
             }

@@ -144,6 +144,11 @@ impl Database {
         self.0.membership.evicted().await;
     }
 
+    /// Whether a majority of the vote disks has been heard lately.
+    pub fn is_in_contact(&self) -> bool {
+        self.0.membership.in_contact()
+    }
+
     /// A key for a row without one: never repeated in the cluster, and ascending on each instance.
     pub fn unique_key(&self) -> KeyBuffer {
         let Member { node, incarnation } = self.me();

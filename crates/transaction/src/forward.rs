@@ -213,7 +213,9 @@ impl Forwarder {
         let mut state = self.state.lock();
         let view: Arc<View> = self.membership.view();
         state.log_reached.retain(|&hub, _| view.contains(hub));
-        state.unanswered.retain(|_, entry| now.duration_since(entry.sent_at) < self.blocked_limit);
+        // A hub that is blocked gives up a little sooner, and may know that there was no effect.
+        let limit = self.blocked_limit + self.blocked_limit / 20;
+        state.unanswered.retain(|_, entry| now.duration_since(entry.sent_at) < limit);
         let mut dead_hubs = HashMap::<Member, LogPosition>::default();
         for entry in state.unanswered.values_mut() {
             if !view.contains(entry.hub) && !std::mem::replace(&mut entry.being_looked_up, true) {

@@ -35,9 +35,26 @@ type PlaceNumber = u64;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Join { row: RowHash, number: PlaceNumber, may_deadlock: bool },
-    Leave { row: RowHash, number: PlaceNumber },
-    GoOn { number: PlaceNumber },
+    Join {
+        row: RowHash,
+        number: PlaceNumber,
+        may_deadlock: bool,
+    },
+    Leave {
+        row: RowHash,
+        number: PlaceNumber,
+    },
+    GoOn {
+        number: PlaceNumber,
+    },
+    /// From the head of the queue, which a failure has blocked.
+    Dismiss {
+        row: RowHash,
+        number: PlaceNumber,
+    },
+    GiveUp {
+        number: PlaceNumber,
+    },
 }
 
 /// A transaction's place in one queue, at its head or not. Dropping it leaves the queue.
@@ -62,6 +79,7 @@ pub(crate) struct Queues {
 #[derive(Default)]
 struct Waiting {
     last_number: PlaceNumber,
+    /// The sender is used to say "give up", and dropped to say "go on".
     places: HashMap<PlaceNumber, (Member, oneshot::Sender<()>)>,
 }
 
@@ -124,8 +142,10 @@ impl Queues {
         let place = Place { queues: self.clone(), name, keeper, row, number };
         send(self.membership.mesh(), keeper, &Message::Join { row, number, may_deadlock });
         // Being told, being forgotten and tiring of it all come to the same.
-        if !self.membership.is_evicted() {
-            let _ = self.runtime.timeout(self.lease * MAX_LEASES_WAITED, told).await;
+        if !self.membership.is_evicted()
+            && let Ok(Ok(())) = self.runtime.timeout(self.lease * MAX_LEASES_WAITED, told).await
+        {
+            return Err(Error::Unavailable);
         }
         held.push(place);
         if self.membership.is_evicted() { Err(Error::Unavailable) } else { Ok(()) }
@@ -134,6 +154,11 @@ impl Queues {
     fn receive(&self, member: Member, message: Message) {
         match message {
             Message::GoOn { number } => drop(self.waiting.lock().places.remove(&number)),
+            Message::GiveUp { number } => {
+                let place = self.waiting.lock().places.remove(&number);
+                place.into_iter().for_each(|(_, waiter)| _ = waiter.send(()));
+            }
+            Message::Dismiss { row, number } => self.dismiss(row, (member, number)),
             Message::Join { row, number, may_deadlock } => {
                 let mut kept = self.kept.lock();
                 let moved_at = self.runtime.now();
@@ -156,6 +181,16 @@ impl Queues {
                     kept.remove(&row);
                 }
             }
+        }
+    }
+
+    fn dismiss(&self, row: RowHash, head: (Member, PlaceNumber)) {
+        let mut kept = self.kept.lock();
+        let is_headed = |it: &&mut Queue| (it.entries[0].member, it.entries[0].number) == head;
+        let Some(queue) = kept.get_mut(&row).filter(is_headed) else { return };
+        for Entry { member, number, .. } in queue.entries.drain(1..) {
+            self.runtime.probe("queue: a waiter was dismissed");
+            send(self.membership.mesh(), member, &Message::GiveUp { number });
         }
     }
 
@@ -204,6 +239,13 @@ impl Queues {
                 !goes
             });
         }
+    }
+}
+
+impl Place {
+    pub fn dismiss_queue(self) {
+        let dismiss = Message::Dismiss { row: self.row, number: self.number };
+        send(self.queues.membership.mesh(), self.keeper, &dismiss);
     }
 }
 

@@ -45,7 +45,7 @@ impl Default for Settings {
             merge_fan_in: 512,
             long_read_leaves: 32,
             snapshot_patience: Duration::from_millis(50),
-            blocked_limit: Duration::from_secs(10),
+            blocked_limit: Duration::from_millis(8500),
             turn_limit: Duration::from_secs(1),
             queue_lease: Duration::from_secs(10),
             deadlock_wait: Duration::from_secs(1),

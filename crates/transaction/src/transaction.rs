@@ -323,7 +323,8 @@ impl Transaction {
     pub async fn use_snapshot(&mut self) -> Result<()> {
         assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
         self.claim.release();
-        self.attempt.snapshot = Some(self.database.0.snapshots.open(self.coverage.clone()).await?);
+        let opening = self.database.0.snapshots.open(self.coverage.clone());
+        self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())
     }
 
@@ -339,6 +340,12 @@ impl Transaction {
         self.attempt.unconfirmed = true;
         self.claim.release();
         self.database.0.queues.join(tree, key, &mut self.places).await
+    }
+
+    /// For a transaction that a failure has blocked: fails those that are queued behind it, which
+    /// would otherwise be blocked for as long each, one after another.
+    pub fn dismiss_queues(&mut self) {
+        self.places.drain(..).for_each(Place::dismiss_queue);
     }
 
     /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it

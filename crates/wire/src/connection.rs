@@ -70,16 +70,23 @@ impl Connection {
 
     async fn answer_batches(&mut self) -> Result<(), End> {
         let mut next = Next::Gather;
+        // Of requests that have waited behind one that a failure blocked.
+        let mut overdue_bytes = 0_usize;
         while next != Next::RunAndClose {
             self.write_out().await?;
             self.socket.release();
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
-            next = self.gather().await?;
+            let bytes;
+            (next, bytes) = self.gather().await?;
+            let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
+            overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {
                 let may_hog = self.socket.may_hog();
-                let mut run =
-                    pin!(self.session.run(self.engine.as_ref(), &mut self.batch, &mut self.socket));
+                let mut run = pin!(self.session.run(engine, &mut self.batch, &mut self.socket));
                 if may_hog { self.runtime.aside(&mut run).await? } else { run.await? }
+            }
+            if self.session.was_blocked() {
+                overdue_bytes = self.socket.backlog();
             }
         }
         Ok(())
@@ -95,8 +102,8 @@ impl Connection {
         }
     }
 
-    /// Reads messages until the client waits for answers, or the batch is full.
-    async fn gather(&mut self) -> Result<Next, End> {
+    /// Reads messages until the client waits for answers, or the batch is full, and counts their bytes.
+    async fn gather(&mut self) -> Result<(Next, usize), End> {
         let mut bytes = 0;
         loop {
             let Message { tag, body } = self.next_message().await?;
@@ -106,7 +113,7 @@ impl Connection {
                 || bytes > self.registration.shared.settings.batch_bytes_max
                 || self.batch.len() >= BATCH_REQUESTS_MAX
             {
-                return Ok(next);
+                return Ok((next, bytes));
             }
         }
     }

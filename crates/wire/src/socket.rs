@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Runtime, Stream};
 use conclave_sql::{Client, CopyInput, Disconnected, Response, TransactionStatus};
 use conclave_value::{SqlError, SqlState};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::OwnedSemaphorePermit;
@@ -20,6 +21,8 @@ use crate::{decode, encode};
 const BUFFER_BYTES_IDLE: usize = 2048;
 /// How much is asked for at once from a client that keeps filling the buffer.
 const READ_BYTES_MAX: usize = 64 << 10;
+/// Bounds what is read ahead of a blocked request.
+const BACKLOG_BATCHES_MAX: usize = 8;
 /// A statement's tree and plan can take about this many times the memory of its text.
 const STATEMENT_WEIGHT: usize = 64;
 pub(crate) const HEADER_BYTES: usize = 5;
@@ -107,6 +110,15 @@ impl Socket {
             }
         }
         Ok(())
+    }
+
+    /// Takes in what the client has sent so far, and returns how many bytes are yet to be looked at.
+    pub fn backlog(&mut self) -> usize {
+        let limit = BACKLOG_BATCHES_MAX * self.shared.settings.batch_bytes_max;
+        while self.input.len() < limit
+            && let Some(Ok(())) = self.fill(self.input.len() + 1).now_or_never()
+        {}
+        self.input.len()
     }
 
     /// The whole size of the next frame, whose length stands at `offset`.

@@ -130,9 +130,14 @@ impl Connection {
 
     /// Sends the statements as one text.
     pub async fn query(&mut self, statements: &[Statement]) -> io::Result<Reply> {
+        self.queue(statements);
+        self.reply().await
+    }
+
+    /// The same, but they leave with the next wait for a reply.
+    pub fn queue(&mut self, statements: &[Statement]) {
         let texts: Vec<_> = statements.iter().map(Statement::with_literals).collect();
         self.send(b'Q', &[texts.join(";\n").as_bytes(), b"\0"]);
-        self.reply().await
     }
 
     /// Sends the statements, prepared, before one Sync.
@@ -167,7 +172,7 @@ impl Connection {
         self.reply().await
     }
 
-    async fn reply(&mut self) -> io::Result<Reply> {
+    pub async fn reply(&mut self) -> io::Result<Reply> {
         let (mut reply, mut rows) = (Reply::default(), Vec::new());
         loop {
             match self.receive().await? {

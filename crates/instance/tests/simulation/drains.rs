@@ -17,8 +17,9 @@ const ROWS: u64 = 300;
 
 pub async fn start(world: &World, instances: u16) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
-    let cluster =
-        SimulatedCluster::start(world, instances, 4, Settings::varied(world, cache_pages)).await;
+    let mut settings = Settings::varied(world, cache_pages);
+    settings.sql.load_threshold_bytes = 256 << 10;
+    let cluster = SimulatedCluster::start(world, instances, 4, settings).await;
     let create = format!(
         "CREATE TABLE counts (id int PRIMARY KEY, n bigint, filler text); \
          INSERT INTO counts SELECT i, 0, repeat('x', 200) FROM generate_series(1, {ROWS}) i"

@@ -48,6 +48,8 @@ use crate::{Client, Disconnected, Engine, Response, Severity};
 
 /// Rows or instructions between two pauses: some hundreds of microseconds.
 const TICKS_PER_PAUSE: u32 = 2048;
+/// So many rows can be fetched, one by one, from the busiest of disks within a request's deadline.
+const TICKS_OF_SHORT_REQUEST: u32 = 128;
 /// In bytes: see [`Effort`].
 const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
@@ -393,6 +395,9 @@ impl<'a> Executor<'a> {
     pub fn tick(&mut self) -> MostlyReady<'_, ()> {
         self.ticks = self.ticks.wrapping_add(1);
         self.effort_since_tick = 0;
+        if self.ticks == TICKS_OF_SHORT_REQUEST {
+            self.origin.iter().for_each(|origin| origin.identity.deadline.lift());
+        }
         match self.ticks.is_multiple_of(TICKS_PER_PAUSE) {
             true => Either::Right(Box::pin(self.pause())),
             false => Either::Left(ready(Ok(()))),
@@ -402,7 +407,7 @@ impl<'a> Executor<'a> {
     async fn pause(&mut self) -> Flow<()> {
         self.effort_since_pause = 0;
         // Only the origin can notice a cancellation.
-        self.origin()?;
+        self.identity()?.deadline.lift();
         let (runtime, database) = (self.engine.runtime(), self.engine.database());
         runtime.yield_now().await;
         self.check_interrupts()?;

@@ -167,6 +167,7 @@ impl Executor<'_> {
         }
         let (identity, deadline) = (self.identity()?, self.lock_deadline());
         let wait = self.work.transaction.queue_for(tree, key);
+        let wait = identity.deadline.suspended(self.engine.runtime(), wait);
         match interruptible(self.engine, identity, deadline, wait).await {
             Some(queued) => Ok(queued?),
             None => Err(self.lock_timeout()),

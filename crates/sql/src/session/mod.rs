@@ -26,8 +26,9 @@ use self::names::Names;
 use self::script::{Ending, Script};
 use self::step::Step;
 use crate::configuration::Configuration;
+use crate::deadline::Deadline;
 use crate::execute::{Drawn, Origin, Work};
-use crate::stop::{Stop, not_serving};
+use crate::stop::{Stop, blames_a_failure, not_serving};
 use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
 /// Who a client has proved to be.
@@ -43,6 +44,7 @@ pub(crate) struct Identity {
     pub user: User,
     pub database: String,
     pub canceller: Canceller,
+    pub deadline: Deadline,
     /// What `RESET` goes back to.
     pub startup: Arc<Configuration>,
     /// By earlier transactions.
@@ -61,6 +63,7 @@ pub struct Session {
     state: State,
     /// Messages are passed over until the next `Sync`.
     is_skipping: bool,
+    was_blocked: bool,
 
     // Kept only to be used again.
     steps: Vec<Step>,
@@ -96,6 +99,7 @@ impl Session {
             user,
             database: database.to_owned(),
             canceller: Canceller::default(),
+            deadline: Deadline::default(),
             startup: configuration.clone(),
             drawn: Drawn::default(),
         };
@@ -106,6 +110,7 @@ impl Session {
             names: Names::default(),
             state: State::Idle,
             is_skipping: false,
+            was_blocked: false,
             steps: Vec::new(),
             footprint: Footprint::default(),
         })
@@ -136,6 +141,7 @@ impl Session {
         client: &mut dyn Client,
     ) -> Result<(), Disconnected> {
         self.identity.canceller.reset();
+        self.was_blocked = false;
         if matches!(&self.state, State::Open(own, _) if engine.is_none_or(|engine| !engine.is(own)))
         {
             self.release_engine();
@@ -225,19 +231,27 @@ impl Session {
             }
         };
         script.extend(steps, closes);
+        let began = engine.runtime().now();
+        self.identity.deadline.start(began);
         let origin = Origin { client, identity: &self.identity };
         let result = {
             // Pinned here, so that it is not moved again with all that it holds.
             let advance = pin!(script.advance(engine, origin, &mut self.footprint));
-            engine.unless_evicted(advance).await
+            engine.unless_given_up(Some(&self.identity.deadline), advance).await
         };
-        let result = result.unwrap_or_else(|| Err(script.stop_when_evicted()));
+        let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
         let has_copied = take(&mut script.work.has_copied);
         let (ending, failed) = match result {
             Ok(ended) => ended,
             Err(Stop::Disconnected) => return Err(Disconnected),
             Err(stop) => {
-                client.send(Response::Error(stop.into_error()));
+                let error = stop.into_error();
+                self.was_blocked = blames_a_failure(&error)
+                    && engine.runtime().now() - began >= engine.settings().request_limit / 2;
+                if self.was_blocked {
+                    script.work.transaction.dismiss_queues();
+                }
+                client.send(Response::Error(error));
                 (script.ending_when_lost(), Some(script.unanswered()))
             }
         };
@@ -350,6 +364,12 @@ impl Session {
             }
             _ => own,
         }
+    }
+
+    /// Whether the last batch was given up after a failure had long blocked it. Those that the
+    /// client has sent meanwhile have waited as long, and should be refused.
+    pub fn was_blocked(&self) -> bool {
+        self.was_blocked
     }
 
     /// Whether an open transaction keeps an engine alive.

@@ -275,8 +275,8 @@ impl Script {
         Ok((ending, failed))
     }
 
-    /// Why [`Script::advance`] has no result, if it was dropped at an eviction.
-    pub fn stop_when_evicted(&self) -> Stop {
+    /// Why [`Script::advance`] has no result, if it was dropped.
+    pub fn stop_when_given_up(&self) -> Stop {
         if self.is_in_doubt { Error::Unknown } else { Error::Unavailable }.into()
     }
 

@@ -1,0 +1,142 @@
+//! How long a request waits when a failure blocks it. Simulated time makes that exact.
+
+use std::time::Duration;
+
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Watched;
+use conclave_simulator::{DeviceFailure, Probe, World, simulate};
+use futures::future::join_all;
+
+use crate::connection::Connection;
+use crate::drains::{ask, code, connect, increment, start};
+use crate::run::{MILLISECOND, PATIENCE, SECOND};
+
+/// The promise is 10 s. The rest is for machines that are slower than these.
+const BOUND: Duration = Duration::from_millis(9500);
+
+/// Stops the disk servers, or only their devices.
+async fn block(cluster: &SimulatedCluster) {
+    let world = &cluster.world;
+    match world.seed() % 3 {
+        0 => cluster.disks().iter().for_each(|disk| disk.pause()),
+        1 => (1..=4).for_each(|id| cluster.drive(id).fail(DeviceFailure::Frozen)),
+        // The first wait ends with an eviction, and only the second is in vain.
+        _ => {
+            cluster.node(3).pause();
+            world.sleep(1900 * MILLISECOND).await;
+            cluster.disks().iter().for_each(|disk| disk.pause());
+        }
+    }
+}
+
+/// Sends each of `requests` without waiting for the last one's answer.
+async fn pipeline(world: &World, connection: &mut Connection, requests: &[String]) {
+    requests.iter().for_each(|request| connection.queue(&[request.clone().into()]));
+    let replies = async {
+        for _ in requests {
+            let reply = connection.reply().await.unwrap();
+            assert!(matches!(code(&reply), None | Some("57P03" | "08007" | "25P02")), "{reply:?}");
+        }
+    };
+    world.within(BOUND, replies).await;
+}
+
+#[test]
+fn blocked_requests_are_answered_in_time_though_queued_or_pipelined() {
+    simulate(0..18, |world| async move {
+        let cluster = start(&world, 3).await;
+        let lock = "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE".to_owned();
+        let interactive = vec![lock, increment(1), "COMMIT".into()];
+        let mut scripts = vec![interactive; 6];
+        scripts.extend([2, 200].map(|row| vec![increment(row); 5]));
+        scripts.push(vec!["SELECT sum(n) FROM counts".into(); 2]);
+        scripts.push(vec!["CREATE TABLE other (id int)".into()]);
+        let open = (0..scripts.len()).map(|index| connect(&cluster, 1 + index as u16 % 2));
+        let mut connections = Vec::from_iter(join_all(open).await.into_iter().flatten());
+        let mut third = connect(&cluster, 3).await.unwrap();
+        assert_eq!(code(&ask(&mut third, "UPDATE counts SET n = n + 1").await), None);
+
+        let clients = connections.iter_mut().zip(&scripts);
+        let clients = clients.map(|(connection, script)| pipeline(&world, connection, script));
+        tokio::join!(biased; block(&cluster), join_all(clients));
+        (1..=4).for_each(|id| cluster.drive(id).repair());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    });
+}
+
+#[test]
+fn requests_that_are_long_by_nature_have_no_deadline() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let [mut first, mut second] =
+            [connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap()];
+        assert_eq!(code(&ask(&mut first, "SELECT 1 FROM pg_sleep(30)").await), None);
+        let lock = "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE";
+        ask(&mut first, lock).await;
+        let holder = async {
+            world.sleep(9700 * MILLISECOND).await;
+            ask(&mut first, "COMMIT").await;
+        };
+        let (waited, ()) = tokio::join!(biased; ask(&mut second, lock), holder);
+        assert_eq!(code(&waited), None);
+    });
+}
+
+#[test]
+fn a_change_of_schema_that_waits_for_a_silent_instance_holds_nobody_up() {
+    simulate(0..12, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut connections = Vec::new();
+        for instance in 1..=3 {
+            connections.push(connect(&cluster, instance).await.unwrap());
+            ask(connections.last_mut().unwrap(), "SELECT n FROM counts WHERE id = 1").await;
+        }
+        let [changer, reader, _] = &mut connections[..] else { unreachable!() };
+        ask(changer, "BEGIN; ALTER TABLE counts ADD COLUMN note text").await;
+        ask(reader, "SELECT n FROM counts WHERE id = 1").await;
+        cluster.node(3).pause();
+        let reads = async {
+            for _ in 0..10 {
+                world.sleep(100 * MILLISECOND).await;
+                world.within(SECOND / 4, ask(reader, "SELECT n FROM counts WHERE id = 1")).await;
+            }
+        };
+        let (changed, ()) = tokio::join!(biased; ask(changer, "COMMIT"), reads);
+        assert_eq!(code(&changed), None);
+    });
+}
+
+/// By the failure of whatever it is waiting for, and not only by the last resort of the session.
+#[test]
+fn a_load_ends_whenever_its_instance_is_evicted() {
+    simulate(0..24, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut connection = connect(&cluster, 2).await.unwrap();
+        ask(&mut connection, "CREATE TABLE loaded (id int PRIMARY KEY, filler text)").await;
+        let row = |index: u64| format!("{}\t{:100}\n", index * 7919 % 100_003, "");
+        connection.copy_data = (0..20_000).map(row).collect();
+        // It is paused at one of the rare paths that a load takes, early or late.
+        let (is_struck, mut steps) = (Watched::new(false), 1 << world.random_in(0..9));
+        steps += world.random_in(0..steps);
+        let (struck, loader) = (is_struck.clone(), cluster.node(2));
+        world.observe(move |origin, Probe(_)| {
+            if origin.process == loader && !struck.get() {
+                steps -= 1;
+                if steps == 0 {
+                    loader.pause();
+                    struck.set(true);
+                }
+            }
+        });
+        let evict = async {
+            let _ = world.runtime().timeout(20 * SECOND, is_struck.wait_until(|&it| it)).await;
+            world.sleep(3 * SECOND).await;
+            cluster.node(2).resume();
+        };
+        let load =
+            world.within(23 * SECOND + BOUND, ask(&mut connection, "COPY loaded FROM STDIN"));
+        let (reply, ()) = tokio::join!(biased; load, evict);
+        assert!(matches!(code(&reply), None | Some("57P03" | "08007")), "{reply:?}");
+        assert_eq!(world.probe_count("sql: gave up a request after an eviction"), 0);
+    });
+}
