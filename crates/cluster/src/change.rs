@@ -55,6 +55,8 @@ pub enum Refusal {
     NoSuchDisk(DiskId),
     #[error("there is already a disk {0} in the cluster")]
     DuplicateDisk(DiskId),
+    #[error("disk {0} has been removed, and its id is never used again")]
+    Removed(DiskId),
     #[error("disk {0} has restarted or changed its state meanwhile")]
     DiskChanged(DiskId),
     #[error(
@@ -180,6 +182,9 @@ fn add_disk(draft: &mut Record, disk: DiskId, address: &str, group: u16) -> Resu
         let is_same = entry.address == address && entry.failure_group == group;
         return if is_same { Ok(()) } else { Err(Refusal::DuplicateDisk(disk)) };
     }
+    if draft.view.removed_disks.contains(&disk) {
+        return Err(Refusal::Removed(disk));
+    }
     draft.view.disks.insert(disk, Disk::unseen(address.to_owned(), group, draft.epoch()));
     draft.note(Event::Disk(disk, DiskEvent::Added));
     Ok(())
@@ -194,6 +199,7 @@ fn remove_disk(draft: &mut Record, disk: DiskId) -> Result<(), Refusal> {
         return Err(Refusal::Mirrors(disk));
     }
     draft.view.disks.remove(&disk);
+    draft.view.removed_disks.insert(disk);
     draft.note(Event::Disk(disk, DiskEvent::Removed));
     Ok(())
 }

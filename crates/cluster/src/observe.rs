@@ -54,10 +54,15 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
     let addresses = config.disks.iter().map(|(&id, disk)| (id, disk.address.clone())).collect();
     let mut surveys = survey_all(runtime, config, addresses).await;
     let mut record = newest_record(&surveys)?;
-    if let Some(disks) = record.as_ref().map(|record| &record.view.disks) {
+    // An outdated configuration leads to an outdated record, and that to the disks added since.
+    while let Some(disks) = record.as_ref().map(|record| &record.view.disks) {
         let added = disks.iter().filter(|(id, _)| !surveys.contains_key(id));
-        let added = added.map(|(&id, disk)| (id, disk.address.clone())).collect();
+        let added = BTreeMap::from_iter(added.map(|(&id, disk)| (id, disk.address.clone())));
+        if added.is_empty() {
+            break;
+        }
         surveys.extend(survey_all(runtime, config, added).await);
+        record = newest_record(&surveys)?;
     }
 
     let answered = |disk| surveys.get(&disk).and_then(|survey| survey.as_ref().ok());

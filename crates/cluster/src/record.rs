@@ -73,6 +73,7 @@ impl Record {
             latest_lives: BTreeMap::new(),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
+            removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),
             log_copies: if failure_groups.len() < 3 { 2 } else { 3 },
             storage_root: Bytes::new(),

@@ -1,6 +1,6 @@
 //! What the layers above see of an epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use conclave_disk::{BootId, Endpoint, Stamp};
@@ -29,6 +29,8 @@ pub struct View {
     /// It keeps this role for as long as it is a member.
     pub control: Member,
     pub disks: BTreeMap<DiskId, Disk>,
+    /// Their ids are never used again, so an outdated configuration cannot mistake one for another.
+    pub removed_disks: BTreeSet<DiskId>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.
     pub mirror_sets: Vec<Vec<DiskId>>,
     /// In how many failure groups every log is kept: three, unless the cluster began with only two.
@@ -94,7 +96,7 @@ impl View {
         self.mirror_sets.iter().filter(|set| set.contains(&disk)).all(|set| set.iter().any(covers))
     }
 
-    pub(crate) fn is_online(&self, disk: DiskId) -> bool {
+    pub fn is_online(&self, disk: DiskId) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.state == DiskState::Online)
     }
 }

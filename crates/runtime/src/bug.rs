@@ -35,6 +35,10 @@ bugs! {
     // Storage.
     /// Extents cut off a file are freed without waiting for the members that may write to them.
     NoQuarantine,
+    /// A move does not copy again what was written while it copied.
+    MoveIgnoresRaces,
+    /// A move stops writing the old copies while some member may still read them.
+    MoveEndsEarly,
 
     // Redo.
     /// A log position is reported durable before its write has finished.

@@ -3,6 +3,8 @@
 use conclave_cluster::Evicted;
 use serde::{Deserialize, Serialize};
 
+use crate::Mistake;
+
 /// Why a request failed. With the exception of [`Error::Evicted`], it changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
@@ -45,6 +47,10 @@ pub enum Error {
     Damaged(String),
     #[error("the disk group cannot be formatted: {0}")]
     CannotFormat(String),
+    #[error(transparent)]
+    Mistake(#[from] Mistake),
+    #[error("the cluster refused: {0}")]
+    Refused(String),
 }
 
 impl From<Evicted> for Error {

@@ -10,7 +10,9 @@ use crate::control::Log;
 use crate::metadata::layout::{Geometry, Root};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState};
-use crate::{CheckReport, Error, File, FileMap, Options, Settings, Status, check, service};
+use crate::{
+    CheckReport, Error, File, FileMap, Options, Reshape, Settings, Status, check, service,
+};
 
 /// Makes an empty disk group of the cluster's disks, and opens it. No other member may exist yet.
 pub async fn format(
@@ -24,12 +26,12 @@ pub async fn format(
     }
     let mut geometry = Geometry::of(&view, settings.extent_size);
     geometry.pairs = geometry.choose_pairs();
-    let root = Root::plan(&geometry, &settings, runtime.random() as u32)?;
+    let (root, metadata) = Root::plan(&geometry, &settings, runtime.random() as u32)?;
     propose(membership, Change::SetMirrorSets(geometry.pairs.iter().map(Vec::from).collect()))
         .await?;
 
-    let new = root.encode().into();
-    let node = Node::start(runtime, membership, settings, root)?;
+    let new = root.encode(&metadata).into();
+    let node = Node::start(runtime, membership, settings, root, metadata)?;
     service::start(&node);
     Log::format(&node).await?;
     // The root comes last: whoever finds it also finds a checkpoint.
@@ -62,8 +64,8 @@ impl DiskGroup {
         membership: &Membership,
         settings: Settings,
     ) -> Result<Self, Error> {
-        let root = Root::decode(&membership.view().storage_root)?;
-        let group = Self { node: Node::start(runtime, membership, settings, root)? };
+        let (root, metadata) = Root::decode(&membership.view().storage_root)?;
+        let group = Self { node: Node::start(runtime, membership, settings, root, metadata)? };
         service::start(&group.node);
         // Damaged metadata is reported here rather than by the first use.
         group.status().await?;
@@ -127,6 +129,12 @@ impl DiskGroup {
 
     pub async fn status(&self) -> Result<Status, Error> {
         self.node.ask_control(ControlRequest::Status).await
+    }
+
+    /// Adds or removes a disk, or just evens out the data. It returns once that has begun, with about
+    /// how many bytes are left to move. Every control node carries it on; [`Status`] shows how far.
+    pub async fn reshape(&self, request: Reshape) -> Result<u64, Error> {
+        self.node.ask_control(ControlRequest::Reshape(request)).await
     }
 
     /// Verifies the metadata and the mirrors of plain files, while they stay in use.

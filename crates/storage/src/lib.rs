@@ -29,6 +29,10 @@
 //! 6. **Two takeovers never disagree.** A new control node acts only once the old one is fenced.
 //!    It takes each frame of the log from any copy that has it whole, and writes what it took to
 //!    all copies before it answers anyone.
+//! 7. **A move loses no write, and nothing is read from a copy that is not whole.** New copies are
+//!    written by every member before they are filled, and read only once they are full. Old ones are
+//!    written until nobody reads them, and freed as in 2. A disk is removed only once it holds
+//!    nothing, and a pair is a mirror set from before its first extent until after its last.
 //!
 //! None of this mentions a clock. What a member reads after its eviction may be stale, so a caller
 //! confirms its membership before it lets such data out.
@@ -42,6 +46,7 @@ mod metadata;
 mod mirror;
 mod node;
 mod protocol;
+mod reshape;
 mod service;
 mod settings;
 #[cfg(feature = "testing")]
@@ -54,4 +59,5 @@ pub use file::{Copies, File};
 pub use group::{DiskGroup, format};
 pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options};
 pub use protocol::{DiskUsage, ResyncProgress, Status};
+pub use reshape::{Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
 pub use settings::Settings;

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
 use crate::metadata::layout::Root;
+use crate::metadata::map::ExtentMap;
 use crate::mirror::{Disks, Grain, Stamps};
 use crate::protocol::{ControlRequest, MemberRequest, Request};
 use crate::{Error, Settings};
@@ -80,13 +81,14 @@ impl Node {
         membership: &Membership,
         settings: Settings,
         root: Root,
+        metadata: ExtentMap,
     ) -> Result<Arc<Self>, Error> {
         let node = Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
             disks: Disks::new(runtime, membership, &settings, Grain::new(root.extent_size)),
             stamps: Stamps::default(),
-            maps: MapCache::new(&root),
+            maps: MapCache::new(root.metadata_file(metadata)),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             requests: Mutex::default(),
             settings,

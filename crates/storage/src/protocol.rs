@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
 use crate::mirror::Chunks;
+use crate::{Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -35,6 +36,8 @@ pub(crate) enum ControlRequest {
     BeginWrite(Intent),
     /// `()`.
     EndWrite(RequestId),
+    /// `u64`: about how many bytes are left to move.
+    Reshape(Reshape),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,8 +54,8 @@ pub(crate) enum MemberRequest {
     Adopted(Epoch),
     /// `()`. Only saves the member from asking.
     Grown(FileState),
-    /// `()`, once the member's I/O by any longer map of the file has ended.
-    Shrunk(FileState),
+    /// `()`, once the member's I/O by any older map of the file has ended.
+    Remapped(FileState),
     /// `Option<Changes>`, once all of the member's writes go to the disk. `None` if the disk's state
     /// has changed again after `since`.
     Changes { disk: DiskId, since: Epoch },
@@ -83,6 +86,7 @@ pub struct Status {
     pub disks: Vec<DiskUsage>,
     /// The space, on all disks together, that waits for members to finish their I/O to it.
     pub quarantined_bytes: u64,
+    pub rebalancing: Option<Rebalancing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -68,20 +68,18 @@ async fn answer_as_member(node: &Node, from: Member, request: MemberRequest) -> 
     match request {
         MemberRequest::Adopted(epoch) => node.disks.note_adoption(from, epoch),
         MemberRequest::Grown(state) => node.maps.update(&state),
-        MemberRequest::Shrunk(state) => node.maps.shrink(&state).await,
+        MemberRequest::Remapped(state) => node.maps.remap(&state).await,
         MemberRequest::Changes { disk, since } => {
             return reply(node.disks.changes(disk, since).await);
         }
         MemberRequest::Watch { disk, watch, chunks, hold } => {
-            match node.disks.tracker(disk).await {
-                Ok(tracker) => {
-                    tracker.watch(&node.runtime, watch, chunks, node.runtime.now() + hold).await
-                }
-                Err(error) => return reply::<()>(Err(error)),
+            if let Some(tracker) = node.disks.tracker_unless_removed(disk) {
+                tracker.watch(&node.runtime, watch, chunks, node.runtime.now() + hold).await;
             }
         }
         MemberRequest::Unwatch { disk, watch } => {
-            return reply(node.disks.tracker(disk).await.map(|tracker| tracker.unwatch(watch)));
+            let tracker = node.disks.tracker_unless_removed(disk);
+            return reply(Ok(tracker.and_then(|tracker| tracker.unwatch(watch))));
         }
     }
     reply(Ok(()))
@@ -101,6 +99,7 @@ async fn answer_as_control(
         }
         ControlRequest::FindName(name) => reply(control.find_name(&name)),
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
+        ControlRequest::Reshape(request) => reply(control.reshape(request).await),
         ControlRequest::List => reply(Ok(control.list())),
         ControlRequest::Status => reply(control.status()),
         ControlRequest::Check { repair } => reply(control.check(repair).await),

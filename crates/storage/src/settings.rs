@@ -18,6 +18,8 @@ pub struct Settings {
     pub stamp_interval: Duration,
     /// How fast returning disks, all together, are compared with their mirrors.
     pub resync_bytes_per_second: u64,
+    /// How fast data moves between disks, unless the operator says otherwise.
+    pub rebalance_bytes_per_second: u64,
     /// How many extents a resync or a check works on at once.
     pub batch_extents: usize,
     /// The longest that a write gives way to the resync of blocks that are written all the time.
@@ -40,6 +42,7 @@ impl Default for Settings {
             checkpoint_after_bytes: MIB,
             stamp_interval: Duration::from_secs(2),
             resync_bytes_per_second: 128 * MIB,
+            rebalance_bytes_per_second: 64 * MIB,
             batch_extents: 4,
             resync_hold: Duration::from_millis(100),
             disk_silence_limit: Duration::from_secs(8),

@@ -89,8 +89,7 @@ impl Checker {
             return;
         }
         (self.sequence, self.extent_size) = (contents.sequence, catalog.extent_size());
-        let files = contents.files.values().map(|file| (file.id, file.extents.runs_from(0)));
-        self.owners = (files.chain(contents.quarantine.clone()))
+        self.owners = (contents.claims())
             .flat_map(|(file, runs)| runs.into_iter().map(move |run| (run, file)))
             .collect();
         self.owners.sort_by_key(|(run, _)| (run.disk, run.extents.start));
@@ -104,7 +103,11 @@ impl Checker {
 
     fn check_write(&self, disk: DiskId, offset: u64, file: FileId) {
         // Nothing is promised about what lands on an offline disk.
-        if self.view.as_ref().is_some_and(|view| !view.disks[&disk].in_group()) {
+        if self
+            .view
+            .as_ref()
+            .is_some_and(|view| view.disks.get(&disk).is_none_or(|it| !it.in_group()))
+        {
             return;
         }
         let extent = (offset / self.extent_size) as u32;

@@ -38,11 +38,12 @@ impl Move {
 }
 
 pub(super) fn review(
-    view: &View,
+    base: &Record,
     evidence: &DiskEvidence,
     members: &[&NodeEvidence],
     settings: &Settings,
 ) -> Vec<Move> {
+    let view = &base.view;
     let mut review = Review { view, evidence, members, settings, moves: Vec::new() };
     // What becomes of a restarted disk depends on its mirrors, so they are heard out first.
     let all_heard = !view.group().any(|(id, _)| evidence.is_awaited(id, settings));
@@ -51,7 +52,9 @@ pub(super) fn review(
             None => review.absent(id, disk),
             Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
             Some(Condition::Unchanged) => review.unfenced(id).or_else(|| review.stalled(id)),
-            Some(condition) if all_heard => review.restarted(id, disk, condition),
+            Some(condition) if all_heard && knows_stamps_before(base, evidence, id) => {
+                review.restarted(id, disk, condition)
+            }
             Some(_) => None,
         };
         if let Some((state, event)) = outcome {
@@ -63,6 +66,21 @@ pub(super) fn review(
         return Vec::new();
     }
     review.moves
+}
+
+/// Whether the judge can know every stamp that was recorded before `restarted` came back.
+///
+/// The ballot normally sees to that, as its voters are the disks that record stamps. But just after
+/// the votes have moved, the last stamps may be on the former vote disks alone.
+fn knows_stamps_before(base: &Record, evidence: &DiskEvidence, restarted: DiskId) -> bool {
+    let (former, met_for) = (&base.former_vote_disks, evidence.sighting(restarted).met_for);
+    let asked_since = |disk: &&DiskId| {
+        let is_asked = **disk == restarted || evidence.sighting(**disk).answer_age <= met_for;
+        is_asked && evidence.present(**disk).is_some()
+    };
+    former.is_empty()
+        || evidence.recorded.epoch >= base.epoch()
+        || former.iter().filter(asked_since).count() >= majority(former.len())
 }
 
 /// Whether a disk with mirrored data stays online through a restart.

@@ -37,7 +37,7 @@ pub(crate) fn judge(
     // Members speak for the cluster. Newcomers do only when no member is left.
     let judges: &[&NodeEvidence] = if staying.is_empty() { &admitted } else { &staying };
     let rank = judges.iter().position(|node| node.seat.token == evidence.me)?;
-    let moves = disks::review(&base.view, &evidence.disks, judges, settings);
+    let moves = disks::review(base, &evidence.disks, judges, settings);
     if evicted.is_empty() && admitted.is_empty() && moves.is_empty() {
         return None;
     }

@@ -55,6 +55,15 @@ impl Control {
                     drop(changing);
                     self.after_quarantine(file.id).await;
                 }
+                // Some member may still read the old copies, which shrinking would stop writing.
+                Some(file)
+                    if file.is_switching() && !matches!(change, FileChange::Extend { .. }) =>
+                {
+                    drop(changing);
+                    let is_over =
+                        |it: &Catalog| it.file(file.id).is_none_or(|it| !it.is_switching());
+                    self.catalog.wait_for(|catalog| is_over(catalog).then_some(())).await;
+                }
                 _ => break (changing, file),
             }
         };
@@ -118,7 +127,7 @@ impl Control {
         copies: u8,
         name_length: usize,
     ) -> Result<ExtentMap, Error> {
-        let geometry = self.geometry()?;
+        let geometry = self.geometry_to_fill()?;
         let extents = self.catalog.read(|catalog| {
             let extents = catalog.space().plan(&geometry, count, copies)?;
             let needed = codec::encode(&(catalog.contents(), &extents)).len() + name_length;
@@ -154,7 +163,7 @@ impl Control {
     pub(super) async fn end_quarantine(self: Arc<Self>, file: FileId) -> Result<(), Error> {
         let node = &self.node;
         // A member admitted after this view can only be given the shorter map.
-        let (view, news) = (node.disks.view()?, MemberRequest::Shrunk(self.find_id(file)));
+        let (view, news) = (node.disks.view()?, MemberRequest::Remapped(self.find_id(file)));
         if node.runtime.planted(Bug::NoQuarantine) {
             node.tell_all(&view, news);
         } else {

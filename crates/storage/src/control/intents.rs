@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::moves::SWITCH_TURN;
 use super::{Control, persist};
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::{Error, File};
@@ -27,7 +28,8 @@ impl Control {
         // Every intent comes from a member of some view adopted by now, so absent means gone.
         let view = self.node.disks.view().ok();
         let is_gone = move |member| view.as_ref().is_some_and(|view| !view.contains(member));
-        catalog.contents().intents.iter().filter(move |intent| is_gone(intent.request.member))
+        let of_members = catalog.contents().intents.iter().filter(|it| it.request != SWITCH_TURN);
+        of_members.filter(move |intent| is_gone(intent.request.member))
     }
 
     pub(super) async fn end_dead_turns(self: Arc<Self>) -> Result<(), Error> {

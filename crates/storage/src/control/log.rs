@@ -79,7 +79,8 @@ impl Log {
         if other.has_header_from(BLOCK_SIZE, |header| header.checkpoint > number) {
             return Err(Error::Damaged("no copy of the latest checkpoint is whole".to_owned()));
         }
-        let mut catalog = Catalog::new(&node.root, decode(&payload)?)?;
+        let mut catalog =
+            Catalog::new(&node.maps.metadata_map(), node.root.extent_size, decode(&payload)?)?;
         half.log.checkpoint = number;
         half.log.checkpoint_end = half.log.end;
         while let Some((_, payload)) = half.next_frame(|header| header.checkpoint == number).await?

@@ -7,7 +7,10 @@
 mod changes;
 mod intents;
 mod log;
+mod moves;
+mod rebalance;
 mod resync;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,11 +21,11 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 pub(crate) use self::log::Log;
 use crate::metadata::catalog::{Catalog, Record};
-use crate::metadata::layout::Geometry;
+use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
 use crate::node::Node;
 use crate::protocol::FileState;
-use crate::{DiskUsage, Error, FileMap, Problem, ResyncProgress, Status};
+use crate::{DiskUsage, Error, FileMap, Obstacle, Problem, ResyncProgress, Status};
 
 /// The most records in one frame of the log.
 const BATCH_RECORDS: usize = 64;
@@ -36,6 +39,10 @@ pub(crate) struct Control {
     contents_limit: usize,
     /// Held by a change to a file from its first look at the catalog until it is in the catalog.
     changing: Mutex<()>,
+    /// Held, before `changing`, by whoever changes the goal or makes an epoch for it.
+    reshaping: Mutex<()>,
+    /// What kept the rebalancing from its last step.
+    obstacle: parking_lot::Mutex<Option<Obstacle>>,
     resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
     /// When the resyncs will have used up the rate that they have drawn on so far.
     resync_idle_at: parking_lot::Mutex<Instant>,
@@ -44,6 +51,9 @@ pub(crate) struct Control {
 impl Control {
     /// This member must be the control node of its view, which means that the last one is fenced.
     pub async fn take_over(node: &Arc<Node>) -> Result<Arc<Self>, Error> {
+        // The last control node may have moved the metadata since this member joined.
+        let (_, metadata) = Root::decode(&node.disks.view()?.storage_root)?;
+        node.maps.place_metadata(node.root.metadata_file(metadata)).await;
         let (log, catalog) = persist(node, || Log::recover(node)).await.inspect_err(|error| {
             tracing::error!(%error, "cannot take over the disk group");
         })?;
@@ -58,12 +68,15 @@ impl Control {
             log: Mutex::new(log),
             queue,
             changing: Mutex::new(()),
+            reshaping: Mutex::new(()),
+            obstacle: parking_lot::Mutex::default(),
             resyncs: parking_lot::Mutex::default(),
             resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),
         });
         control.spawn(control.clone().write_log(queued));
         control.spawn(control.clone().end_dead_turns());
         control.spawn(control.clone().resync_disks());
+        control.spawn(control.clone().rebalance());
         for file in shrinking {
             node.runtime.probe("storage: a new control node finished a quarantine");
             control.spawn(control.clone().end_quarantine(file));
@@ -140,7 +153,7 @@ impl Control {
 
     pub fn status(&self) -> Result<Status, Error> {
         let Geometry { disks, extent_size, .. } = self.geometry()?;
-        let resyncs = self.resyncs.lock().clone();
+        let (resyncs, rebalancing) = (self.resyncs.lock().clone(), self.rebalancing());
         Ok(self.catalog.read(|catalog| {
             let disks = disks.iter().map(|(disk, shape)| DiskUsage {
                 disk: *disk,
@@ -151,7 +164,7 @@ impl Control {
             let quarantined = catalog.contents().quarantine.values().flatten();
             let quarantined_bytes =
                 quarantined.map(|run| run.extents.len() as u64 * extent_size).sum();
-            Status { disks: disks.collect(), quarantined_bytes }
+            Status { disks: disks.collect(), quarantined_bytes, rebalancing }
         }))
     }
 
@@ -174,8 +187,11 @@ impl Control {
         }
         drop(log);
 
-        let geometry = self.geometry()?;
-        let misplaced = self.list().into_iter().filter(|file| !geometry.is_safe(&file.extents));
+        // A rebalancing changes the pairs only while no file depends on the change.
+        let changing = self.changing.lock().await;
+        let (geometry, files) = (self.geometry()?, self.list());
+        drop(changing);
+        let misplaced = files.into_iter().filter(|file| !geometry.is_safe(&file.extents));
         let misplaced = misplaced.map(|file| Problem {
             description: format!("one failure could take every copy of part of {:?}", file.name),
             repaired: false,

@@ -1,10 +1,7 @@
 //! Bringing a disk that has returned up to date, while every member goes on writing to it.
 //!
 //! Once all members write to the disk, a block that is found equal to its mirror stays so. One that
-//! is not is copied, and the only danger is a write that lands between the copy's read and its
-//! write. Members therefore watch the chunks being copied and tell which they wrote; those are done
-//! again. Nobody waits for a lock, so a control node that stalls or dies stalls no I/O. Only for
-//! chunks that are written all the time do members hold back, briefly and of their own accord.
+//! is not is copied, under a `watch`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,18 +16,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
 use super::Control;
+use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{Location, Mirrors};
 use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span};
-use crate::protocol::{MemberRequest, WatchId};
+use crate::protocol::MemberRequest;
 use crate::{Error, File, FileMap, ResyncProgress};
 
 /// The most extents that one watch covers, and that are asked about at once whether they are holes.
 const WINDOW_EXTENTS: usize = 64;
-
-/// After this many races with writers, they are asked to hold back, and then for ever longer.
-const RACES_BEFORE_HOLD: u32 = 2;
-const HOLD_DOUBLINGS_MAX: u32 = 4;
 
 /// Some chunks of one extent, which the disk may have wrong.
 #[derive(Clone)]
@@ -120,6 +114,10 @@ impl Resync<'_> {
         catalog
             .wait_for(|catalog| self.control.dead_intents(catalog).next().is_none().then_some(()))
             .await;
+        // Nor may a member still read from it what a move has taken away, and this has passed over.
+        catalog
+            .wait_for(|it| it.moving_file().is_none_or(|file| !file.is_switching()).then_some(()))
+            .await;
         match node.membership.propose(Change::Resynced { disk: self.disk, since: self.since }).await
         {
             Ok(view) => Ok(node.disks.view_when(|now| now.epoch >= view.epoch).await.map(drop)?),
@@ -168,7 +166,7 @@ impl Resync<'_> {
         // Extents that were zeroed without the disk are in the catalog once this lock is free.
         drop(changing.lock().await);
         let mut maps: Vec<Arc<FileMap>> = self.control.list();
-        maps.push(Arc::new(node.root.metadata_file()));
+        maps.push(node.maps.metadata_map());
         let (written, all) = (Arc::new(changes.blocks.clone()), Arc::new(Blocks::ALL));
         let mut suspects = Vec::new();
         for map in maps {
@@ -266,27 +264,14 @@ impl Resync<'_> {
     /// Copies `window`, and returns the chunks of it that a write may have raced with.
     async fn copy_window(&self, window: Vec<Suspect>) -> Result<Vec<Suspect>, Stop> {
         let node = &self.control.node;
-        let (hold, priority) = match window[0].races.checked_sub(RACES_BEFORE_HOLD) {
-            None => (Duration::ZERO, Priority::Background),
-            Some(more) => {
-                (node.settings.resync_hold * (1 << more.min(HOLD_DOUBLINGS_MAX)), Priority::Read)
-            }
-        };
-        let (disk, watch, view) = (self.disk, WatchId(node.runtime.random()), self.view()?);
+        self.view()?;
         let mut chunks = Chunks::default();
         chunks.add(window.iter().map(|suspect| (suspect.extent, suspect.chunks)));
-
-        let request = MemberRequest::Watch { disk, watch, chunks: chunks.clone(), hold };
-        self.ask_all::<()>(&view, request).await?;
-        let copies = join_all(window.iter().map(|suspect| self.copy(suspect, priority))).await;
-        let answers =
-            self.ask_all::<Option<Chunks>>(&view, MemberRequest::Unwatch { disk, watch }).await?;
+        let copy = |priority| join_all(window.iter().map(move |it| self.copy(it, priority)));
+        let (copies, written) =
+            self.control.watched_copy(self.disk, chunks, window[0].races, copy).await?;
         copies.into_iter().collect::<Result<(), Stop>>()?;
 
-        let mut written = Chunks::default();
-        for answer in answers.unwrap_or_else(|| vec![None]) {
-            written.merge(answer.as_ref().unwrap_or(&chunks));
-        }
         let raced = |suspect: Suspect| {
             let chunks = suspect.chunks & written.of(suspect.extent);
             (chunks != 0).then(|| Suspect { chunks, races: suspect.races + 1, ..suspect })
@@ -305,8 +290,9 @@ impl Resync<'_> {
         let Some(access) = suspect.file.access().await else { return Ok(()) };
         let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
         let spans = disks.grain.pieces(suspect.chunks).into_iter();
-        let spans: Vec<Span> =
-            spans.map(|bytes| Span { mirrors: mirrors.clone(), bytes }).collect();
+        let spans: Vec<Span> = spans
+            .map(|bytes| Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes })
+            .collect();
         let copy = |span| disks.copy_to(self.disk, span, &suspect.blocks, priority);
         for copied in join_all(spans.iter().map(copy)).await {
             if !copied? {

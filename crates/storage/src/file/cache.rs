@@ -1,12 +1,13 @@
 //! This member's maps of the files that it uses.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use conclave_types::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
-use crate::metadata::layout::{METADATA_FILE, Root};
+use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind, Sequence};
 use crate::protocol::FileState;
 
@@ -14,9 +15,9 @@ pub(crate) struct MapCache(Mutex<Maps>);
 
 struct Maps {
     files: HashMap<FileId, Arc<CachedFile>>,
-    /// The latest news that some file has shrunk. An older map of a file that is not cached might
+    /// The latest news that some file has shrunk or moved. An older map of a file that is not cached might
     /// be from before that, and nobody would tell this member again to drop it.
-    latest_shrink: Sequence,
+    latest_remap: Sequence,
 }
 
 pub(super) struct CachedFile {
@@ -25,16 +26,30 @@ pub(super) struct CachedFile {
     pub kind: Kind,
     /// `None` once the file has been deleted.
     map: Mutex<Option<Arc<FileMap>>>,
-    /// I/O shares this from before it looks at the map until it has ended. Passing through it alone
-    /// therefore waits for all I/O by older maps.
-    pub gate: RwLock<()>,
+    /// I/O shares one of these from before it looks at the map until it has ended. Passing through
+    /// both alone therefore waits for all I/O by older maps, while new I/O takes the other.
+    gates: [RwLock<()>; 2],
+    open_gate: AtomicUsize,
 }
 
 impl CachedFile {
     fn new(id: FileId, map: Option<Arc<FileMap>>) -> Arc<Self> {
         let name = map.as_ref().map_or_else(|| format!("file {id}"), |map| map.name.clone());
         let kind = map.as_ref().map_or(Kind::Plain, |map| map.options.kind);
-        Arc::new(Self { id, name, kind, map: Mutex::new(map), gate: RwLock::new(()) })
+        let (gates, open_gate) = Default::default();
+        Arc::new(Self { id, name, kind, map: Mutex::new(map), gates, open_gate })
+    }
+
+    pub async fn enter(&self) -> RwLockReadGuard<'_, ()> {
+        self.gates[self.open_gate.load(Ordering::Relaxed)].read().await
+    }
+
+    /// Waits for all I/O that has looked at the map before, and holds up none.
+    async fn outlast_io(&self) {
+        for (index, gate) in self.gates.iter().enumerate() {
+            self.open_gate.store(1 - index, Ordering::Relaxed);
+            drop(gate.write().await);
+        }
     }
 
     pub fn map(&self) -> Option<Arc<FileMap>> {
@@ -51,14 +66,26 @@ impl CachedFile {
 }
 
 impl MapCache {
-    pub fn new(root: &Root) -> Self {
-        let metadata = CachedFile::new(METADATA_FILE, Some(Arc::new(root.metadata_file())));
+    pub fn new(metadata: FileMap) -> Self {
+        let metadata = CachedFile::new(METADATA_FILE, Some(Arc::new(metadata)));
         let files = HashMap::from_iter([(METADATA_FILE, metadata)]);
-        Self(Mutex::new(Maps { files, latest_shrink: Sequence(0) }))
+        Self(Mutex::new(Maps { files, latest_remap: Sequence(0) }))
     }
 
     pub(super) fn metadata_file(&self) -> Arc<CachedFile> {
         self.0.lock().files[&METADATA_FILE].clone()
+    }
+
+    /// It is current only on the control node.
+    pub fn metadata_map(&self) -> Arc<FileMap> {
+        self.metadata_file().map().expect("the metadata file is never deleted")
+    }
+
+    /// Returns once all I/O to the metadata file goes by `map`.
+    pub async fn place_metadata(&self, map: FileMap) {
+        let file = self.metadata_file();
+        *file.map.lock() = Some(Arc::new(map));
+        file.outlast_io().await;
     }
 
     /// Caches a file. Returns `None` if the news is too old to trust.
@@ -68,7 +95,7 @@ impl MapCache {
             file.update(news);
             return Some(file.clone());
         }
-        if news.as_of < maps.latest_shrink {
+        if news.as_of < maps.latest_remap {
             return None;
         }
         let file = CachedFile::new(news.id, news.map.clone());
@@ -85,16 +112,16 @@ impl MapCache {
         }
     }
 
-    /// Returns once this member can no longer reach what the file has lost.
-    pub async fn shrink(&self, news: &FileState) {
+    /// Returns once this member does no more I/O to the file by an older map.
+    pub async fn remap(&self, news: &FileState) {
         let cached = {
             let mut maps = self.0.lock();
-            maps.latest_shrink = maps.latest_shrink.max(news.as_of);
+            maps.latest_remap = maps.latest_remap.max(news.as_of);
             maps.files.get(&news.id).cloned()
         };
         let Some(file) = cached else { return };
         file.update(news);
-        drop(file.gate.write().await);
+        file.outlast_io().await;
         // Not before: the next control node may ask again, and must find the gate to wait at.
         if news.map.is_none() {
             self.0.lock().files.remove(&news.id);

@@ -43,6 +43,8 @@ pub struct Copies {
     pub current: Vec<Bytes>,
     /// Whether every copy could be read.
     pub complete: bool,
+    /// Whether a move keeps further copies, which are never read.
+    pub(crate) is_shadowed: bool,
 }
 
 impl Copies {
@@ -50,7 +52,8 @@ impl Copies {
     /// the bytes again unless they are: a copy that is away may hold what the others never got, and
     /// only a write tells its resync to look there.
     pub fn agree(&self) -> bool {
-        self.complete && self.current.iter().all(|copy| *copy == self.current[0])
+        let is_all = self.complete && !self.is_shadowed;
+        is_all && self.current.iter().all(|copy| *copy == self.current[0])
     }
 }
 
@@ -70,8 +73,9 @@ impl Access<'_> {
             let start = offset % self.extent_size;
             let length =
                 (blocks.end - offset).min(self.extent_size - start).min(MAX_TRANSFER as u64);
-            let mirrors = self.map.extents.mirrors(offset / self.extent_size);
-            spans.push(Span { mirrors, bytes: start..start + length });
+            let index = offset / self.extent_size;
+            let (mirrors, shadows) = (self.map.extents.mirrors(index), self.map.shadows(index));
+            spans.push(Span { mirrors, shadows, bytes: start..start + length });
             offset += length;
         }
         spans
@@ -110,7 +114,6 @@ impl File {
         &self.cached.name
     }
 
-    #[cfg(feature = "testing")]
     pub(crate) fn id(&self) -> FileId {
         self.cached.id
     }
@@ -185,7 +188,8 @@ impl File {
         };
         let count = pieces.iter().map(|piece| piece.current.len()).max().unwrap_or(1);
         let complete = pieces.iter().all(|piece| piece.complete);
-        Ok(Copies { current: (0..count).map(joined).collect(), complete })
+        let is_shadowed = pieces.iter().any(|piece| piece.is_shadowed);
+        Ok(Copies { current: (0..count).map(joined).collect(), complete, is_shadowed })
     }
 
     /// Writes `data` durably to every copy. Each block lands whole; a longer write may be torn by
@@ -252,7 +256,7 @@ impl File {
 
     /// The cached map, unless the file has been deleted.
     pub(crate) async fn access(&self) -> Option<Access<'_>> {
-        let gate = self.cached.gate.read().await;
+        let gate = self.cached.enter().await;
         Some(Access {
             map: self.cached.map()?,
             extent_size: self.node.root.extent_size,

@@ -121,8 +121,9 @@ impl File {
             let after = &last[(BLOCK - (blocks.end - bytes.end)) as usize..];
             data = [before, &data, after].concat().into();
         }
-        let mut steps = vec![Vec::new(); usize::from(access.map.options.copies)];
+        let mut steps = vec![Vec::new(); 2 * usize::from(access.map.options.copies)];
         self.for_each_put(access, blocks.start, data, |place, put| steps[place].push(put));
+        steps.retain(|step| !step.is_empty());
         steps.reverse();
         self.node.disks.write_in_steps(&steps, priority).await
     }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{METADATA_FILE, Root};
-use super::map::{ExtentMap, FileId, FileMap, Options, Run, Sequence};
+use super::layout::METADATA_FILE;
+use super::map::{ExtentMap, FileId, FileMap, Move, Options, Run, Sequence};
 use super::space::Space;
 use crate::Error;
+use crate::reshape::Goal;
 
 /// Names a request, however often it is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,11 +70,28 @@ pub(crate) enum Record {
     },
     BeginWrite(Intent),
     EndWrite(RequestId),
+    /// Begins, changes or ends a rebalancing.
+    Aim(Option<Goal>),
+    /// The steps of a move, of which there is one at a time. `control::moves` explains them.
+    BeginMove {
+        file: FileId,
+        planned: Move,
+    },
+    SwitchMove {
+        file: FileId,
+    },
+    EndMove {
+        file: FileId,
+    },
+    ReleaseMove,
 }
 
 impl Record {
     pub fn changes_a_file(&self) -> bool {
-        !matches!(self, Self::Release { .. } | Self::BeginWrite(_) | Self::EndWrite(_))
+        !matches!(
+            self,
+            Self::Release { .. } | Self::ReleaseMove | Self::BeginWrite(_) | Self::EndWrite(_)
+        )
     }
 }
 
@@ -88,6 +106,19 @@ pub(crate) struct Contents {
     /// Oldest first.
     pub intents: Vec<Intent>,
     receipts: BTreeMap<NodeId, Receipts>,
+    /// The copies that a move has given up, but that some member may still write.
+    pub vacated: Option<(FileId, Vec<Run>)>,
+    pub goal: Option<Goal>,
+}
+
+impl Contents {
+    /// All that is not free, apart from the metadata, with the file whose writes may land there.
+    pub fn claims(&self) -> impl Iterator<Item = (FileId, Vec<Run>)> {
+        let files = self.files.values().map(|file| (file.id, file.extents.runs_from(0)));
+        let shadows = |file: &Arc<FileMap>| Some((file.id, file.moving.as_ref()?.shadow_runs()));
+        let shadows = self.files.values().filter_map(shadows);
+        files.chain(shadows).chain(self.quarantine.clone()).chain(self.vacated.clone())
+    }
 }
 
 /// The requests of a node's latest life that took effect and may yet be sent again.
@@ -108,17 +139,16 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     /// Fails if some extent has two owners.
-    pub fn new(root: &Root, contents: Contents) -> Result<Self, Error> {
+    pub fn new(metadata: &FileMap, extent_size: u64, contents: Contents) -> Result<Self, Error> {
         let mut space = Space::default();
-        let files = contents.files.values().map(|file| (file.id, file.extents.runs_from(0)));
-        let metadata = [(METADATA_FILE, root.metadata.runs_from(0))];
-        for (file, runs) in metadata.into_iter().chain(files).chain(contents.quarantine.clone()) {
+        for (file, runs) in contents.claims().chain([(metadata.id, metadata.extents.runs_from(0))])
+        {
             space.take(&runs).map_err(|Run { disk, extents }| {
                 Error::Damaged(format!("file {file} shares extents {extents:?} of disk {disk}"))
             })?;
         }
         let names = contents.files.values().map(|file| (file.name.clone(), file.id)).collect();
-        Ok(Self { contents, extent_size: root.extent_size, names, space })
+        Ok(Self { contents, extent_size, names, space })
     }
 
     pub fn contents(&self) -> &Contents {
@@ -140,6 +170,10 @@ impl Catalog {
 
     pub fn named(&self, name: &str) -> Option<&Arc<FileMap>> {
         self.file(*self.names.get(name)?)
+    }
+
+    pub fn moving_file(&self) -> Option<&Arc<FileMap>> {
+        self.contents.files.values().find(|file| file.moving.is_some())
     }
 
     pub fn is_shrinking(&self, file: FileId) -> bool {
@@ -193,6 +227,42 @@ impl Catalog {
             Record::EndWrite(request) => {
                 self.contents.intents.retain(|intent| intent.request != *request);
             }
+            Record::Aim(goal) => self.contents.goal.clone_from(goal),
+            Record::BeginMove { file, planned } => {
+                assert!(self.moving_file().is_none() && self.contents.vacated.is_none());
+                self.take(*file, &planned.shadow_runs());
+                self.remap(*file).moving = Some(planned.clone());
+            }
+            Record::SwitchMove { file } => {
+                let FileMap { extents, moving, .. } = self.remap(*file);
+                let moving = moving.as_mut().expect("a switch follows a beginning");
+                extents.relocate(moving.rows, &moving.to);
+                moving.has_switched = true;
+                let copies = u64::from(moving.rows.count) * moving.gained().count() as u64;
+                self.contents.goal.iter_mut().for_each(|goal| goal.moved_extents += copies);
+            }
+            Record::EndMove { file } => self.end_move(*file),
+            Record::ReleaseMove => {
+                let (_, runs) = self.contents.vacated.take().expect("a release follows an end");
+                self.space.give_back(&runs);
+            }
+        }
+    }
+
+    /// Follows a move of the metadata file, which is in no record.
+    pub fn move_metadata(&mut self, planned: &Move) {
+        self.take(METADATA_FILE, &planned.shadow_runs());
+        self.space.give_back(&Move { has_switched: true, ..planned.clone() }.shadow_runs());
+    }
+
+    fn end_move(&mut self, file: FileId) {
+        let moving = self.remap(file).moving.take().expect("an end follows a beginning");
+        self.contents.vacated = Some((file, moving.shadow_runs()));
+    }
+
+    fn take(&mut self, file: FileId, runs: &[Run]) {
+        if let Err(run) = self.space.take(runs) {
+            panic!("file {file} was given {run:?}, which is not free");
         }
     }
 
@@ -201,15 +271,21 @@ impl Catalog {
         self.contents.last_file = id;
         assert!(self.names.insert(name.to_owned(), id).is_none(), "two files are named {name:?}");
         let (generation, extents) = (self.contents.sequence, ExtentMap::default());
-        let file = FileMap { id, generation, name: name.to_owned(), options, size: 0, extents };
+        let file = FileMap {
+            id,
+            generation,
+            name: name.to_owned(),
+            options,
+            size: 0,
+            extents,
+            moving: None,
+        };
         self.contents.files.insert(id, Arc::new(file));
         id
     }
 
     fn extend(&mut self, file: FileId, size: u64, extents: &ExtentMap) {
-        if let Err(run) = self.space.take(&extents.runs_from(0)) {
-            panic!("file {file} was given {run:?}, which is not free");
-        }
+        self.take(file, &extents.runs_from(0));
         let count = size.div_ceil(self.extent_size);
         let file = self.resize(file, size);
         file.extents.append(extents);
@@ -218,6 +294,11 @@ impl Catalog {
 
     fn truncate(&mut self, id: FileId, size: u64) {
         let count = size.div_ceil(self.extent_size);
+        let file = self.remap(id);
+        assert!(!file.is_switching(), "file {id} shrank in the middle of a switch");
+        if file.moving.as_ref().is_some_and(|moving| moving.rows.last() >= count) {
+            self.end_move(id);
+        }
         let file = self.resize(id, size);
         let cut_off = file.extents.runs_from(count);
         file.extents.truncate(count);
@@ -226,9 +307,14 @@ impl Catalog {
 
     fn resize(&mut self, id: FileId, size: u64) -> &mut FileMap {
         assert!(!self.is_shrinking(id), "file {id} changed before its quarantine ended");
+        let file = self.remap(id);
+        file.size = size;
+        file
+    }
+
+    fn remap(&mut self, id: FileId) -> &mut FileMap {
         let file = self.contents.files.get_mut(&id).expect("a record names a file that exists");
         let file = Arc::make_mut(file);
-        file.size = size;
         file.generation = self.contents.sequence;
         file
     }

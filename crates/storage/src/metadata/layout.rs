@@ -6,12 +6,12 @@ use conclave_cluster::View;
 use conclave_types::{BLOCK_SIZE, DiskId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::map::{ExtentMap, FileId, FileMap, Kind, Location, Options, Sequence};
-use super::space::Space;
+use super::map::{ExtentMap, FileId, FileMap, Kind, Options, Sequence};
+use super::space::{Space, disks_of};
 use crate::{Error, Settings};
 
 /// The version of every format of this crate: the root, the frames of the log and what they hold.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Leaves room for some hundreds of files even in the smallest disk group.
 const METADATA_SIZE_MIN: u64 = 256 << 10;
@@ -22,19 +22,22 @@ const METADATA_SHARE: u64 = 1024;
 /// The file that holds the metadata log. It is in no catalog: the root describes it.
 pub(crate) const METADATA_FILE: FileId = FileId(0);
 
-/// What the storage manager keeps in the epoch record.
+/// What the storage manager keeps in the epoch record, beside the map of the metadata file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Root {
     pub extent_size: u64,
     /// Drawn at format time. Every frame's checksum starts from it, so that nothing that the
     /// disks held before can pass for metadata.
     pub salt: u32,
-    pub metadata: ExtentMap,
 }
 
 impl Root {
     /// Places the metadata on empty disks, with three copies if they allow it.
-    pub fn plan(geometry: &Geometry, settings: &Settings, salt: u32) -> Result<Self, Error> {
+    pub fn plan(
+        geometry: &Geometry,
+        settings: &Settings,
+        salt: u32,
+    ) -> Result<(Self, ExtentMap), Error> {
         let extent_size = geometry.extent_size;
         if !extent_size.is_power_of_two() || extent_size < BLOCK_SIZE as u64 {
             return Err(Error::CannotFormat(format!("{extent_size} is not a valid extent size")));
@@ -43,14 +46,14 @@ impl Root {
         let share = capacity * extent_size / METADATA_SHARE;
         let size = share.min(settings.metadata_size_max).max(METADATA_SIZE_MIN);
         let allocate = |copies| Space::default().plan(geometry, size.div_ceil(extent_size), copies);
-        Ok(Self { extent_size, salt, metadata: allocate(3).or_else(|_| allocate(2))? })
+        Ok((Self { extent_size, salt }, allocate(3).or_else(|_| allocate(2))?))
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT_VERSION, self))
+    pub fn encode(&self, metadata: &ExtentMap) -> Vec<u8> {
+        codec::encode(&(FORMAT_VERSION, self, metadata))
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+    pub fn decode(bytes: &[u8]) -> Result<(Self, ExtentMap), Error> {
         let damaged = |error| Error::Damaged(format!("the epoch record holds no root ({error})"));
         match codec::decode_prefix(bytes).map_err(damaged)? {
             (FORMAT_VERSION, rest) => codec::decode(rest).map_err(damaged),
@@ -60,14 +63,15 @@ impl Root {
         }
     }
 
-    pub fn metadata_file(&self) -> FileMap {
+    pub fn metadata_file(&self, extents: ExtentMap) -> FileMap {
         FileMap {
             id: METADATA_FILE,
             generation: Sequence(0),
             name: "(metadata)".to_owned(),
-            options: Options { copies: self.metadata.mirrors(0).len() as u8, kind: Kind::Database },
-            size: self.metadata.len() * self.extent_size,
-            extents: self.metadata.clone(),
+            options: Options { copies: extents.mirrors(0).len() as u8, kind: Kind::Database },
+            size: extents.len() * self.extent_size,
+            extents,
+            moving: None,
         }
     }
 }
@@ -106,13 +110,26 @@ impl Geometry {
         self.disks[&one].failure_group == self.disks[&other].failure_group
     }
 
-    /// Whether every extent has its copies in different failure groups, and two of them on a pair.
+    /// Just these pairs, and their disks. Only a disk in a mirror set is mended from its mirrors
+    /// when it restarts, so no other may hold even a third copy.
+    pub fn only(mut self, pairs: Vec<[DiskId; 2]>) -> Self {
+        self.disks.retain(|disk, _| pairs.as_flattened().contains(disk));
+        Self { pairs, ..self }
+    }
+
+    pub fn has_pair(&self, [one, other]: [DiskId; 2]) -> bool {
+        self.pairs.contains(&[one, other]) || self.pairs.contains(&[other, one])
+    }
+
+    /// Whether these copies are in different failure groups, and the first two on a pair.
+    pub fn allows(&self, lane: &[DiskId]) -> bool {
+        let group = |disk: &DiskId| Some(self.disks.get(disk)?.failure_group);
+        let groups: BTreeSet<u16> = lane.iter().filter_map(group).collect();
+        groups.len() == lane.len() && self.has_pair([lane[0], lane[1]])
+    }
+
     pub fn is_safe(&self, extents: &ExtentMap) -> bool {
-        extents.lanes().all(|lane| {
-            let group = |copy: &Location| Some(self.disks.get(&copy.disk)?.failure_group);
-            let groups: BTreeSet<u16> = lane.iter().filter_map(group).collect();
-            groups.len() == lane.len() && self.pairs.contains(&[lane[0].disk, lane[1].disk])
-        })
+        extents.lanes().all(|(_, lane)| self.allows(&disks_of(lane)))
     }
 
     /// Gives every disk a partner in another failure group, and only one where the numbers allow:
@@ -174,15 +191,15 @@ mod tests {
     #[test]
     fn a_root_of_another_format_is_refused() {
         let geometry = Geometry::example(&[0, 1, 2], 1000);
-        let root = Root::plan(&geometry, &Settings::default(), 7).unwrap();
-        let mut bytes = root.encode();
-        assert_eq!(Root::decode(&bytes), Ok(root));
+        let (root, metadata) = Root::plan(&geometry, &Settings::default(), 7).unwrap();
+        let mut bytes = root.encode(&metadata);
+        assert_eq!(Root::decode(&bytes), Ok((root, metadata)));
         bytes[0] += 1;
-        assert!(Root::decode(&bytes).unwrap_err().to_string().contains("format 2"));
+        assert!(Root::decode(&bytes).unwrap_err().to_string().contains("knows only"));
     }
 
     #[test]
     fn fuzz_roots() {
-        conclave_simulator::fuzz_codec!(Root);
+        conclave_simulator::fuzz_codec!((Root, ExtentMap));
     }
 }

@@ -27,6 +27,12 @@ pub struct Location {
     pub extent: u32,
 }
 
+impl Location {
+    pub(crate) fn plus(self, extents: u32) -> Self {
+        Self { extent: self.extent + extents, ..self }
+    }
+}
+
 /// The copies of one extent. Reads go to the first that is online.
 pub type Mirrors = SmallVec<[Location; 3]>;
 
@@ -78,9 +84,77 @@ pub struct FileMap {
     pub options: Options,
     pub size: u64,
     pub(crate) extents: ExtentMap,
+    pub(crate) moving: Option<Move>,
+}
+
+/// Neighbouring extents of one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rows {
+    /// Which of the file's extents is the first.
+    pub first: u64,
+    /// How many lanes its stripe has.
+    pub step: u64,
+    pub count: u32,
+}
+
+impl Rows {
+    /// Which row the file's extent `index` is, if any.
+    fn row_of(&self, index: u64) -> Option<u32> {
+        let distance = index.checked_sub(self.first).filter(|it| it.is_multiple_of(self.step))?;
+        u32::try_from(distance / self.step).ok().filter(|row| *row < self.count)
+    }
+
+    pub fn last(&self) -> u64 {
+        self.first + u64::from(self.count - 1) * self.step
+    }
+}
+
+/// The first rows of a lane, on their way to other disks. A copy that stays is in both places.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub rows: Rows,
+    pub from: Mirrors,
+    pub to: Mirrors,
+    /// Whether the file's extents are now those of `to`.
+    pub has_switched: bool,
+}
+
+impl Move {
+    pub fn gained(&self) -> impl Iterator<Item = Location> {
+        self.to.iter().copied().filter(|copy| !self.from.contains(copy))
+    }
+
+    pub fn lost(&self) -> impl Iterator<Item = Location> {
+        self.from.iter().copied().filter(|copy| !self.to.contains(copy))
+    }
+
+    /// Where the copies start that are written but not read.
+    fn shadows(&self) -> Mirrors {
+        if self.has_switched { self.lost().collect() } else { self.gained().collect() }
+    }
+
+    pub fn shadow_runs(&self) -> Vec<Run> {
+        let run =
+            |it: Location| Run { disk: it.disk, extents: it.extent..it.extent + self.rows.count };
+        self.shadows().into_iter().map(run).collect()
+    }
 }
 
 impl FileMap {
+    /// The copies of extent `index` that a move needs written, beside those that are read.
+    pub(crate) fn shadows(&self, index: u64) -> Mirrors {
+        let shadows = |moving: &Move| {
+            let row = moving.rows.row_of(index)?;
+            Some(moving.shadows().iter().map(|start| start.plus(row)).collect())
+        };
+        self.moving.as_ref().and_then(shadows).unwrap_or_default()
+    }
+
+    /// Whether members may disagree on which copies to read.
+    pub(crate) fn is_switching(&self) -> bool {
+        self.moving.as_ref().is_some_and(|moving| moving.has_switched)
+    }
+
     /// The copies of each of the file's extents, in order.
     pub fn extents(&self) -> impl Iterator<Item = Mirrors> {
         (0..self.extents.len()).map(|index| self.extents.mirrors(index))
@@ -109,6 +183,19 @@ impl Stripe {
         let rows = dealt.saturating_sub(lane as u64).div_ceil(self.lanes.len() as u64);
         u32::try_from(rows).expect("a lane fits on its disk")
     }
+
+    /// The rest of this stripe after so many `rows`. It may be empty.
+    fn after(&self, rows: u32) -> Self {
+        let start = self.indexes.start + u64::from(rows) * self.lanes.len() as u64;
+        let shifted = |lane: &Mirrors| lane.iter().map(|start| start.plus(rows)).collect();
+        Self { indexes: start..self.indexes.end, lanes: self.lanes.iter().map(shifted).collect() }
+    }
+
+    /// Whether `next` goes on just where each lane of this one ends.
+    fn runs_into(&self, next: &Self) -> bool {
+        let rest = self.after(self.rows_before(u64::MAX, 0));
+        rest.indexes.start == next.indexes.start && rest.lanes == next.lanes
+    }
 }
 
 impl ExtentMap {
@@ -122,10 +209,8 @@ impl ExtentMap {
         let dealt = index - stripe.indexes.start;
         let width = stripe.lanes.len() as u64;
         let row = (dealt / width) as u32;
-        let mut mirrors: Mirrors = stripe.lanes[(dealt % width) as usize]
-            .iter()
-            .map(|start| Location { disk: start.disk, extent: start.extent + row })
-            .collect();
+        let mut mirrors: Mirrors =
+            stripe.lanes[(dealt % width) as usize].iter().map(|start| start.plus(row)).collect();
         // The copies take turns at coming first, so that reads reach every disk.
         let first = mirrors[0].extent as usize % mirrors.len();
         mirrors.rotate_left(first);
@@ -187,9 +272,34 @@ impl ExtentMap {
         })
     }
 
-    /// The disks of each lane: every way in which this file's copies are combined.
-    pub fn lanes(&self) -> impl Iterator<Item = &Mirrors> {
-        self.stripes.iter().flat_map(|stripe| &stripe.lanes)
+    /// Every lane that holds something, and where its copies start.
+    pub fn lanes(&self) -> impl Iterator<Item = (Rows, &Mirrors)> {
+        let lanes = self.stripes.iter().flat_map(|stripe| {
+            stripe.lanes.iter().enumerate().map(|(lane, starts)| {
+                let (first, step) = (stripe.indexes.start + lane as u64, stripe.lanes.len() as u64);
+                (Rows { first, step, count: stripe.rows_before(u64::MAX, lane) }, starts)
+            })
+        });
+        lanes.filter(|(rows, _)| rows.count > 0)
+    }
+
+    /// Puts the first `rows` of a lane at `starts`. That may cut its stripe in two, or heal a cut.
+    pub fn relocate(&mut self, rows: Rows, starts: &Mirrors) {
+        let at = self.stripe_of(rows.first);
+        let stripe = &mut self.stripes[at];
+        let (lane, rest) = ((rows.first - stripe.indexes.start) as usize, stripe.after(rows.count));
+        assert!(rows.step == stripe.lanes.len() as u64, "{rows:?} are not of one lane");
+        let is_whole_lane = rows.count == stripe.rows_before(u64::MAX, lane);
+        stripe.lanes[lane] = starts.clone();
+        if !is_whole_lane {
+            stripe.indexes.end = rest.indexes.start;
+            self.stripes.insert(at + 1, rest);
+        }
+        self.stripes.dedup_by(|next, stripe| {
+            let joins = stripe.runs_into(next);
+            stripe.indexes.end = if joins { next.indexes.end } else { stripe.indexes.end };
+            joins
+        });
     }
 }
 
@@ -216,6 +326,28 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn relocating_rows_changes_those_extents_and_no_others(
+            stripes in prop::collection::vec((1..5_u16, 1..40_u64), 1..5),
+            moves in prop::collection::vec((any::<prop::sample::Index>(), 1..20_u32), 1..8),
+        ) {
+            let (mut map, mut free) = (map_of(&stripes), 0);
+            let copies = |map: &ExtentMap, index| BTreeSet::from_iter(map.mirrors(index));
+            for (lane, count) in moves {
+                let before = map.clone();
+                let (rows, _) = *lane.get(&Vec::from_iter(before.lanes()));
+                let rows = Rows { count: count.min(rows.count), ..rows };
+                let starts = [8, 9].map(|disk| Location { disk: DiskId(disk), extent: free });
+                free += rows.count;
+                map.relocate(rows, &starts[..].into());
+                prop_assert_eq!(map.len(), before.len());
+                for index in 0..map.len() {
+                    let moved = rows.row_of(index).map(|row| starts.map(|it| it.plus(row)).into());
+                    prop_assert_eq!(copies(&map, index), moved.unwrap_or(copies(&before, index)));
+                }
+            }
+        }
+
         #[test]
         fn every_view_of_a_map_agrees_with_its_extents(
             stripes in prop::collection::vec((1..5_u16, 1..40_u64), 1..5),

@@ -15,7 +15,11 @@ use super::map::{ExtentMap, Location, Mirrors, Run};
 use crate::Error;
 
 /// The disks of one lane of a stripe.
-type Lane = SmallVec<[DiskId; 3]>;
+pub(crate) type Lane = SmallVec<[DiskId; 3]>;
+
+pub(crate) fn disks_of(copies: &Mirrors) -> Lane {
+    copies.iter().map(|copy| copy.disk).collect()
+}
 
 /// The extents that belong to a file or are in quarantine.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,6 +74,12 @@ impl Space {
             map.push_stripe(lanes, extents);
         }
         Ok(map)
+    }
+
+    /// The lowest free run of at least `wanted` among the `extents` of `disk`, or else the longest.
+    pub fn gap_for(&self, disk: DiskId, extents: u32, wanted: u32) -> Range<u32> {
+        let gaps = self.gaps(disk, extents).stack.into_iter();
+        gaps.max_by_key(|gap| wanted.min(gap.end - gap.start)).unwrap_or_default()
     }
 
     fn gaps(&self, disk: DiskId, extents: u32) -> Gaps {

@@ -12,7 +12,7 @@ use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 
 use super::{Blocks, Disks, Payload, Put, Span};
-use crate::Error;
+use crate::{Error, Location};
 
 impl Disks {
     /// Brings those blocks of `span` on `disk` up to date that are among `suspects`, unless a write
@@ -39,15 +39,27 @@ impl Disks {
             Err(_) => std::iter::once(0..wanted.len()).collect(),
         };
         let write = |run: Range<usize>| {
-            let (offset, data) = (offset + run.start as u64, wanted.slice(run));
-            let payload = match data.iter().all(|byte| *byte == 0) {
-                true => Payload::Zeros(data.len() as u64),
-                false => Payload::Data(data),
-            };
+            let (offset, payload) = (offset + run.start as u64, payload_of(wanted.slice(run)));
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
         let written: Result<(), _> =
             join_all(runs.into_iter().map(write)).await.into_iter().collect();
+        Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+    }
+
+    /// Makes `copy`, which is new, equal to the first online mirror of `span`, unless a write races
+    /// with that. Returns whether it could, as [`Disks::copy_to`] does.
+    pub async fn fill(
+        &self,
+        copy: Location,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        let payload = payload_of(self.read(span, priority).await?);
+        let routes = self.routes()?;
+        let Some(client) = routes.client(copy.disk) else { return Ok(false) };
+        let put = Put { disk: copy.disk, offset: self.offset(copy, span.bytes.start), payload };
+        let written = put.send(client, Durability::Durable, priority).await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
@@ -62,6 +74,14 @@ impl Disks {
             return Ok(vec![first.clone()]);
         }
         Ok(self.read_copies(std::slice::from_ref(span), priority).await?.remove(0).current)
+    }
+}
+
+/// Zeros are sent as such, which keeps a sparse device sparse.
+fn payload_of(data: Bytes) -> Payload {
+    match data.iter().all(|byte| *byte == 0) {
+        true => Payload::Zeros(data.len() as u64),
+        false => Payload::Data(data),
     }
 }
 

@@ -28,6 +28,8 @@ const OVERLOAD_PAUSE: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug)]
 pub(crate) struct Span {
     pub mirrors: Mirrors,
+    /// Copies that a move is making or giving up. They are written, and never read.
+    pub shadows: Mirrors,
     /// Counts from the start of the extent.
     pub bytes: Range<u64>,
 }
@@ -82,9 +84,9 @@ impl Disks {
         u64::from(copy.extent) * self.grain.extent_size + within
     }
 
-    /// The puts that write `payload` to each copy of `span`, in the order of its mirrors.
+    /// The puts that write `payload` to each copy of `span`, in the order of its mirrors and shadows.
     pub fn puts<'a>(&'a self, span: &'a Span, payload: Payload) -> impl Iterator<Item = Put> + 'a {
-        span.mirrors.iter().map(move |copy| Put {
+        span.mirrors.iter().chain(&span.shadows).map(move |copy| Put {
             disk: copy.disk,
             offset: self.offset(*copy, span.bytes.start),
             payload: payload.clone(),
@@ -153,7 +155,8 @@ impl Disks {
                 if current.is_empty() {
                     return Err(Error::Unreadable);
                 }
-                all.push(Copies { complete: current.len() == span.mirrors.len(), current });
+                let complete = current.len() == span.mirrors.len();
+                all.push(Copies { current, complete, is_shadowed: !span.shadows.is_empty() });
             }
             return Ok(all);
         }

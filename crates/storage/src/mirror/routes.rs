@@ -213,7 +213,12 @@ impl Disks {
         Ok(self.routes_when(|routes| condition(&routes.view)).await?.view.clone())
     }
 
-    pub async fn tracker(&self, disk: DiskId) -> Result<Tracker, Error> {
+    /// For a disk that every member has heard of.
+    pub fn tracker_unless_removed(&self, disk: DiskId) -> Option<Tracker> {
+        Some(self.routes().ok()?.links.get(&disk)?.tracker.clone())
+    }
+
+    pub(super) async fn tracker(&self, disk: DiskId) -> Result<Tracker, Error> {
         let routes = self.routes_when(|routes| routes.links.contains_key(&disk)).await?;
         Ok(routes.links[&disk].tracker.clone())
     }

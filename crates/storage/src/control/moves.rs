@@ -1,0 +1,328 @@
+//! Moving some copies of a file to other disks, while every member goes on using it.
+//!
+//! A move takes four records. After each but the last, the control node waits until every member has
+//! the new map and has ended its I/O by older ones, or has been fenced. So members are never more than
+//! one step apart, and any two neighbouring steps agree on what must be written.
+//!
+//! | after         | read           | written      | meanwhile                         |
+//! |---------------|----------------|--------------|-----------------------------------|
+//! | `BeginMove`   | the old copies | old and new  | the data is copied, under a watch |
+//! | `SwitchMove`  | the new copies | old and new  |                                   |
+//! | `EndMove`     | the new copies | the new ones | the old ones stay the file's      |
+//! | `ReleaseMove` | the new copies | the new ones | the old ones are free             |
+//!
+//! Until the switch, anything amiss ends the move the other way round, and the new copies are freed.
+//! A new control node does the same with a move that it finds, or finishes it if it has switched.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::{Change, FORMATTER, ProposeError, View};
+use conclave_disk::Priority;
+use conclave_runtime::{Bug, Instant};
+use conclave_types::{DiskId, Incarnation, Member};
+use futures::future::{join_all, try_join_all};
+use tokio::sync::MutexGuard;
+
+use super::Control;
+use super::watch::RACES_BEFORE_HOLD;
+use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
+use crate::metadata::layout::METADATA_FILE;
+use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move};
+use crate::mirror::{ChunkMask, Chunks, Span};
+use crate::protocol::MemberRequest;
+use crate::{Error, File};
+
+/// The turn that a switch takes among a plain file's writers. It is no member's, so it never dies.
+pub(super) const SWITCH_TURN: RequestId = RequestId {
+    member: Member { node: FORMATTER, incarnation: Incarnation(0) },
+    number: 0,
+    answered_below: 0,
+};
+
+/// The rate is kept over times this short, so that the disks see no long bursts.
+const BURSTS_PER_SECOND: u64 = 32;
+
+/// How many extents are asked about at once whether they are holes.
+const HOLES_AT_ONCE: usize = 64;
+
+/// Some chunks of one new copy, which may not be right yet.
+#[derive(Clone, Copy)]
+struct Piece {
+    row: u32,
+    chunks: ChunkMask,
+    races: u32,
+}
+
+impl Control {
+    /// Begins `planned`, which `changing` has kept possible, and sees it to one of its ends. Returns whether
+    /// the data has moved. The new copies must be on disks that are online in `view`.
+    pub(super) async fn make_move(
+        &self,
+        view: &View,
+        file: &FileMap,
+        planned: Move,
+        changing: MutexGuard<'_, ()>,
+    ) -> Result<bool, Error> {
+        self.commit(Record::BeginMove { file: file.id, planned: planned.clone() }).await?;
+        drop(changing);
+        self.node.runtime.probe("storage: step move begun");
+        let attempt = async {
+            self.tell_of_map(file.id).await?;
+            let file = File::from_id(&self.node, file.id).await?;
+            let mover = Mover { control: self, view, file, planned: &planned };
+            Ok(mover.copy_beside_writers().await? && mover.switch().await?)
+        };
+        let moved = attempt.await;
+        self.finish_move().await?;
+        moved
+    }
+
+    /// Leaves no move under way. It needs nothing but the catalog, so a new control node starts here.
+    pub(super) async fn finish_move(&self) -> Result<(), Error> {
+        let runtime = &self.node.runtime;
+        let moving = || self.catalog.read(|catalog| catalog.moving_file().cloned());
+        if let Some(file) = moving().filter(|file| file.is_switching()) {
+            if !runtime.planted(Bug::MoveEndsEarly) {
+                self.tell_of_map(file.id).await?;
+            }
+            // Should the switch be lost with a disk that is rolled back, the old copies are needed.
+            self.node.stamps.raise().await?;
+            runtime.probe("storage: step move switched everywhere");
+        }
+        if self.catalog.read(|catalog| catalog.has_intent(SWITCH_TURN)) {
+            self.end_write(SWITCH_TURN).await?;
+        }
+        let changing = self.changing.lock().await;
+        if let Some(file) = moving() {
+            if !file.is_switching() {
+                runtime.probe("storage: a move was given up");
+            }
+            self.commit(Record::EndMove { file: file.id }).await?;
+            runtime.probe("storage: step move ended");
+        }
+        drop(changing);
+        let vacated =
+            |catalog: &Catalog| catalog.contents().vacated.as_ref().map(|(file, _)| *file);
+        if let Some(file) = self.catalog.read(vacated) {
+            self.tell_of_map(file).await?;
+            self.commit(Record::ReleaseMove).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once no member does I/O to `file` by an older map than the catalog's.
+    async fn tell_of_map(&self, file: FileId) -> Result<(), Error> {
+        // A member admitted after this view can only be given the new map.
+        let (view, news) = (self.node.disks.view()?, MemberRequest::Remapped(self.find_id(file)));
+        self.node.ask_all::<()>(&view, news).await.map(drop)
+    }
+
+    /// Moves part of the metadata file. Only this node writes that, so it simply stops doing so for a
+    /// moment, and the switch is a new root in the epoch record. Until then the new copies lie in
+    /// space that is free, and that `_changing` keeps so.
+    pub(super) async fn move_metadata(
+        &self,
+        view: &View,
+        planned: Move,
+        _changing: MutexGuard<'_, ()>,
+    ) -> Result<bool, Error> {
+        let node = &self.node;
+        let mut log = self.log.lock().await;
+        // Older records may speak of files that lay where the metadata is about to.
+        self.checkpoint(&mut log).await?;
+        let mover = Mover { control: self, view, file: File::metadata(node), planned: &planned };
+        for target in planned.gained() {
+            for Piece { row, chunks, .. } in mover.pieces(target).await? {
+                if !mover.copy(target, row, chunks, Priority::Read).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        node.stamps.raise().await?;
+        node.runtime.probe("storage: step metadata copied");
+        if !mover.is_undisturbed().await? {
+            return Ok(false);
+        }
+        let mut extents = node.maps.metadata_map().extents.clone();
+        extents.relocate(planned.rows, &planned.to);
+        let (expected, new) = (view.storage_root.clone(), node.root.encode(&extents).into());
+        match node.membership.propose(Change::SetStorageRoot { expected, new }).await {
+            Ok(_) => node.runtime.probe("storage: step metadata moved"),
+            Err(ProposeError::Evicted(_)) => return Err(Error::Evicted),
+            Err(ProposeError::Refused(_)) => return Err(Error::MetadataFull),
+        }
+        node.maps.place_metadata(node.root.metadata_file(extents)).await;
+        self.catalog.update(|catalog| catalog.move_metadata(&planned));
+        Ok(true)
+    }
+}
+
+/// One attempt at one move.
+struct Mover<'a> {
+    control: &'a Control,
+    /// The view in which it was planned.
+    view: &'a View,
+    file: File,
+    planned: &'a Move,
+}
+
+impl Mover<'_> {
+    /// Returns whether every new copy was made equal to an old one.
+    async fn copy_beside_writers(&self) -> Result<bool, Error> {
+        let Control { node, .. } = self.control;
+        for target in self.planned.gained() {
+            let mut pieces = self.pieces(target).await?;
+            while !pieces.is_empty() {
+                let (began, Some(rate)) = (node.runtime.now(), self.control.move_rate()) else {
+                    return Ok(false);
+                };
+                let window = self.next_window(&mut pieces, rate);
+                let mut chunks = Chunks::default();
+                chunks.add(window.iter().map(|it| (target.extent + it.row, it.chunks)));
+                let copy = |priority| {
+                    join_all(
+                        window.iter().map(move |it| self.copy(target, it.row, it.chunks, priority)),
+                    )
+                };
+                let (copied, written) =
+                    self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
+                if copied.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false)
+                    || !self.is_undisturbed().await?
+                {
+                    return Ok(false);
+                }
+                node.runtime.probe("storage: step move copied some");
+                for piece in &window {
+                    let chunks = piece.chunks & written.of(target.extent + piece.row);
+                    if chunks != 0 && !node.runtime.planted(Bug::MoveIgnoresRaces) {
+                        node.runtime.probe("storage: a move raced with a write");
+                        pieces.push_back(Piece { chunks, races: piece.races + 1, ..*piece });
+                    }
+                }
+                self.keep_pace(began, self.bytes_in(&window)).await;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Rests until copying `bytes` has taken its time. The rate may be changed meanwhile.
+    async fn keep_pace(&self, began: Instant, bytes: u64) {
+        let Control { node, catalog, .. } = self.control;
+        while let Some(rate) = self.control.move_rate() {
+            let due = began + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            let is_changed = |catalog: &Catalog| {
+                catalog.contents().goal.as_ref().is_none_or(|goal| goal.bytes_per_second != rate)
+            };
+            let changed = catalog.wait_for(|catalog| is_changed(catalog).then_some(()));
+            if node.runtime.timeout_at(due, changed).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// The extents that `target` may lack: all but those that are a hole on every disk.
+    async fn pieces(&self, target: Location) -> Result<VecDeque<Piece>, Error> {
+        let (disks, mut pieces) = (&self.control.node.disks, VecDeque::new());
+        let unless_hole = |row: u32| async move {
+            let mut copies = self.sources(target, row);
+            copies.push(target.plus(row));
+            let piece = Piece { row, chunks: disks.grain.whole_extent(), races: 0 };
+            Ok::<_, Error>((!disks.is_hole(&copies).await?).then_some(piece))
+        };
+        for rows in Vec::from_iter(0..self.planned.rows.count).chunks(HOLES_AT_ONCE) {
+            pieces.extend(
+                try_join_all(rows.iter().copied().map(unless_hole)).await?.into_iter().flatten(),
+            );
+        }
+        Ok(pieces)
+    }
+
+    /// The old copies, starting with the one that `target` replaces. Taking that one keeps each copy
+    /// as it was, where taking its mirror would make two of any damage.
+    fn sources(&self, target: Location, row: u32) -> Mirrors {
+        let replaced =
+            self.planned.gained().zip(self.planned.lost()).find(|(new, _)| *new == target);
+        let mut sources = self.planned.from.clone();
+        sources.sort_by_key(|source| replaced.is_none_or(|(_, old)| old != *source));
+        sources.iter().map(|source| source.plus(row)).collect()
+    }
+
+    /// Takes a burst's worth of pieces, or just one if writers are to hold back for it.
+    fn next_window(&self, pieces: &mut VecDeque<Piece>, rate: u64) -> Vec<Piece> {
+        let node = &self.control.node;
+        let limit = (rate / BURSTS_PER_SECOND)
+            .min(node.settings.batch_extents as u64 * node.root.extent_size);
+        let mut window = Vec::from_iter(pieces.pop_front());
+        while self.bytes_in(&window) < limit
+            && window[0].races < RACES_BEFORE_HOLD
+            && let Some(next) = pieces.pop_front_if(|next| next.races < RACES_BEFORE_HOLD)
+        {
+            window.push(next);
+        }
+        window
+    }
+
+    fn bytes_in(&self, pieces: &[Piece]) -> u64 {
+        pieces.iter().map(|piece| self.control.node.disks.grain.bytes_in(piece.chunks)).sum()
+    }
+
+    /// Returns whether it could, and only once every write that it sent has ended.
+    async fn copy(
+        &self,
+        target: Location,
+        row: u32,
+        chunks: ChunkMask,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        let disks = &self.control.node.disks;
+        // Like any other I/O, this keeps the extents from going to another file.
+        let Some(_access) = self.file.access().await.filter(|it| self.is_move_of(&it.map)) else {
+            return Ok(false);
+        };
+        let span =
+            |bytes| Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
+        let spans = Vec::from_iter(disks.grain.pieces(chunks).into_iter().map(span));
+        let copies = spans.iter().map(|span| disks.fill(target.plus(row), span, priority));
+        Ok(!join_all(copies).await.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))
+    }
+
+    /// Not if a truncation has taken the extents away.
+    fn is_move_of(&self, map: &FileMap) -> bool {
+        map.id == METADATA_FILE || map.moving.as_ref() == Some(self.planned)
+    }
+
+    /// Whether the members, and the disks that take part, are all as they were when it was planned.
+    /// Then no write has skipped a new copy, and no resync, which knows nothing of those, has run.
+    async fn is_undisturbed(&self) -> Result<bool, Error> {
+        let now = self.control.node.disks.catch_up().await?;
+        let since = |view: &View, disk: DiskId| view.disks.get(&disk).map(|disk| disk.since);
+        let mut copies = self.planned.from.iter().chain(&self.planned.to);
+        Ok(now.members_since == self.view.members_since
+            && copies.all(|copy| since(&now, copy.disk) == since(self.view, copy.disk)))
+    }
+
+    async fn switch(&self) -> Result<bool, Error> {
+        let Control { node, catalog, changing, .. } = self.control;
+        let file = self.file.id();
+        // A disk that is rolled back to before the copy must not pass for one that has it.
+        node.stamps.raise().await?;
+        node.runtime.probe("storage: step move copied");
+        if self.file.kind() == Kind::Plain {
+            // Members that read different copies must not both see a write that is under way.
+            self.control
+                .begin_write(Intent { request: SWITCH_TURN, file, bytes: 0..u64::MAX })
+                .await?;
+        }
+        // A resync that starts after this look waits for the lock, and then finds the new copies.
+        let _changing = changing.lock().await;
+        let map: Option<Arc<FileMap>> = catalog.read(|catalog| catalog.file(file).cloned());
+        if !map.is_some_and(|map| self.is_move_of(&map)) || !self.is_undisturbed().await? {
+            return Ok(false);
+        }
+        self.control.commit(Record::SwitchMove { file }).await?;
+        node.runtime.probe("storage: step move switched");
+        Ok(true)
+    }
+}

@@ -1,0 +1,275 @@
+//! Setting a goal for the disk group's shape, and working towards it one step at a time.
+//!
+//! Each step follows from the catalog and the view alone, so nothing is lost with the control node,
+//! or with the command that set the goal. In order: the new pairs become mirror sets, so that the
+//! cluster service protects them before any data depends on one. Votes leave the disks that are to go.
+//! Data moves. Pairs that hold nothing any more are dissolved, and the empty disks removed.
+
+use std::collections::BTreeSet;
+use std::iter;
+use std::sync::Arc;
+
+use conclave_cluster::{Change, ProposeError, View};
+use conclave_types::{DiskId, codec};
+
+use super::Control;
+use crate::metadata::catalog::{Catalog, Record};
+use crate::metadata::layout::{Geometry, METADATA_FILE};
+use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
+use crate::metadata::space::disks_of;
+use crate::reshape::{Census, Goal, Shift, votes_after};
+use crate::{Error, Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
+
+/// Why a step was not taken.
+enum Halt {
+    Obstacle(Obstacle),
+    Evicted,
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Evicted => Self::Evicted,
+            other => Self::Obstacle(Obstacle::Other(other.to_string())),
+        }
+    }
+}
+
+impl From<Obstacle> for Halt {
+    fn from(obstacle: Obstacle) -> Self {
+        Self::Obstacle(obstacle)
+    }
+}
+
+impl Control {
+    /// Sets the goal that `request` leads to, and returns about how many bytes are left to move.
+    pub async fn reshape(&self, request: Reshape) -> Result<u64, Error> {
+        let (node, extent_size) = (&self.node, self.node.root.extent_size);
+        let _reshaping = self.reshaping.lock().await;
+        let view = node.disks.catch_up().await?;
+        let before = self.goal();
+        let leaving = before.as_ref().map(|goal| goal.leaving.clone()).unwrap_or_default();
+        let copies =
+            self.list().iter().map(|file| file.options.copies).fold(view.log_copies, u8::max);
+        let (leaving, geometry) = request.outcome(&view, extent_size, leaving, copies.into())?;
+        let pairs = geometry.pairs.clone();
+        let to_move = self.rehearse(geometry, request.remove.is_some()).await?;
+        if request.dry_run {
+            return Ok(to_move * extent_size);
+        }
+        if let Some(NewDisk { id: disk, address, failure_group, .. }) = request.add
+            && !view.disks.contains_key(&disk)
+        {
+            self.propose(Change::AddDisk { disk, address, failure_group }).await?;
+            node.runtime.probe("storage: step disk added");
+        }
+        let bytes_per_second = (request.bytes_per_second)
+            .or(before.as_ref().map(|goal| goal.bytes_per_second))
+            .unwrap_or(node.settings.rebalance_bytes_per_second)
+            .max(1);
+        let _changing = self.changing.lock().await;
+        let moved_extents = self.goal().map_or(0, |goal| goal.moved_extents);
+        let total_extents = moved_extents + to_move;
+        let goal = Goal { leaving, pairs, bytes_per_second, moved_extents, total_extents };
+        tracing::info!(?goal, "rebalancing");
+        self.commit(Record::Aim(Some(goal))).await?;
+        *self.obstacle.lock() = None;
+        Ok(to_move * extent_size)
+    }
+
+    /// Makes every shift on paper, and returns how many copies of extents that took.
+    async fn rehearse(&self, geometry: Geometry, must_fit: bool) -> Result<u64, Mistake> {
+        let (mut census, mut copies) = (self.census(geometry), 0);
+        while let Some(shift) = census.next(|_| true) {
+            copies += u64::from(shift.extents) * shift.gainers().count() as u64;
+            census.apply(&shift);
+            self.node.runtime.yield_now().await;
+        }
+        match census.strays() * self.node.root.extent_size {
+            bytes if bytes > 0 && must_fit => Err(Mistake::NoRoom { bytes }),
+            _ => Ok(copies),
+        }
+    }
+
+    fn goal(&self) -> Option<Goal> {
+        self.catalog.read(|catalog| catalog.contents().goal.clone())
+    }
+
+    pub(super) fn move_rate(&self) -> Option<u64> {
+        self.goal().map(|goal| goal.bytes_per_second)
+    }
+
+    pub(super) fn rebalancing(&self) -> Option<Rebalancing> {
+        let (goal, extent_size) = (self.goal()?, self.node.root.extent_size);
+        Some(Rebalancing {
+            leaving: goal.leaving,
+            moved_bytes: goal.moved_extents * extent_size,
+            total_bytes: goal.total_extents.max(goal.moved_extents) * extent_size,
+            bytes_per_second: goal.bytes_per_second,
+            obstacle: self.obstacle.lock().clone(),
+        })
+    }
+
+    /// Where new extents may go: on pairs that are mirror sets, and are to remain so.
+    pub(super) fn geometry_to_fill(&self) -> Result<Geometry, Error> {
+        let geometry = self.geometry()?;
+        // The old pairs serve until the new ones are ready.
+        let is_ready = |goal: &Goal| goal.pairs.iter().all(|pair| geometry.has_pair(*pair));
+        let pairs = self.goal().filter(is_ready).map_or(geometry.pairs.clone(), |goal| goal.pairs);
+        Ok(geometry.only(pairs))
+    }
+
+    pub(super) async fn rebalance(self: Arc<Self>) -> Result<(), Error> {
+        let node = &self.node;
+        self.finish_move().await?;
+        loop {
+            self.catalog.wait_for(|catalog| catalog.contents().goal.as_ref().map(drop)).await;
+            let epoch = node.disks.view()?.epoch;
+            let obstacle = match self.take_step().await {
+                Ok(()) => None,
+                Err(Halt::Obstacle(obstacle)) => Some(obstacle),
+                Err(Halt::Evicted) => return Err(Error::Evicted),
+            };
+            let before = std::mem::replace(&mut *self.obstacle.lock(), obstacle.clone());
+            let Some(obstacle) = obstacle else { continue };
+            if before.as_ref() != Some(&obstacle) {
+                tracing::warn!(%obstacle, "the rebalancing has to wait");
+            }
+            let changed = node.disks.view_when(|later| later.epoch > epoch);
+            node.runtime.timeout(node.settings.retry_pause, changed).await.ok();
+        }
+    }
+
+    async fn take_step(&self) -> Result<(), Halt> {
+        // The goal stays as it is while the epoch record is changed to suit it.
+        let reshaping = self.reshaping.lock().await;
+        let (view, goal) =
+            (self.node.disks.catch_up().await?, self.goal().expect("only this ends it"));
+        let geometry = goal.geometry(&view, self.node.root.extent_size);
+        if let Some(change) = preparation(&view, &geometry)? {
+            return Ok(self.propose(change).await?);
+        }
+        let changing = self.changing.lock().await;
+        let census = self.census(geometry.clone());
+        if census.strays() == 0
+            && let Some(change) = conclusion(&view, &goal, &geometry)
+        {
+            // No more strays can arise, but members may still be doing I/O to truncated ones.
+            drop(changing);
+            let is_empty =
+                |catalog: &Catalog| catalog.contents().quarantine.is_empty().then_some(());
+            self.catalog.wait_for(is_empty).await;
+            return Ok(self.propose(change).await?);
+        }
+        let next = census.next(|disk| view.is_online(disk));
+        if let Some((file, planned)) = next.and_then(|shift| self.plan_move(&geometry, &shift)) {
+            drop(reshaping);
+            let moved = match file.id {
+                METADATA_FILE => self.move_metadata(&view, planned, changing).await?,
+                _ => self.make_move(&view, &file, planned, changing).await?,
+            };
+            if !moved {
+                self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;
+            }
+            return Ok(());
+        }
+        if let Some(&disk) = geometry.disks.keys().find(|disk| !view.is_online(**disk)) {
+            return Err(Obstacle::Away(disk).into());
+        }
+        if census.strays() > 0 {
+            return Err(Obstacle::NoRoom.into());
+        }
+        tracing::info!("the disk group is balanced");
+        Ok(self.commit(Record::Aim(None)).await?)
+    }
+
+    async fn propose(&self, change: Change) -> Result<(), Error> {
+        match self.node.membership.propose(change).await {
+            Ok(_) => self.node.runtime.probe("storage: step reshaped"),
+            Err(ProposeError::Evicted(_)) => return Err(Error::Evicted),
+            Err(ProposeError::Refused(refusal)) => return Err(Error::Refused(refusal.to_string())),
+        }
+        self.node.disks.catch_up().await.map(drop)
+    }
+
+    /// Visits every lane that may be moved. Moving the metadata takes an epoch, so it is done only
+    /// if it must be.
+    fn for_each_lane(
+        &self,
+        geometry: &Geometry,
+        mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors),
+    ) {
+        for file in iter::once(self.node.maps.metadata_map()).chain(self.list()) {
+            for (rows, lane) in file.extents.lanes() {
+                if file.id != METADATA_FILE || !geometry.allows(&disks_of(lane)) {
+                    visit(&file, rows, lane);
+                }
+            }
+        }
+    }
+
+    fn census(&self, geometry: Geometry) -> Census {
+        let mut lanes = Vec::new();
+        let space = self.catalog.read(|catalog| catalog.space().clone());
+        self.for_each_lane(&geometry, |_, rows, lane| lanes.push((disks_of(lane), rows.count)));
+        Census::new(geometry, &space, lanes.into_iter())
+    }
+
+    /// Finds extents for as much of `shift` as lies in one lane, and fits in one gap of each disk.
+    fn plan_move(&self, geometry: &Geometry, shift: &Shift) -> Option<(Arc<FileMap>, Move)> {
+        // Moving part of a lane makes its map longer.
+        let may_split =
+            self.catalog.read(|it| codec::encode(it.contents()).len()) < 2 * self.contents_limit;
+        let gap = |disk: DiskId, wanted: u32| {
+            self.catalog.read(|it| it.space().gap_for(disk, geometry.disks[&disk].extents, wanted))
+        };
+        let longest_gap = shift.gainers().map(|disk| gap(disk, u32::MAX).len() as u32).min();
+        let room = longest_gap.unwrap_or(u32::MAX);
+        let mut best: Option<(Arc<FileMap>, Rows, Mirrors)> = None;
+        self.for_each_lane(geometry, |file, rows, lane| {
+            let is_longer = best.as_ref().is_none_or(|(_, best, _)| best.count < rows.count);
+            let is_whole = rows.count <= room && !geometry.allows(&shift.from);
+            if disks_of(lane) == shift.from && is_longer && (may_split || is_whole) {
+                best = Some((file.clone(), rows, lane.clone()));
+            }
+        });
+        let (file, mut rows, from) = best?;
+        rows.count = rows.count.min(room);
+        if may_split && file.id != METADATA_FILE {
+            rows.count = rows.count.min(shift.extents);
+        }
+        let place = |&disk: &DiskId| {
+            let kept = from.iter().find(|copy| copy.disk == disk).copied();
+            kept.unwrap_or_else(|| Location { disk, extent: gap(disk, rows.count).start })
+        };
+        let to = shift.to.iter().map(place).collect();
+        (rows.count > 0).then_some((file, Move { rows, from, to, has_switched: false }))
+    }
+}
+
+/// What must change in the epoch record before data can move, if anything.
+fn preparation(view: &View, goal: &Geometry) -> Result<Option<Change>, Obstacle> {
+    let now = Geometry::of(view, goal.extent_size);
+    let new = Vec::from_iter(goal.pairs.iter().filter(|pair| !now.has_pair(**pair)));
+    // With one disk away, a mirror set would keep the other from ever being given up.
+    if let Some(&disk) = new.iter().copied().flatten().find(|disk| !view.is_online(**disk)) {
+        return Err(Obstacle::Away(disk));
+    }
+    if !new.is_empty() {
+        let sets = view.mirror_sets.iter().cloned().chain(new.into_iter().map(Vec::from));
+        return Ok(Some(Change::SetMirrorSets(sets.collect())));
+    }
+    let online: BTreeSet<DiskId> =
+        view.disks.keys().copied().filter(|it| view.is_online(*it)).collect();
+    let votes =
+        votes_after(view, goal, &online).ok_or(Obstacle::Other(Mistake::Votes.to_string()))?;
+    Ok((!view.vote_disks().eq(votes.iter().copied())).then_some(Change::SetVoteDisks(votes)))
+}
+
+/// What is left to change in the epoch record once all data is where it may stay, if anything.
+fn conclusion(view: &View, goal: &Goal, geometry: &Geometry) -> Option<Change> {
+    if view.mirror_sets.len() > geometry.pairs.len() {
+        return Some(Change::SetMirrorSets(geometry.pairs.iter().map(Vec::from).collect()));
+    }
+    goal.leaving.iter().copied().find(|disk| view.disks.contains_key(disk)).map(Change::RemoveDisk)
+}

@@ -1,0 +1,209 @@
+//! Adding and removing disks: what an operator may ask for, what is refused, and what the disk group
+//! should then come to look like. Nothing here does I/O; `control::rebalance` carries it out.
+
+mod balance;
+mod pairs;
+mod votes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use conclave_cluster::{DiskState, View};
+use conclave_types::DiskId;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::balance::{Census, Shift};
+pub(crate) use self::votes::votes_after;
+use crate::metadata::layout::{DiskShape, Geometry};
+
+/// The fewest disks that can hold three votes.
+const DISKS_MIN: usize = 3;
+
+/// A change to the list of disks. With none, it only evens out the data. It may be asked for again,
+/// and while an earlier one is under way, which it then joins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reshape {
+    pub add: Option<NewDisk>,
+    pub remove: Option<DiskId>,
+    /// A disk that is being removed, and is to stay after all.
+    pub keep: Option<DiskId>,
+    /// The default is the rate of the rebalancing under way, or else that of the settings.
+    pub bytes_per_second: Option<u64>,
+    /// Only find out whether it would be refused, and how much it would move.
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewDisk {
+    pub id: DiskId,
+    pub address: String,
+    pub failure_group: u16,
+    pub capacity_bytes: u64,
+}
+
+/// Why a [`Reshape`] is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Mistake {
+    #[error("there is no disk {0} in the cluster; `conclave status` lists the disks")]
+    NoSuchDisk(DiskId),
+    #[error(
+        "disk {0} has been removed, and its id is never used again; add a disk with another id"
+    )]
+    Removed(DiskId),
+    #[error("there is already a disk {0}, at {1} in failure group {2}; choose another id")]
+    IdTaken(DiskId, String, u16),
+    #[error("disk {0} is already at {1}; choose another address")]
+    AddressTaken(DiskId, String),
+    #[error("disk {0} is being removed; to call that off, run `conclave disks keep {0}`")]
+    Leaving(DiskId),
+    #[error(
+        "disk {disk} holds the last current copy of some data, since its mirror, disk {mirror}, \
+         is not online; bring disk {mirror} back, or replace or remove that one first"
+    )]
+    LastCopy { disk: DiskId, mirror: DiskId },
+    #[error("a cluster needs at least {DISKS_MIN} disks; replace the disk, or add another first")]
+    TooFewDisks,
+    #[error(
+        "some data is kept in {needed} failure groups, and only {left} would be left; replace the \
+         disk, or first add one, in a failure group that no other disk is in"
+    )]
+    TooFewFailureGroups { needed: usize, left: usize },
+    #[error(
+        "the votes could no longer be spread so that a majority outlasts any one failure group; \
+         first bring back the disks that are away, or add one in another failure group"
+    )]
+    Votes,
+    #[error(
+        "{} MiB would have no room on the other disks, with its copies in different failure \
+         groups; first add a disk, or delete some data",
+        .bytes.div_ceil(1 << 20)
+    )]
+    NoRoom { bytes: u64 },
+}
+
+/// A rebalancing that is under way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebalancing {
+    /// The disks that are removed as soon as they are empty.
+    pub leaving: BTreeSet<DiskId>,
+    pub moved_bytes: u64,
+    /// An estimate.
+    pub total_bytes: u64,
+    pub bytes_per_second: u64,
+    /// What it is waiting for, if it cannot go on.
+    pub obstacle: Option<Obstacle>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    #[error("disk {0} is not online; bring it back, or replace or remove it")]
+    Away(DiskId),
+    #[error("there is no room for what is left to move; add a disk, or delete some data")]
+    NoRoom,
+    #[error("{0}")]
+    Other(String),
+}
+
+/// What a rebalancing works towards. It is in the catalog, and so outlives the control node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Goal {
+    pub leaving: BTreeSet<DiskId>,
+    /// The only mirror pairs that are to remain. Every disk that stays is in one.
+    pub pairs: Vec<[DiskId; 2]>,
+    pub bytes_per_second: u64,
+    /// These count each copy that is made.
+    pub moved_extents: u64,
+    pub total_extents: u64,
+}
+
+impl Goal {
+    /// The disks that stay, paired as they will be.
+    pub fn geometry(&self, view: &View, extent_size: u64) -> Geometry {
+        Geometry::of(view, extent_size).only(self.pairs.clone())
+    }
+}
+
+impl Reshape {
+    /// The disks that are to leave and the shape of the rest, given those that are `leaving` already
+    /// and the most `copies` that any file has. Whether the data fits is for a [`Census`] to say.
+    pub(crate) fn outcome(
+        &self,
+        view: &View,
+        extent_size: u64,
+        mut leaving: BTreeSet<DiskId>,
+        copies: usize,
+    ) -> Result<(BTreeSet<DiskId>, Geometry), Mistake> {
+        leaving.retain(|disk| view.disks.contains_key(disk) && Some(*disk) != self.keep);
+        if let Some(disk) = self.keep.filter(|disk| !view.disks.contains_key(disk)) {
+            return Err(absent(view, disk));
+        }
+        if let Some(disk) = self.remove.filter(|disk| !view.removed_disks.contains(disk))
+            && leaving.insert(disk)
+        {
+            check_removal(view, disk)?;
+        }
+        let before = Geometry::of(view, extent_size);
+        let mut disks = before.disks.clone();
+        let mut online: BTreeSet<DiskId> = disks.keys().copied().collect();
+        online.retain(|disk| view.is_online(*disk));
+        if let Some(new) = &self.add {
+            check_addition(view, new, &leaving)?;
+            let extents = u32::try_from(new.capacity_bytes / extent_size).unwrap_or(u32::MAX);
+            disks.insert(new.id, DiskShape { failure_group: new.failure_group, extents });
+            online.insert(new.id);
+        }
+        // Nothing can be planned for a disk that has never said how large it is.
+        disks.retain(|disk, shape| !leaving.contains(disk) && shape.extents > 0);
+        check_spread(&disks, copies)?;
+        let mut after = Geometry { extent_size, disks, pairs: Vec::new() };
+        after.pairs = pairs::after(&before.pairs, &after, &online);
+        votes_after(view, &after, &online).ok_or(Mistake::Votes)?;
+        Ok((leaving, after))
+    }
+}
+
+fn absent(view: &View, disk: DiskId) -> Mistake {
+    match view.removed_disks.contains(&disk) {
+        true => Mistake::Removed(disk),
+        false => Mistake::NoSuchDisk(disk),
+    }
+}
+
+fn check_removal(view: &View, disk: DiskId) -> Result<(), Mistake> {
+    let state = view.disks.get(&disk).ok_or(Mistake::NoSuchDisk(disk))?.state;
+    let mut mirrors = view.mirror_sets.iter().filter(|set| set.contains(&disk)).flatten();
+    match mirrors.find(|mirror| !view.is_online(**mirror)) {
+        Some(&mirror) if state == DiskState::Online => Err(Mistake::LastCopy { disk, mirror }),
+        _ => Ok(()),
+    }
+}
+
+fn check_addition(view: &View, new: &NewDisk, leaving: &BTreeSet<DiskId>) -> Result<(), Mistake> {
+    if view.removed_disks.contains(&new.id) {
+        return Err(Mistake::Removed(new.id));
+    }
+    if leaving.contains(&new.id) {
+        return Err(Mistake::Leaving(new.id));
+    }
+    for (&id, disk) in &view.disks {
+        // A member may know a disk by another address than the operator's host does.
+        if id == new.id && disk.failure_group != new.failure_group {
+            return Err(Mistake::IdTaken(id, disk.address.clone(), disk.failure_group));
+        }
+        if id != new.id && disk.address == new.address {
+            return Err(Mistake::AddressTaken(id, disk.address.clone()));
+        }
+    }
+    Ok(())
+}
+
+fn check_spread(disks: &BTreeMap<DiskId, DiskShape>, needed: usize) -> Result<(), Mistake> {
+    let left = BTreeSet::from_iter(disks.values().map(|disk| disk.failure_group)).len();
+    if disks.len() < DISKS_MIN {
+        Err(Mistake::TooFewDisks)
+    } else if left < needed {
+        Err(Mistake::TooFewFailureGroups { needed, left })
+    } else {
+        Ok(())
+    }
+}
