@@ -2,6 +2,7 @@
 
 mod backup;
 mod check;
+mod disks;
 mod files;
 mod init;
 mod instances;
@@ -56,6 +57,8 @@ enum Command {
     Init(init::Shape),
     /// Run one disk server.
     Disk(serve::DiskArguments),
+    /// Add, replace or remove disks of a running cluster, or rebalance them.
+    Disks(disks::Arguments),
     /// Make the running, blank disks into a disk group with an empty database.
     Format {
         /// Throw away what an unfinished `restore` has put on the disks.
@@ -135,6 +138,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Disk(arguments) => serve::disk(directory, arguments),
         Command::Format { discard_restore } => {
             block_on(async |runtime| format(runtime, directory, discard_restore).await)
+        }
+        Command::Disks(arguments) => {
+            block_on(async |it| disks::run(it, directory, arguments).await)
         }
         Command::Instance(arguments) => serve::instance(directory, &arguments),
         Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),

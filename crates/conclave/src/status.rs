@@ -35,7 +35,8 @@ pub async fn gather(
     for (status, instance) in status.instances.iter_mut().zip(&deployment.config.instances) {
         status.pid = Process::instance(directory, instance).pid();
     }
-    for (status, disk) in status.disks.iter_mut().zip(&deployment.config.disks) {
+    for status in &mut status.disks {
+        let Some(disk) = deployment.config.disk(status.id) else { continue };
         let process = Process::disk(directory, disk);
         status.pid = process.pid();
         // The path of a disk that has died is the one most wanted.
@@ -94,6 +95,13 @@ fn verdict(status: &Status) -> Vec<String> {
     }
     lines.extend(status.instances.iter().filter_map(instance_advice));
     lines.extend(status.disks.iter().filter_map(disk_advice));
+    lines.extend(status.rebalancing.iter().map(|it| format!("- {}", crate::disks::describe(it))));
+    if status.disks_have_changed && status.rebalancing.is_none() {
+        lines.push(
+            "- This host's cluster.toml lists the disks as they were: `conclave disks sync`."
+                .into(),
+        );
+    }
     lines
 }
 

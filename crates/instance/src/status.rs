@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use conclave_cluster::{EpochSummary, Event, NodeState, Observation};
 use conclave_runtime::{Runtime, Watched};
-use conclave_storage::{DiskUsage, ResyncProgress};
+use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 use futures::future::{Either, join_all, select};
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,12 @@ pub struct Status {
     /// Whether a majority of the vote disks answered.
     pub vote_majority: bool,
     pub instances: Vec<InstanceStatus>,
+    /// Those of the epoch, and any that are configured and have yet to be added.
     pub disks: Vec<DiskStatus>,
+    /// Whether disks have been added or removed, or votes moved, since `cluster.toml` was written.
+    pub disks_have_changed: bool,
+    /// Known only while the control node answers.
+    pub rebalancing: Option<Rebalancing>,
     /// The recent epochs, oldest first.
     pub history: Vec<EpochStatus>,
 }
@@ -121,6 +126,7 @@ impl Status {
         let (seen, reports) = ask_everyone(runtime, deployment, settings).await?;
         let storage = reports.values().flatten().find_map(|report| report.storage.as_ref());
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
+        let disks = seen.view.as_ref().map_or(config.disks.clone(), |view| config.disks_in(view));
         let instance = |it: &InstanceConfig| instance_status(it, &seen, reports.get(&it.id));
         Ok(Self {
             epoch: seen.view.as_ref().map(|view| view.epoch).unwrap_or_default(),
@@ -132,7 +138,12 @@ impl Status {
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
             instances: config.instances.iter().map(instance).collect(),
-            disks: config.disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
+            disks: disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
+            disks_have_changed: seen
+                .view
+                .as_ref()
+                .is_some_and(|it| !config.edits_for(it).is_empty()),
+            rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
             history: seen.history.iter().map(epoch_status).collect(),
         })
     }

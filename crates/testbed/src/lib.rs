@@ -23,6 +23,7 @@
 #![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
 
 mod backup;
+mod disks;
 mod instances;
 mod network;
 
@@ -46,6 +47,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+pub use self::disks::Reshaping;
 use self::network::{Network, Route};
 
 /// How long anything may take that should take a few seconds. It is generous because the machine
@@ -219,17 +221,22 @@ impl Testbed {
     }
 
     pub fn disks(&self) -> Vec<Process> {
-        (1..=self.options.disks).map(Process::Disk).collect()
+        self.config().disks.iter().map(|disk| Process::Disk(disk.id.0)).collect()
+    }
+
+    /// `cluster.toml` as it is now. That of [`Testbed::deployment`] is as it was at the start.
+    pub fn config(&self) -> Config {
+        self.directory.read_config().expect("the configuration can be read")
     }
 
     pub fn vote_disks(&self) -> Vec<Process> {
-        let voters = self.deployment.config.disks.iter().filter(|disk| disk.vote);
+        let voters = self.config().disks.into_iter().filter(|disk| disk.vote);
         voters.map(|disk| Process::Disk(disk.id.0)).collect()
     }
 
     /// The file that holds a disk, for removing, swapping or damaging.
     pub fn disk_path(&self, disk: u16) -> PathBuf {
-        self.directory.disk_path(self.deployment.config.disk(DiskId(disk)).expect("no such disk"))
+        self.directory.disk_path(self.config().disk(DiskId(disk)).expect("no such disk"))
     }
 
     pub fn sql_address(&self, instance: u16) -> &Address {
@@ -271,13 +278,12 @@ impl Testbed {
         }
         command.arg("--exit-with-stdin").stdin(Stdio::piped()).stderr(log.expect("a log file"));
         self.children.lock().insert(process, command.spawn().expect("the program can be run"));
+        let config = self.config();
         let address = match process {
             Process::Instance(id) => {
                 &self.deployment.config.instance(NodeId(id)).expect("no such instance").admin
             }
-            Process::Disk(id) => {
-                &self.deployment.config.disk(DiskId(id)).expect("no such disk").address
-            }
+            Process::Disk(id) => &config.disk(DiskId(id)).expect("no such disk").address,
         };
         self.await_until(&format!("{process} listens"), || {
             TcpStream::connect(address.to_string()).ok()

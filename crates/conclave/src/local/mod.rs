@@ -8,7 +8,7 @@ use std::process::{Child, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use conclave_instance::config::Layout;
+use conclave_instance::config::{Config, Layout};
 use conclave_instance::status::{InstanceState, Status};
 use conclave_instance::{Deployment, Directory, Settings};
 use conclave_runtime::Runtime;
@@ -149,8 +149,10 @@ impl Launcher<'_> {
         // still have held its lock the last time.
         loop {
             let status = self.status().await?;
-            let absent = disks.iter().zip(&status.disks).filter(|(_, it)| it.unreachable.is_some());
-            let absent: Vec<&Process> = absent.map(|(disk, _)| disk).collect();
+            // A disk that has been removed is not in the status, whatever the configuration says.
+            let absent = status.disks.iter().filter(|disk| disk.unreachable.is_some());
+            let absent = absent.filter_map(|disk| config.disk(disk.id));
+            let absent = Vec::from_iter(absent.map(|disk| Process::disk(self.directory, disk)));
             absent.iter().try_for_each(|disk| self.ensure_started(disk))?;
             // Only when all the disks answer is it known whether they are blank, and only then
             // does a cold start find none of them missing.
@@ -222,6 +224,16 @@ impl Launcher<'_> {
             let _ = child.wait();
         }
     }
+}
+
+/// Returns whether `up` had started it, and it was running.
+pub async fn stop_disk(runtime: &Runtime, disk: &Process) -> bool {
+    stop_all(runtime, std::slice::from_ref(disk)).await > 0
+}
+
+/// Whether `up` runs the cluster, and `process` belongs on this machine.
+pub fn runs_here(directory: &Directory, config: &Config, process: &Process) -> bool {
+    is_local(process) && Process::disks(directory, config).iter().any(|it| it.log_path().exists())
 }
 
 pub fn is_local(process: &Process) -> bool {

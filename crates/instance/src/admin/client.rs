@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::Runtime;
+use conclave_storage::{Rebalancing, Reshape};
 use conclave_transport::{Connection, Purpose};
 use conclave_types::{NodeId, codec};
 use futures::future::select_ok;
@@ -147,6 +148,16 @@ impl Session {
     /// and frees nothing, if the instance is a member.
     pub async fn discard_ring(&mut self, node: NodeId) -> Result<bool, Error> {
         self.call(Request::DiscardRing(node), Duration::MAX).await
+    }
+
+    /// Begins to add or remove a disk, or to rebalance. Returns about how many bytes are to move.
+    pub async fn reshape(&mut self, request: Reshape) -> Result<u64, Error> {
+        self.call(Request::Reshape(request), FILE_PATIENCE).await
+    }
+
+    /// The rebalancing that is under way, if any.
+    pub async fn rebalancing(&mut self) -> Result<Option<Rebalancing>, Error> {
+        self.look(Request::Rebalancing).await
     }
 
     /// A request that changes nothing has no unknown outcome.

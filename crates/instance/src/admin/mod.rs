@@ -86,6 +86,8 @@ enum Request {
     ProvideRing { node: NodeId, bytes: u64 },
     DiscardRing(NodeId),
     Backup(conclave_backup::Request),
+    Reshape(conclave_storage::Reshape),
+    Rebalancing,
 }
 
 /// Holds the encoding of the request's own kind of answer.

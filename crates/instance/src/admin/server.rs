@@ -144,6 +144,8 @@ impl Attachment {
             }
             Request::DiscardRing(node) => done(self.stack.pages.discard_ring(node).await?),
             Request::Backup(request) => done(self.stack.backups.answer(request).await),
+            Request::Reshape(request) => done(group.reshape(request).await?),
+            Request::Rebalancing => done(group.status().await?.rebalancing),
             Request::List => done(group.list().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;

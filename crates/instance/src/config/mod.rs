@@ -1,6 +1,7 @@
 //! `cluster.toml`: which processes a cluster has, and where they are.
 
 mod address;
+mod disks;
 mod edit;
 mod layout;
 mod size;

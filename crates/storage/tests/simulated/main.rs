@@ -5,6 +5,7 @@ mod mayhem;
 mod metadata;
 mod mirrors;
 mod quarantine;
+mod reshape;
 mod rollbacks;
 mod rot;
 mod takeover;

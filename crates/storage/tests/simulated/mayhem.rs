@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::*;
 
-const NODES: u64 = 3;
+pub const NODES: u64 = 3;
 /// Block `n` of each shared file is written by node `n % NODES + 1`, and read by all.
 const BLOCKS: u64 = 48;
 const SHARED: [(&str, Options); 3] = [
@@ -22,12 +22,12 @@ const SHARED: [(&str, Options); 3] = [
 
 /// A block's writer gives it ever higher values.
 #[derive(Clone, Copy, Default)]
-struct History {
+pub struct History {
     sent: u64,
     acknowledged: u64,
 }
 
-type Histories = Arc<Mutex<[[History; BLOCKS as usize]; SHARED.len()]>>;
+pub type Histories = Arc<Mutex<[[History; BLOCKS as usize]; SHARED.len()]>>;
 
 #[test]
 fn no_write_is_lost_or_misplaced_and_no_read_is_stale() {
@@ -48,6 +48,23 @@ async fn scenario(world: World) {
     settings.checkpoint_after_bytes = BLOCK << world.random_in(0..5);
     settings.resync_bytes_per_second = 1 << world.random_in(18..26);
     let cluster = Cluster::start(&world, shape, settings).await;
+    let (workers, histories) = start_workers(&cluster).await;
+
+    let everyone = [cluster.nodes(), cluster.disks()].concat();
+    for _ in 0..2 {
+        let victims = world.choose(&[cluster.nodes(), cluster.disks(), everyone.clone()]).clone();
+        Mayhem::new(&victims).run(&world, Duration::from_secs(8)).await;
+        swap_a_disk(&world, &cluster).await;
+    }
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    drop(workers);
+    cluster.stop_everything();
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    verify(&cluster, &histories).await;
+}
+
+/// Sets every node to work, until the tasks are dropped.
+pub async fn start_workers(cluster: &Cluster) -> (Vec<Task<()>>, Histories) {
     for (name, options) in SHARED {
         cluster.group(1).await.create(name, BLOCKS * BLOCK, options).await.unwrap();
     }
@@ -62,18 +79,7 @@ async fn scenario(world: World) {
         }
         workers.push(cluster.in_every_life(node, churn));
     }
-
-    let everyone = [cluster.nodes(), cluster.disks()].concat();
-    for _ in 0..2 {
-        let victims = world.choose(&[cluster.nodes(), cluster.disks(), everyone.clone()]).clone();
-        Mayhem::new(&victims).run(&world, Duration::from_secs(8)).await;
-        swap_a_disk(&world, &cluster).await;
-    }
-    world.heal_and_demand(PATIENCE, cluster.whole()).await;
-    drop(workers);
-    cluster.stop_everything();
-    world.heal_and_demand(PATIENCE, cluster.whole()).await;
-    verify(&cluster, &histories).await;
+    (workers, histories)
 }
 
 /// Brings one disk back blank or old, at a time when its mirrors can make up for that.
@@ -147,7 +153,7 @@ async fn churn(Life { runtime, membership, layers: group, .. }: Life) -> Result<
     }
 }
 
-async fn verify(cluster: &Cluster, histories: &Histories) {
+pub async fn verify(cluster: &Cluster, histories: &Histories) {
     let histories = *histories.lock();
     for ((name, _), histories) in SHARED.iter().zip(histories) {
         let file = cluster.file(1, name).await;

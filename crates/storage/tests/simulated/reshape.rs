@@ -1,0 +1,342 @@
+//! Disks are added, replaced and removed while every node writes, reads and changes files, and while
+//! processes are struck at the steps of doing so.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::View;
+use conclave_cluster::testing::disk_address;
+use conclave_runtime::Bug;
+use conclave_simulator::{LinkQuality, Probe, World, catch_bug, simulate};
+use conclave_storage::{Mistake, NewDisk, Obstacle, Options, Rebalancing, Reshape};
+use conclave_types::DiskId;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::mayhem::{NODES, start_workers, verify};
+use crate::*;
+
+const CAPACITY: u64 = 8 << 20;
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+const STEPS: &[&str] = &[
+    "storage: step disk added",
+    "storage: step reshaped",
+    "storage: step move begun",
+    "storage: step move copied some",
+    "storage: step move copied",
+    "storage: step move switched",
+    "storage: step move switched everywhere",
+    "storage: step move ended",
+    "storage: step metadata copied",
+    "storage: step metadata moved",
+    "storage: step logged",
+    "cluster: step decided",
+];
+
+fn add(number: u16) -> Reshape {
+    let (id, address) = (DiskId(number), disk_address(number));
+    let new = NewDisk { id, address, failure_group: number, capacity_bytes: CAPACITY };
+    Reshape { add: Some(new), ..Reshape::default() }
+}
+
+fn remove(number: u16) -> Reshape {
+    Reshape { remove: Some(DiskId(number)), ..Reshape::default() }
+}
+
+fn replace(old: u16, new: u16) -> Reshape {
+    Reshape { remove: Some(DiskId(old)), ..add(new) }
+}
+
+async fn start(world: &World, disks: u16, vote_disks: u16) -> Cluster {
+    world.configure(|settings| settings.time_limit = Duration::from_secs(3600));
+    let shape = Shape { disk_capacity: CAPACITY, vote_disks, ..Shape::new(NODES as u16, disks) };
+    let mut settings = testing::settings();
+    settings.extent_size = BLOCK << world.random_in(1..4);
+    settings.checkpoint_after_bytes = BLOCK << world.random_in(0..5);
+    settings.rebalance_bytes_per_second = 1 << world.random_in(18..26);
+    Cluster::start(world, shape, settings).await
+}
+
+impl Cluster {
+    /// Asks through one node after another until one answers.
+    async fn ask<T: Send + 'static, F>(&self, question: impl Fn(DiskGroup) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        loop {
+            if let Some(life) = self.life(self.world.random_in(0..NODES) as u16 + 1)
+                && let Some(answer) = life.run(question(life.layers.clone())).await
+                && !matches!(answer, Err(Error::Evicted))
+            {
+                return answer;
+            }
+            self.world.sleep(10 * MILLISECOND).await;
+        }
+    }
+
+    async fn reshape(&self, request: &Reshape) -> Result<u64, Error> {
+        self.ask(|group| {
+            let request = request.clone();
+            async move { group.reshape(request).await }
+        })
+        .await
+    }
+
+    async fn rebalancing(&self) -> Option<Rebalancing> {
+        self.ask(|group| async move { group.status().await }).await.unwrap().rebalancing
+    }
+
+    /// Sees `request` through. A fault may make it wrong for a while.
+    async fn carry_out(&self, request: &Reshape) {
+        while let Err(error) = self.reshape(request).await {
+            assert!(
+                matches!(error, Error::Mistake(Mistake::LastCopy { .. } | Mistake::Votes)),
+                "{error}"
+            );
+            self.world.sleep(100 * MILLISECOND).await;
+        }
+        while self.rebalancing().await.is_some() {
+            self.world.sleep(100 * MILLISECOND).await;
+        }
+    }
+
+    async fn view(&self) -> Arc<View> {
+        self.world.within(PATIENCE, self.whole()).await
+    }
+
+    async fn mistake(&self, request: Reshape) -> Mistake {
+        let epoch = self.next_life(1).await.membership.view().epoch;
+        let Err(Error::Mistake(mistake)) = self.reshape(&request).await else {
+            panic!("{request:?} was not refused")
+        };
+        assert_eq!(self.next_life(1).await.membership.view().epoch, epoch);
+        mistake
+    }
+}
+
+/// Pauses the control node when it comes to one of the [`STEPS`].
+#[derive(Clone, Default)]
+struct Ambush(Arc<Mutex<Option<(Vec<&'static str>, oneshot::Sender<Process>)>>>);
+
+impl Ambush {
+    fn new(world: &World) -> Self {
+        let ambush = Self::default();
+        let state = ambush.0.clone();
+        world.observe(move |origin, Probe(name)| {
+            if let Some((_, sender)) = state.lock().take_if(|(steps, _)| steps.contains(name)) {
+                origin.process.pause();
+                drop(sender.send(origin.process.clone()));
+            }
+        });
+        ambush
+    }
+
+    /// Strikes that node, another, one of `disks` or everything, and later lets them all return.
+    async fn strike(&self, cluster: &Cluster, disks: &[Process]) {
+        let (world, (sender, receiver)) = (&cluster.world, oneshot::channel());
+        *self.0.lock() = Some((vec![*world.choose(STEPS), *world.choose(STEPS)], sender));
+        let control = receiver.await.unwrap();
+        let victims = match world.random_in(0..8) {
+            0..=2 => vec![control.clone()],
+            3 => vec![world.choose(&cluster.nodes()).clone()],
+            4..=6 => vec![world.choose(disks).clone()],
+            _ => [&cluster.nodes(), disks].concat(),
+        };
+        control.resume();
+        victims.iter().for_each(world.choose(&[Process::kill, Process::cut_power, Process::pause]));
+        let longest = *world.choose(&[20, 1000, 4000]) * MILLISECOND;
+        world.sleep(world.random_duration(Duration::ZERO..longest)).await;
+        victims.iter().for_each(Process::revive);
+    }
+}
+
+async fn scenario(world: World) {
+    let count = world.random_in(3..7) as u16;
+    let cluster = start(&world, count, if count >= 5 && world.chance(0.5) { 5 } else { 3 }).await;
+    let (workers, histories) = start_workers(&cluster).await;
+    let ambush = Ambush::new(&world);
+    world.sleep(2 * SECOND).await;
+    let processes = |view: &View| Vec::from_iter(view.disks.keys().map(|it| cluster.disk(it.0)));
+    for new in [11, 12] {
+        let before = cluster.view().await;
+        let old = world.choose(&Vec::from_iter(before.disks.keys())).0;
+        let request = match world.random_in(0..if before.disks.len() > 3 { 3 } else { 2 }) {
+            0 => add(new),
+            1 => replace(old, new),
+            _ => remove(old),
+        };
+        let mut disks = processes(&before);
+        if request.add.is_some() {
+            cluster.start_disk(new);
+            disks.push(cluster.disk(new));
+        }
+        let is_dead = request.remove.is_some() && world.chance(0.3);
+        if is_dead {
+            // Any further failure of a disk could be one too many.
+            world.sleep(3 * SECOND).await;
+            cluster.view().await;
+            cluster.disk(old).kill();
+            disks = vec![cluster.nodes().remove(0)];
+        }
+        let strikes = async {
+            for _ in 0..4 {
+                ambush.strike(&cluster, &disks).await;
+            }
+            std::future::pending().await
+        };
+        let course = async {
+            tokio::select! { biased; () = strikes => {}, () = cluster.carry_out(&request) => {} }
+        };
+        world.within(5 * PATIENCE, course).await;
+        ambush.0.lock().take();
+        let after = world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(after.disks.contains_key(&DiskId(new)), request.add.is_some());
+        assert_eq!(after.disks.contains_key(&DiskId(old)), request.remove.is_none());
+        assert!([3, 5].contains(&after.vote_disks().count()));
+    }
+    drop(workers);
+    // Nothing may depend on the disks that have gone, although every configuration still lists them.
+    let view = cluster.view().await;
+    let staying = [cluster.nodes(), processes(&view)].concat();
+    view.removed_disks.iter().for_each(|disk| cluster.disk(disk.0).kill());
+    staying.iter().for_each(Process::cut_power);
+    staying.iter().for_each(Process::revive);
+    cluster.view().await;
+    verify(&cluster, &histories).await;
+}
+
+#[test]
+fn no_write_is_lost_and_no_read_is_stale_whoever_fails_at_whichever_step() {
+    let coverage = simulate(0..32, scenario);
+    coverage.assert_reached(STEPS);
+    coverage
+        .assert_reached(&["storage: a move raced with a write", "storage: a move was given up"]);
+}
+
+#[test]
+fn a_move_that_ignores_races_or_ends_early_is_caught() {
+    for bug in [Bug::MoveIgnoresRaces, Bug::MoveEndsEarly] {
+        let failure = catch_bug(bug, 0..200, late_reader);
+        assert!(failure.contains("stale"), "{bug:?} caused: {failure}");
+    }
+}
+
+#[test]
+fn a_node_that_hears_late_of_each_step_reads_nothing_stale() {
+    simulate(0..16, late_reader);
+}
+
+/// Node 2 writes all the time. Node 3 reads, and is slow to hear from the control node.
+async fn late_reader(world: World) {
+    const BLOCKS: u64 = 16;
+    let cluster = start(&world, 3, 3).await;
+    let control = cluster.control().await;
+    let others = Vec::from_iter((1..=3).filter(|node| *node != control));
+    cluster.group(control).await.create("file", BLOCKS * BLOCK, Options::database()).await.unwrap();
+    let (writer, reader) =
+        (cluster.file(others[0], "file").await, cluster.file(others[1], "file").await);
+    let delay = 20 * MILLISECOND..60 * MILLISECOND;
+    world.set_link_quality(&cluster.node(control), &cluster.node(others[1]), LinkQuality { delay, ..LinkQuality::default() });
+    let work = async {
+        let mut written = [0; BLOCKS as usize];
+        for value in 1.. {
+            let block = world.random_in(0..BLOCKS);
+            write_block(&writer, block, value).await;
+            written[block as usize] = value;
+            for block in [block, world.random_in(0..BLOCKS)] {
+                assert_eq!(
+                    read_block(&reader, block).await,
+                    written[block as usize],
+                    "a stale read"
+                );
+            }
+        }
+    };
+    cluster.start_disk(4);
+    let request = replace(1, 4);
+    tokio::select! { biased; () = work => {}, () = cluster.carry_out(&request) => {} }
+}
+
+#[test]
+fn a_new_disk_gets_its_share_at_the_rate_asked_for() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 4, 3).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", CAPACITY, Options::database()).await.unwrap();
+        let data = Bytes::from_iter((0..CAPACITY).map(|_| world.random_in(1..256) as u8));
+        file.write(0, data.clone(), Priority::Read).await.unwrap();
+        cluster.start_disk(5);
+        let (began, rate) = (world.elapsed(), 256 << 10);
+        let request = Reshape { bytes_per_second: Some(rate), ..add(5) };
+        let estimate = cluster.reshape(&request).await.unwrap();
+        cluster.carry_out(&request).await;
+        let least = Duration::from_secs_f64(0.9 * estimate as f64 / rate as f64);
+        assert!((least..3 * least).contains(&(world.elapsed() - began)), "{least:?}");
+
+        let used = group.status().await.unwrap().disks.into_iter().map(|disk| disk.used_bytes);
+        let used = BTreeSet::from_iter(used);
+        assert!(used.last().unwrap() - used.first().unwrap() < CAPACITY / 20, "{used:?}");
+        assert!(read_all(&cluster.file(2, "file").await).await == data);
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn mistakes_are_refused_and_change_nothing() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 4, 3).await;
+        let group = cluster.group(1).await;
+        assert_eq!(cluster.mistake(remove(9)).await, Mistake::NoSuchDisk(DiskId(9)));
+        let mut in_group_1 = add(2);
+        in_group_1.add.as_mut().unwrap().failure_group = 1;
+        assert!(matches!(cluster.mistake(in_group_1).await, Mistake::IdTaken(..)));
+
+        group.create("big", CAPACITY * 7 / 4, Options::plain()).await.unwrap();
+        assert!(matches!(cluster.mistake(remove(1)).await, Mistake::NoRoom { .. }));
+        group.delete("big").await.unwrap();
+
+        let [one, mirror] = cluster.view().await.mirror_sets[0][..] else { panic!("a pair") };
+        cluster.disk(mirror.0).kill();
+        world.sleep(3 * SECOND).await;
+        assert_eq!(cluster.mistake(remove(one.0)).await, Mistake::LastCopy { disk: one, mirror });
+
+        cluster.carry_out(&remove(mirror.0)).await;
+        assert_eq!(cluster.mistake(remove(one.0)).await, Mistake::TooFewDisks);
+        assert_eq!(cluster.mistake(add(mirror.0)).await, Mistake::Removed(mirror));
+        let mut crowded = replace(one.0, 7);
+        let view = cluster.view().await;
+        crowded.add.as_mut().unwrap().failure_group =
+            view.disks.keys().find(|it| **it != one).unwrap().0;
+        assert_eq!(
+            cluster.mistake(crowded).await,
+            Mistake::TooFewFailureGroups { needed: 3, left: 2 }
+        );
+    });
+}
+
+#[test]
+fn a_replacement_that_never_answers_holds_nothing_up_and_can_be_called_off() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 4, 3).await;
+        let before = cluster.view().await;
+        cluster.reshape(&replace(1, 5)).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        assert_eq!(cluster.rebalancing().await.unwrap().obstacle, Some(Obstacle::Away(DiskId(5))));
+        cluster
+            .group(1)
+            .await
+            .create("file", 1 << 20, Options { copies: 3, ..Options::plain() })
+            .await
+            .unwrap();
+
+        cluster.carry_out(&Reshape { keep: Some(DiskId(1)), ..remove(5) }).await;
+        let after = cluster.view().await;
+        assert!(
+            after.disks.keys().eq(before.disks.keys()) && after.mirror_sets == before.mirror_sets
+        );
+        assert_sound(&cluster).await;
+    });
+}
