@@ -68,7 +68,7 @@ fn starts_without(missing: &[u16], log_copies: u8, settings: &Settings) -> bool 
     let shown = (1..=6).map(|disk| (!missing.contains(&disk)).then_some(restarted));
     let disks = fixture::disk_evidence(shown);
     let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
-    !disks::review(&base.view, &disks, &[&judge], settings).is_empty()
+    !disks::review(&base, &disks, &[&judge], settings).is_empty()
 }
 
 #[test]

@@ -239,7 +239,11 @@ async fn late_reader(world: World) {
     let (writer, reader) =
         (cluster.file(others[0], "file").await, cluster.file(others[1], "file").await);
     let delay = 20 * MILLISECOND..60 * MILLISECOND;
-    world.set_link_quality(&cluster.node(control), &cluster.node(others[1]), LinkQuality { delay, ..LinkQuality::default() });
+    world.set_link_quality(
+        &cluster.node(control),
+        &cluster.node(others[1]),
+        LinkQuality { delay, ..LinkQuality::default() },
+    );
     let work = async {
         let mut written = [0; BLOCKS as usize];
         for value in 1.. {
