@@ -35,3 +35,35 @@ any prefix decodes, and what decodes is mutated further.
 200 connections, 10,000 transfers/s offered for 11 s): the cluster used 20.7 and 23.9 s of CPU without it, 23.6 and 22.0 s
 with it. But p99 was 18 and 9 ms without, and 1,327 and 371 ms with, from slow spells of one to three seconds. We cannot
 tell whether TLS or the machine's other work caused those. It needs a quiet machine.
+
+## Hundreds of connections of one role
+
+All of the above bounds one connection. The sum of them was still unbounded (reasoned), for memory and for time.
+
+**Memory.** Asking the allocator how much the process holds would miss nothing, but could not say whose it is, and the
+simulator could not test it. So what a client can make us keep is charged to one budget, of which a role may hold as much
+as it leaves free. The first draft charged each message 32 times its length for the tree that it might make. That would
+have refused 3,000 honest connections sending the same 3 KB pipeline, so a statement is now paid for once, however many
+share it.
+
+**Time.** Pausing between rows is not enough: the scheduler is fair to connections, and a connection's first slice can
+take a second before anything is known of it. A permit taken at each pause would miss that slice. So `wire` times each
+poll of a role's requests, counts those of requests past 1 ms, and puts a role that wants more than a quarter of the
+threads behind a gate. A clock decides only who runs next, never an answer. The administrator is not timed; a role pays
+two readings of the clock for each poll. A hub declines forwarded work that handles over 1 MiB for a row, so that the
+cost lands where the gate is.
+
+200 connections of one role against two threads, beside one client that commits (single runs, test build, busy machine):
+
+| attack | the other's commits in 2 s | its longest | growth of the instance |
+|---|---|---|---|
+| `md5` of 8 MB for each row | 2,284 | 10 ms | 37 MiB |
+| an endless loop | 1,098 | 9 ms | 54 MiB |
+| ever more prepared statements | 2,292 | 9 ms | 363 MiB |
+| ever more portals of 100 KB | 1,175 | 8 ms | 243 MiB |
+| 18 MB of variables, then a sleep | 1,149 | 15 ms | 233 MiB |
+| a result of 16 MB, never read | 1,097 | 14 ms | 243 MiB |
+| 64 threads that begin logins and hang up | 1,328 | 23 ms | |
+
+A role's share is 192 MiB, and another run with prepared statements grew by 521 MiB, which failed the test. Their guessed
+weight was doubled after that.

@@ -8,6 +8,7 @@
 //!
 //! Numbers are LEB128. The log checksums records, so one that does not parse is a bug.
 
+use crate::image;
 use crate::page::{PageId, Version};
 
 /// The version of this format and of images. Backups hold both.
@@ -55,7 +56,10 @@ pub(crate) fn append_note(record: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 pub(crate) fn entries(mut rest: &[u8]) -> impl Iterator<Item = Entry<'_>> {
-    std::iter::from_fn(move || (!rest.is_empty()).then(|| take_entry(&mut rest)))
+    std::iter::from_fn(move || {
+        (!rest.is_empty())
+            .then(|| take_entry(&mut rest).expect("a record that passed its checksum is malformed"))
+    })
 }
 
 /// The changes among some entries.
@@ -67,17 +71,17 @@ pub fn changes(record: &[u8]) -> impl Iterator<Item = Change<'_>> {
 }
 
 #[inline]
-fn take_entry<'a>(rest: &mut &'a [u8]) -> Entry<'a> {
+fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
     let start = *rest;
-    let (page, is_image) = match take_number(rest) {
-        NOTE => return Entry::Note(take_bytes(rest)),
-        IMAGE => (take_number(rest), true),
+    let (page, is_image) = match try_take_number(rest)? {
+        NOTE => return try_take_bytes(rest).map(Entry::Note),
+        IMAGE => (try_take_number(rest)?, true),
         page => (page, false),
     };
-    let version = Version(take_number(rest));
-    let bytes = take_bytes(rest);
+    let (page, version) = (PageId(page.checked_sub(FIRST_PAGE)?), Version(try_take_number(rest)?));
+    let bytes = try_take_bytes(rest).filter(|bytes| !is_image || image::is_whole(bytes))?;
     let encoded = &start[..start.len() - rest.len()];
-    Entry::Change(Change { page: PageId(page - FIRST_PAGE), version, is_image, bytes, encoded })
+    Some(Entry::Change(Change { page, version, is_image, bytes, encoded }))
 }
 
 pub(crate) fn append_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
@@ -86,8 +90,12 @@ pub(crate) fn append_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 pub(crate) fn take_bytes<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
-    let length = take_number(rest) as usize;
-    rest.split_off(..length).expect("an entry lies within its record")
+    try_take_bytes(rest).expect("the bytes lie within their message")
+}
+
+fn try_take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = try_take_number(rest)?.try_into().ok()?;
+    rest.split_off(..length)
 }
 
 pub(crate) fn append_number(buffer: &mut Vec<u8>, mut number: u64) {
@@ -98,22 +106,66 @@ pub(crate) fn append_number(buffer: &mut Vec<u8>, mut number: u64) {
     buffer.push(number as u8);
 }
 
-#[inline]
 pub(crate) fn take_number(rest: &mut &[u8]) -> u64 {
+    try_take_number(rest).expect("a number lies within its message")
+}
+
+#[inline]
+fn try_take_number(rest: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
-        let byte = *rest.split_off_first().expect("a number lies within its record");
+        let byte = *rest.split_off_first()?;
         number |= u64::from(byte & 0x7F) << shift;
         if byte < 0x80 {
-            return number;
+            return Some(number);
         }
     }
-    panic!("a number in a record is too long");
+    None
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::page::BLANK;
+
+    fn image_of(body: &crate::Body) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        image::append(&mut bytes, body);
+        bytes
+    }
+
+    /// What parses must mean the same when it is written again, and its images must unpack.
+    #[test]
+    fn fuzz_redo_entries() {
+        let (mut sound, mut body) = (Vec::new(), BLANK);
+        body[700] = 7;
+        append_change(&mut sound, PageId(300), Version(1 << 40), b"change");
+        append_note(&mut sound, b"note");
+        append_image(&mut sound, PageId(0), Version(2), &image_of(&body));
+        conclave_simulator::fuzz("redo entries", &[&sound], |mut input| {
+            let mut again = Vec::new();
+            while !input.is_empty() {
+                let (entry, start) = (take_entry(&mut input)?, again.len());
+                match entry {
+                    Entry::Note(bytes) => append_note(&mut again, bytes),
+                    Entry::Change(Change { page, version, is_image: false, bytes, .. }) => {
+                        append_change(&mut again, page, version, bytes);
+                    }
+                    Entry::Change(Change { page, version, bytes, .. }) => {
+                        image::unpack(bytes, &mut body);
+                        append_image(&mut again, page, version, bytes);
+                    }
+                }
+                match (entry, take_entry(&mut &again[start..]).unwrap()) {
+                    (Entry::Change(old), Entry::Change(new)) => {
+                        assert_eq!(old, Change { encoded: old.encoded, ..new });
+                    }
+                    (old, new) => assert_eq!(old, new),
+                }
+            }
+            Some(again)
+        });
+    }
 
     #[test]
     fn entries_come_back_as_written() {
@@ -121,14 +173,15 @@ mod tests {
         append_change(&mut record, PageId(0), Version(1), b"");
         append_note(&mut record, b"note");
         let before_last = record.len();
-        append_image(&mut record, PageId(u64::MAX - 2), Version(u64::MAX), &[9; 5000]);
-        assert!(record.len() - before_last <= 5000 + OVERHEAD_MAX);
+        let image = image_of(&[9; crate::BODY_SIZE]);
+        append_image(&mut record, PageId(u64::MAX - 2), Version(u64::MAX), &image);
+        assert!(record.len() - before_last <= image.len() + OVERHEAD_MAX);
 
         let (page, version, is_image) = (PageId(0), Version(1), false);
         let first = Change { page, version, is_image, bytes: b"", encoded: &[2, 1, 0] };
         let (page, version, is_image) = (PageId(u64::MAX - 2), Version(u64::MAX), true);
         let last =
-            Change { page, version, is_image, bytes: &[9; 5000], encoded: &record[before_last..] };
+            Change { page, version, is_image, bytes: &image, encoded: &record[before_last..] };
         let expected = [Entry::Change(first), Entry::Note(b"note"), Entry::Change(last)];
         assert_eq!(entries(&record).collect::<Vec<_>>(), expected);
     }

@@ -20,6 +20,14 @@ pub(crate) fn append(buffer: &mut Vec<u8>, body: &Body) {
     buffer[mask_at..][..size_of::<u64>()].copy_from_slice(&mask.to_le_bytes());
 }
 
+/// Whether it has exactly the lines that its mask names.
+pub(crate) fn is_whole(image: &[u8]) -> bool {
+    let Some((mask, lines)) = image.split_first_chunk() else { return false };
+    let named = (0..BODY_SIZE).step_by(LINE_SIZE).enumerate();
+    let named = named.filter(|(index, _)| u64::from_le_bytes(*mask) & (1 << index) != 0);
+    lines.len() == named.map(|(_, start)| LINE_SIZE.min(BODY_SIZE - start)).sum::<usize>()
+}
+
 pub(crate) fn unpack(image: &[u8], body: &mut Body) {
     let (mask, mut lines) = image.split_first_chunk().expect("an image begins with its mask");
     let mask = u64::from_le_bytes(*mask);

@@ -108,6 +108,10 @@ impl Answers {
         &self.held
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.held.capacity()
+    }
+
     /// Drops the answers that were put after `length` bytes were held.
     pub fn truncate(&mut self, length: usize) {
         self.held.truncate(length);

@@ -10,7 +10,8 @@ use parking_lot::RwLock;
 
 use crate::catalog::{Catalog, SchemaVersion, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
-use crate::execute::{MemoryPool, Stocks};
+use crate::execute::Stocks;
+use crate::memory::Budget;
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
 
@@ -18,8 +19,8 @@ use crate::stop::{Flow, Stop, not_serving};
 pub struct Settings {
     /// What one sort, hash table or stored result may hold.
     pub operator_memory_bytes: usize,
-    /// What all of them on one instance may hold together.
-    pub query_memory_bytes: usize,
+    /// What they may hold together with all else that clients make an instance keep.
+    pub client_memory_bytes: usize,
     /// An insert whose rows take more memory than this becomes a bulk load.
     pub load_threshold_bytes: usize,
     /// A table with fewer rows is indexed or checked without keeping its writers out.
@@ -47,7 +48,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             operator_memory_bytes: 160 << 20,
-            query_memory_bytes: 256 << 20,
+            client_memory_bytes: 384 << 20,
             load_threshold_bytes: 24 << 20,
             small_table_rows: 2000,
             stream_chunk_bytes: 128 << 10,
@@ -61,9 +62,18 @@ impl Default for Settings {
     }
 }
 
-/// The SQL layer of one incarnation.
+/// What a role must show to log in, and how often it may.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Login {
+    /// For SCRAM, in PostgreSQL's notation.
+    pub verifier: String,
+    /// To each instance.
+    pub connection_limit: Option<u32>,
+}
+
+/// The SQL layer of one incarnation, and the role whose share of its memory this handle draws on.
 #[derive(Clone)]
-pub struct Engine(Arc<Shared>);
+pub struct Engine(Arc<Shared>, Option<Arc<str>>);
 
 #[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 struct Shared {
@@ -75,36 +85,47 @@ struct Shared {
     statements: StatementCache,
     stocks: Stocks,
     pulse: Pulse,
-    memory: Arc<MemoryPool>,
+    budget: Arc<Budget>,
 }
 
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, database: Database, settings: Settings) -> Self {
-        let (catalog, statements, stocks, memory) = Default::default();
-        let engine = Self(Arc::new(Shared {
-            pulse: Pulse::start(&runtime, &database, settings.request_limit),
-            runtime,
-            database,
-            settings,
-            catalog,
-            statements,
-            stocks,
-            memory,
-        }));
+        let (catalog, statements, stocks) = Default::default();
+        let engine = Self(
+            Arc::new(Shared {
+                pulse: Pulse::start(&runtime, &database, settings.request_limit),
+                runtime,
+                database,
+                budget: Budget::new(settings.client_memory_bytes),
+                settings,
+                catalog,
+                statements,
+                stocks,
+            }),
+            None,
+        );
         // The database keeps the handler, so a strong reference would keep both for ever.
         let shared = Arc::downgrade(&engine.0);
         engine.database().serve_forwarded(move |work| {
-            Box::pin(crate::session::serve(shared.upgrade().map(Self), work))
+            Box::pin(crate::session::serve(shared.upgrade().map(|shared| Self(shared, None)), work))
         });
         engine
     }
 
-    /// The SCRAM verifier of a role made by `CREATE ROLE`, in PostgreSQL's notation, if it exists
-    /// and may log in. The administrator's password is in the cluster's secrets, not here.
-    pub async fn verifier(&self, role: &str) -> Result<Option<String>, SqlError> {
+    /// The handle for a role's sessions. `None` stands for the administrator, whom `start` serves.
+    pub fn for_role(self, role: Option<Arc<str>>) -> Self {
+        Self(self.0, role)
+    }
+
+    /// For a role made by `CREATE ROLE`, if it exists and may log in. The administrator's password
+    /// is in the cluster's secrets, not here.
+    pub async fn login(&self, role: &str) -> Result<Option<Login>, SqlError> {
         let catalog = self.serving(self.current_catalog()).await?;
-        Ok(catalog.role(role).filter(|role| role.can_log_in).and_then(|role| role.verifier.clone()))
+        Ok(catalog.role(role).filter(|role| role.can_log_in).and_then(|role| {
+            let connection_limit = role.connection_limit.filter(|_| !role.is_superuser);
+            Some(Login { verifier: role.verifier.clone()?, connection_limit })
+        }))
     }
 
     /// Checks every row against its table, and every index against its table. Returns what is wrong.
@@ -132,8 +153,12 @@ impl Engine {
         &self.0.stocks
     }
 
-    pub(crate) fn memory(&self) -> &Arc<MemoryPool> {
-        &self.0.memory
+    pub(crate) fn role(&self) -> Option<&Arc<str>> {
+        self.1.as_ref()
+    }
+
+    pub(crate) fn budget(&self) -> &Arc<Budget> {
+        &self.0.budget
     }
 
     /// Whether the two are of one incarnation.

@@ -40,6 +40,7 @@ mod deadline;
 mod define;
 mod engine;
 mod execute;
+mod memory;
 mod plan;
 mod protocol;
 mod routine;
@@ -48,6 +49,7 @@ mod statement;
 mod stop;
 mod system;
 
-pub use engine::{Engine, Settings};
+pub use engine::{Engine, Login, Settings};
+pub use memory::Charge;
 pub use protocol::*;
 pub use session::{Canceller, Session, User};

@@ -1,16 +1,19 @@
 //! Parsed statements, shared by all the sessions of an instance, each with its latest plan.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_syntax::ast;
 use conclave_types::{HashMap, codec};
 use conclave_value::{Result, Type};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use crate::Engine;
 use crate::answers::{Hash, Hasher};
 use crate::bind::bind;
 use crate::catalog::Catalog;
+use crate::memory::Reservation;
 use crate::plan::Plan;
 use crate::stop::fail;
 
@@ -18,6 +21,11 @@ use crate::stop::fail;
 const CACHED_TEXT_MAX: usize = 16 << 10;
 /// Of text. Trees and plans take some dozens of times as much.
 const CACHE_BYTES_MAX: usize = 1 << 20;
+
+/// A tree takes about so many times its text, but the limit on tokens also bounds it.
+const TREE_WEIGHT: usize = 64;
+const TREE_BYTES_MAX: usize = 72 << 20;
+const CONTROL_TEXT_MAX: usize = 128;
 
 /// All that it takes to make a statement, here or on another instance.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +44,9 @@ pub(crate) struct Statement {
     /// Absent if the text is empty.
     pub tree: Option<ast::Statement>,
     plan: RwLock<Option<Arc<Plan>>>,
+    /// The first role that uses it pays for it, for as long as anyone keeps it.
+    payment: Mutex<Option<Reservation>>,
+    is_paid: AtomicBool,
 }
 
 impl Template {
@@ -65,6 +76,8 @@ impl Statement {
             template,
             tree,
             plan: RwLock::new(None),
+            payment: Mutex::new(None),
+            is_paid: AtomicBool::new(false),
         })
     }
 
@@ -84,6 +97,29 @@ impl Statement {
                     | Deallocate(_)
             )
         })
+    }
+
+    /// Charges the role that `engine` serves for the tree and the plan, unless someone has paid.
+    pub fn pay(&self, engine: &Engine) -> Result<()> {
+        if self.is_paid() {
+            return Ok(());
+        }
+        let length = self.template.text.len();
+        // A role that has used up its share must still be able to end a transaction, or to deallocate.
+        if self.planned().is_some() || length > CONTROL_TEXT_MAX {
+            let plan = self.planned().and_then(|_| self.plan(&engine.latest_catalog()).ok());
+            let tree = (TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX);
+            let mut payment = Reservation::new(engine);
+            let outcome = payment.resize(tree + plan.map_or(0, |plan| plan.memory_bytes));
+            outcome.inspect_err(|_| *self.plan.write() = None)?;
+            *self.payment.lock() = Some(payment);
+        }
+        self.is_paid.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn is_paid(&self) -> bool {
+        self.is_paid.load(Ordering::Relaxed)
     }
 
     pub fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {

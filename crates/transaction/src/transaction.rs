@@ -262,8 +262,13 @@ impl Transaction {
         self.account_for_memory()
     }
 
+    /// What its reads and writes take.
+    pub fn memory_bytes(&self) -> usize {
+        self.attempt.reads.memory_bytes() + self.attempt.writes.memory_bytes()
+    }
+
     pub(crate) fn account_for_memory(&mut self) -> Result<()> {
-        let used = self.attempt.reads.memory_bytes() + self.attempt.writes.memory_bytes();
+        let used = self.memory_bytes();
         self.database.0.memory.cover(&mut self.memory, used).map_err(|error| self.outgrow(error))
     }
 

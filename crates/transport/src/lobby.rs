@@ -14,11 +14,12 @@ const PLACES: usize = 1024;
 /// Bounds a listener's unfinished handshakes. A newcomer always gets a place, so strangers cannot
 /// keep a member out by taking them all. If none is free, the host that holds the most loses its
 /// oldest, so a flood from one host pushes out only itself. Cheap to clone.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Lobby(Arc<Mutex<Places>>);
 
 #[derive(Default)]
 struct Places {
+    capacity: usize,
     last_number: u64,
     taken: usize,
     /// By host, and then from the oldest. Dropping a sender dismisses its caller.
@@ -32,7 +33,22 @@ struct Ticket<'a> {
     number: u64,
 }
 
+impl Default for Lobby {
+    fn default() -> Self {
+        Self::new(PLACES)
+    }
+}
+
 impl Lobby {
+    pub fn new(capacity: usize) -> Self {
+        Self(Arc::new(Mutex::new(Places { capacity, ..Places::default() })))
+    }
+
+    /// Frees a place, and so a socket, if anyone is waiting.
+    pub fn dismiss_one(&self) {
+        self.0.lock().dismiss_one();
+    }
+
     /// Runs the handshake of the caller at `peer` ("host:port"). If the caller loses its place,
     /// the handshake is dropped, and the error is [`Error::Closed`].
     pub async fn admit<T>(
@@ -53,9 +69,8 @@ impl Lobby {
 
 impl Places {
     fn enter(&mut self, host: &str, dismiss: oneshot::Sender<()>) -> u64 {
-        if self.taken == PLACES {
-            let (host, oldest) = self.oldest_of_the_greediest();
-            self.leave(&host, oldest);
+        if self.taken >= self.capacity {
+            self.dismiss_one();
         }
         self.taken += 1;
         self.last_number += 1;
@@ -63,12 +78,14 @@ impl Places {
         self.last_number
     }
 
-    fn oldest_of_the_greediest(&self) -> (String, u64) {
+    /// The oldest caller from the host that has the most.
+    fn dismiss_one(&mut self) {
         let ranked = self.callers.iter().filter_map(|(host, callers)| {
             Some((callers.len(), Reverse(*callers.keys().next()?), host))
         });
-        let (_, Reverse(oldest), host) = ranked.max().expect("the lobby is full");
-        (host.clone(), oldest)
+        if let Some((_, Reverse(oldest), host)) = ranked.max() {
+            self.leave(&host.clone(), oldest);
+        }
     }
 
     fn leave(&mut self, host: &str, number: u64) {
@@ -94,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_flood_pushes_out_only_its_own_oldest() {
-        let mut places = Places::default();
+        let mut places = Places { capacity: PLACES, ..Places::default() };
         let hosts = ["member"].into_iter().chain(["flood"; 2 * PLACES]);
         let enter = |host| {
             let (dismiss, dismissed) = oneshot::channel();

@@ -132,13 +132,13 @@ pub(crate) struct Node<'a> {
 
 impl<'a> Node<'a> {
     pub fn new(body: &'a [u8]) -> Self {
-        assert!(Kind::Node.is(body), "a page of kind {} was taken for a node", body[0]);
-        let slots = &body[slots_start(body)..][..get(body, COUNT) * SLOT_SIZE];
-        Self { body, slots: slots.as_chunks().0 }
+        Self::any(body).unwrap_or_else(|| panic!("a page of kind {} was taken for a node", body[0]))
     }
 
     pub fn any(body: &'a [u8]) -> Option<Self> {
-        Kind::Node.is(body).then(|| Self::new(body))
+        let body = Some(body).filter(|body| Kind::Node.is(body))?;
+        let slots = body.get(slots_start(body)..)?.get(..get(body, COUNT) * SLOT_SIZE)?;
+        Some(Self { body, slots: slots.as_chunks().0 })
     }
 
     /// The node in `body`, if there is one and it belongs to `tree`.
@@ -253,27 +253,46 @@ impl<'a> Node<'a> {
         PageId(bytes.fold(0, |number, &byte| number << 8 | u64::from(byte)))
     }
 
-    /// Checks everything that can be checked of a node on its own.
+    /// Checks everything that can be checked of a node on its own, whatever its bytes are.
     pub fn verify(self) -> Result<(), &'static str> {
         let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
         require(self.high().is_none_or(|high| self.low() < high), "its fences are out of order")?;
-        require(self.prefix().len() == self.shape().prefix_length(), "its prefix is wrong")?;
+        require(
+            get(self.body, PREFIX_LENGTH) == self.shape().prefix_length(),
+            "its prefix is wrong",
+        )?;
         require(self.level() == 0 || self.count() > 0, "it has no child")?;
         let cells_start = get(self.body, CELLS_START);
         let slots_end = slots_start(self.body) + self.count() * SLOT_SIZE;
         require(slots_end <= cells_start, "its slots run into its cells")?;
+        require(cells_start <= self.body.len(), "its cells begin beyond its end")?;
+        require(
+            get(self.body, AFTER_INSERTION) <= self.count(),
+            "its latest insertion is not there",
+        )?;
+        let mut cells = Vec::with_capacity(self.count());
         let mut previous: Option<Vec<u8>> = None;
         let mut live = 0;
         for index in 0..self.count() {
             let inside = (cells_start..self.body.len()).contains(&self.offset(index));
             require(inside, "a slot points outside the cells")?;
-            let (cell, key) = (self.cell(index), self.entry(index).0.to_vec());
+            let cell =
+                Cell::try_parse(&self.body[self.offset(index)..]).ok_or("a cell is cut short")?;
+            let key = self.entry(index).0.to_vec();
+            require(
+                self.level() == 0 || index > 0 || cell.suffix.is_empty(),
+                "its first key is stored",
+            )?;
+            require(self.level() == 0 || cell.value.len() <= 8, "a child's number is too long")?;
+            cells.push(self.offset(index)..self.offset(index) + cell.bytes.len());
             require(self.slots[index][2..] == head(cell.suffix), "a slot differs from its key")?;
             require(self.covers(Place::at(&key)), "a key lies outside its fences")?;
             require(previous.is_none_or(|previous| previous < key), "its keys are out of order")?;
             previous = Some(key);
             live += cell.bytes.len();
         }
+        cells.sort_unstable_by_key(|cell| cell.start);
+        require(cells.is_sorted_by(|a, b| a.end <= b.start), "its cells overlap")?;
         require(live == get(self.body, CELLS_LIVE), "its count of live bytes is wrong")
     }
 }
@@ -289,11 +308,16 @@ pub(crate) struct Cell<'a> {
 impl<'a> Cell<'a> {
     /// The cell at the start of `bytes`.
     pub fn parse(bytes: &'a [u8]) -> Self {
+        Self::try_parse(bytes).expect("a cell is cut short")
+    }
+
+    #[inline]
+    pub fn try_parse(bytes: &'a [u8]) -> Option<Self> {
         let mut rest = bytes;
-        let (suffix_length, value_length) = (take_length(&mut rest), take_length(&mut rest));
-        let (suffix, value) = rest[..suffix_length + value_length].split_at(suffix_length);
+        let (suffix_length, value_length) = (take_length(&mut rest)?, take_length(&mut rest)?);
+        let (suffix, value) = rest.get(..suffix_length + value_length)?.split_at(suffix_length);
         let length = bytes.len() - rest.len() + suffix_length + value_length;
-        Self { bytes: &bytes[..length], suffix, value }
+        Some(Self { bytes: &bytes[..length], suffix, value })
     }
 
     pub fn encode(suffix: Key, value: &[u8], output: &mut Vec<u8>) {
@@ -451,12 +475,12 @@ pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
     }
 }
 
-pub(crate) fn take_length(input: &mut &[u8]) -> usize {
+pub(crate) fn take_length(input: &mut &[u8]) -> Option<usize> {
     let (length, rest) = match *input {
         [first @ ..0x80, rest @ ..] => (usize::from(*first), rest),
         [first, second, rest @ ..] => (usize::from(first & 0x7F) << 8 | usize::from(*second), rest),
-        _ => panic!("a length is cut short"),
+        _ => return None,
     };
     *input = rest;
-    length
+    Some(length)
 }

@@ -36,6 +36,7 @@ impl Value {
             Type::Timestamp => Self::Timestamp(time::parse_timestamp(text, target, context)?),
             Type::TimestampTz => Self::TimestampTz(time::parse_timestamp(text, target, context)?),
             Type::Interval => Self::Interval(Interval::parse(text)?),
+            array => crate::array::from_text(array, text, context)?,
         })
     }
 
@@ -107,6 +108,7 @@ impl Value {
                     months: packed as i32,
                 })
             }
+            array => crate::array::from_binary(array, bytes)?,
         })
     }
 

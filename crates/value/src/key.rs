@@ -179,6 +179,7 @@ impl Reader<'_, '_> {
                     i128::from(self.integer()?) * i128::from(DAY) + i128::from(self.integer()?);
                 Value::Interval(Interval::of_span(span).ok()?)
             }
+            _ => return None,
         })
     }
 

@@ -14,6 +14,7 @@
 //! 5. No input makes a decoder panic, and no function makes a value above [`VALUE_SIZE_MAX`].
 
 mod aggregate;
+mod array;
 mod cast;
 pub mod copy;
 mod error;
@@ -29,6 +30,7 @@ mod types;
 mod value;
 
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
+pub use array::for_each_element;
 pub use cast::{Cast, Coercion};
 pub use error::{ErrorFields, Result, SqlError};
 pub use format::{client_text, parse_bool};

@@ -28,6 +28,15 @@ pub enum Type {
     Timestamp,
     TimestampTz,
     Interval,
+    // Only a parameter of `ANY` or `ALL` can have one of these.
+    Int2Array,
+    Int4Array,
+    Int8Array,
+    NumericArray,
+    TextArray,
+    VarcharArray,
+    UuidArray,
+    DateArray,
 }
 
 /// Implicit casts stay within a category, and each has a type that is preferred in a tie.
@@ -43,6 +52,7 @@ pub(crate) enum Category {
 }
 
 impl Type {
+    /// But for arrays.
     pub const ALL: [Self; 17] = {
         use Type::*;
         [
@@ -86,6 +96,14 @@ impl Type {
             Self::Timestamp => (1114, 8, "timestamp", "timestamp without time zone"),
             Self::TimestampTz => (1184, 8, "timestamptz", "timestamp with time zone"),
             Self::Interval => (1186, 16, "interval", "interval"),
+            Self::Int2Array => (1005, -1, "_int2", "smallint[]"),
+            Self::Int4Array => (1007, -1, "_int4", "integer[]"),
+            Self::Int8Array => (1016, -1, "_int8", "bigint[]"),
+            Self::NumericArray => (1231, -1, "_numeric", "numeric[]"),
+            Self::TextArray => (1009, -1, "_text", "text[]"),
+            Self::VarcharArray => (1015, -1, "_varchar", "character varying[]"),
+            Self::UuidArray => (2951, -1, "_uuid", "uuid[]"),
+            Self::DateArray => (1182, -1, "_date", "date[]"),
         }
     }
 
@@ -108,7 +126,11 @@ impl Type {
 
     /// Zero, which a client sends for "work it out", gives [`Type::Unknown`].
     pub fn from_oid(oid: u32) -> Option<Self> {
-        if oid == 0 { Some(Self::Unknown) } else { Self::ALL.into_iter().find(|t| t.oid() == oid) }
+        if oid == 0 {
+            Some(Self::Unknown)
+        } else {
+            Self::ALL.into_iter().chain(Self::arrays()).find(|t| t.oid() == oid)
+        }
     }
 
     pub fn from_internal_name(name: &str) -> Option<Self> {
@@ -138,7 +160,7 @@ impl Type {
             Self::Text | Self::Varchar | Self::Char => Category::String,
             Self::Date | Self::Timestamp | Self::TimestampTz => Category::Moment,
             Self::Interval => Category::Span,
-            Self::Void | Self::Bytea | Self::Uuid => Category::Other,
+            _ => Category::Other,
         }
     }
 

@@ -23,21 +23,20 @@ pub(crate) async fn serve(
     stream: Stream,
     peer: String,
 ) {
-    let (dismissed, limit) =
-        (registration.signal.clone(), registration.shared.settings.login_timeout);
+    let shared = registration.shared.clone();
     // Boxed, or every connection would keep the room that a TLS handshake needs.
-    let login = Box::pin(log_in(&runtime, &mut registration, stream));
-    let outcome = tokio::select! {
-        biased;
-        outcome = runtime.timeout(limit, login) => outcome.unwrap_or(Err(End::Closed)),
-        () = dismissed.notified() => Err(End::Closed),
-    };
+    let login = Box::pin(shared.lobby.admit(&peer, async {
+        let login = pin!(log_in(&runtime, &mut registration, stream));
+        Ok(runtime.timeout(shared.settings.login_timeout, shared.strangers.run(login)).await)
+    }));
+    let outcome = login.await.ok().and_then(Result::ok).unwrap_or(Err(End::Closed));
     let end = match outcome {
         Ok((socket, session)) => {
-            let ((engine, welcome), batch) = (registration.shared.standing(), Vec::new());
-            Connection { runtime, registration, socket, session, engine, welcome, batch }
-                .converse()
-                .await
+            let (engine, welcome, batch) = Default::default();
+            let mut connection =
+                Connection { runtime, registration, socket, session, engine, welcome, batch };
+            connection.catch_up();
+            connection.converse().await
         }
         Err(end) => end,
     };
@@ -60,7 +59,7 @@ impl Connection {
     async fn converse(mut self) -> End {
         let end = self.answer_batches().await.err().unwrap_or(End::Closed);
         // The transaction ends first: the client may be slow to take the news.
-        drop((self.session, self.engine));
+        drop((self.session, self.engine, self.socket.payer.take()));
         Box::pin(self.socket.close(&end)).await;
         if self.welcome != Welcome::All {
             Box::pin(self.socket.linger()).await;
@@ -74,7 +73,7 @@ impl Connection {
         let mut overdue_bytes = 0_usize;
         while next != Next::RunAndClose {
             self.write_out().await?;
-            self.socket.release();
+            self.socket.release(self.session.keeps_messages());
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
             let bytes;
             (next, bytes) = self.gather().await?;
@@ -83,7 +82,13 @@ impl Connection {
             if !self.batch.is_empty() {
                 let may_hog = self.socket.may_hog();
                 let mut run = pin!(self.session.run(engine, &mut self.batch, &mut self.socket));
-                if may_hog { self.runtime.aside(&mut run).await? } else { run.await? }
+                match &self.registration.role {
+                    None => run.await?,
+                    Some((_, throttle)) if may_hog => {
+                        throttle.run(pin!(self.runtime.aside(&mut run))).await?
+                    }
+                    Some((_, throttle)) => throttle.run(run).await?,
+                }
             }
             if self.session.was_blocked() {
                 overdue_bytes = self.socket.backlog();
@@ -167,6 +172,9 @@ impl Connection {
         if self.engine.as_ref().is_some_and(|old| engine.as_ref().is_none_or(|new| !new.is(old))) {
             self.session.release_engine();
         }
-        (self.engine, self.welcome) = (engine, welcome);
+        let role = self.registration.role.as_ref().map(|(name, _)| name);
+        (self.engine, self.welcome) =
+            (engine.map(|engine| engine.for_role(role.cloned())), welcome);
+        self.socket.payer = role.and_then(|_| self.engine.clone());
     }
 }

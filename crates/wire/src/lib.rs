@@ -10,12 +10,14 @@
 //!    session looks at, and a closed socket is noticed at the next read or write. No commit is
 //!    ever dropped halfway, short of the end of the process.
 //! 3. Until it has proved its password, a client can make us hold a few kilobytes for a few
-//!    seconds. Afterwards it can hold one batch; larger messages share one budget, in which
-//!    a role's statement counts for what it takes once parsed.
+//!    seconds. Afterwards what a role sends, and has yet to read, counts towards its share of the
+//!    engine's memory. Large messages also wait for each other.
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
 //! 5. A server that drains closes a connection only between requests, with 57P01, and runs nothing
 //!    that it reads afterwards. So a client that gets 57P01 knows that its request had no effect.
+//! 6. The long requests of all roles that ask for too much, and floods of logins, together get
+//!    half of the threads. (`throttle`)
 
 mod connection;
 mod decode;
@@ -24,6 +26,7 @@ mod login;
 mod scram;
 mod server;
 mod socket;
+mod throttle;
 mod tls;
 
 use std::time::Duration;
@@ -36,7 +39,7 @@ pub struct Settings {
     /// Of clients that have logged in. One more gets 53300. So does a role, the administrator
     /// apart, that already holds as many as are free: no role can take them all.
     pub connections_max: usize,
-    /// Of clients that have not yet. One more closes the oldest, so that idlers lock nobody out.
+    /// Of clients that have not yet. One more closes the oldest from the host that has the most.
     pub logins_max: usize,
     pub login_timeout: Duration,
     /// How long a client may take to read results, or to send the rest of a copy or a large message.

@@ -114,12 +114,12 @@ async fn start_session(
     let database = take("database").unwrap_or_else(|| name.clone());
 
     let is_administrator = name == registration.shared.administrator;
-    let verifier = find_verifier(&registration.shared, &name, is_administrator).await?;
+    let (verifier, limit) = find_verifier(&registration.shared, &name, is_administrator).await?;
     authenticate(socket, &name, verifier).await?;
     let session =
         Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
     let (process, secret) =
-        registration.admit(&name, session.canceller(), socket.runtime.random() as u32)?;
+        registration.admit(&socket.runtime, &name, limit, session.canceller())?;
 
     socket.is_trusted = is_administrator;
     session.report_parameters(socket);
@@ -162,11 +162,12 @@ fn negotiate(version: u32, options: &mut Vec<(String, String)>, output: &mut Vec
 }
 
 /// Refuses even the administrator while there is no engine, so that drivers try their next host.
+/// Returns also the user's limit on connections.
 async fn find_verifier(
     shared: &Shared,
     user: &str,
     is_administrator: bool,
-) -> Result<Verifier, SqlError> {
+) -> Result<(Verifier, Option<u32>), SqlError> {
     let not_serving = || {
         SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this instance is not serving")
             .with_hint("Try again, here or on another instance.")
@@ -174,10 +175,12 @@ async fn find_verifier(
     let (engine, welcome) = shared.standing();
     let engine = engine.filter(|_| welcome == Welcome::All).ok_or_else(not_serving)?;
     if is_administrator {
-        return Ok(shared.verifier.clone());
+        return Ok((shared.verifier.clone(), None));
     }
-    let stored = engine.verifier(user).await?;
-    Ok(stored.as_deref().and_then(Verifier::parse).unwrap_or_else(|| shared.verifier.decoy(user)))
+    let login = engine.login(user).await?;
+    let known =
+        login.and_then(|login| Some((Verifier::parse(&login.verifier)?, login.connection_limit)));
+    Ok(known.unwrap_or_else(|| (shared.verifier.decoy(user), None)))
 }
 
 async fn authenticate(socket: &mut Socket, user: &str, verifier: Verifier) -> Result<(), End> {

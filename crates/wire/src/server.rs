@@ -7,15 +7,20 @@ use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Scope};
 use conclave_sql::{Canceller, Engine};
+use conclave_transport::Lobby;
 use conclave_value::{SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::scram::Verifier;
+use crate::throttle::{Gate, Throttle};
 use crate::{Settings, Tls, connection};
 
 /// How long to wait after `accept` has failed, as it does when no file descriptor is left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// A role's request counts as long once it has computed for this time.
+const REQUEST_GRACE: Duration = Duration::from_millis(1);
 
 /// How often a server that drains looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(10);
@@ -57,6 +62,10 @@ pub(crate) struct Shared {
     pub tls: Option<Tls>,
     /// In bytes.
     pub large_messages: Arc<Semaphore>,
+    pub lobby: Lobby,
+    /// For all who have yet to log in.
+    pub strangers: Throttle,
+    gate: Gate,
     state: Mutex<State>,
 }
 
@@ -65,11 +74,9 @@ struct State {
     engine: Option<Engine>,
     welcome: Welcome,
     last_number: u64,
-    /// By number, and so from the oldest.
-    logins: BTreeMap<u64, Arc<Notify>>,
     sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
-    /// How many sessions each user has, if any.
-    shares: BTreeMap<String, usize>,
+    /// How many sessions each user has, if any, and the throttle that they share.
+    shares: BTreeMap<String, (usize, Arc<Throttle>)>,
 }
 
 /// What a client must quote to cancel a statement: PostgreSQL's process id and secret.
@@ -84,7 +91,11 @@ impl Server {
         let runtime = scope.runtime().clone();
         let listener = runtime.listen(&listen)?;
         let address = listener.address().to_owned();
+        let gate = Gate::new(&runtime);
         let shared = Arc::new(Shared {
+            lobby: Lobby::new(settings.logins_max),
+            strangers: Throttle::new(&runtime, &gate, Duration::ZERO),
+            gate,
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
             verifier: Verifier::new(&password, &runtime),
             state: Mutex::default(),
@@ -139,7 +150,7 @@ async fn accept(runtime: Runtime, listener: Listener, shared: Arc<Shared>) {
             )),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
-                shared.state.lock().dismiss_oldest_login();
+                shared.lobby.dismiss_one();
                 runtime.sleep(ACCEPT_PAUSE).await;
             }
         }
@@ -154,12 +165,6 @@ impl State {
             if welcome == Welcome::Nobody {
                 canceller.cancel();
             }
-        }
-    }
-
-    fn dismiss_oldest_login(&mut self) {
-        if let Some((_, signal)) = self.logins.pop_first() {
-            signal.notify_one();
         }
     }
 }
@@ -180,49 +185,49 @@ impl Shared {
 /// One connection's entry in the server's lists, for as long as it lasts.
 pub(crate) struct Registration {
     pub shared: Arc<Shared>,
-    /// During the login it means "give up"; afterwards, "the engine or the welcome has changed".
+    /// Says that the engine or the welcome has changed.
     /// Each connection has its own, so that no transaction touches anything that others write.
     pub signal: Arc<Notify>,
-    number: u64,
+    /// Once a role has been admitted, its name and its throttle.
+    pub role: Option<(Arc<str>, Arc<Throttle>)>,
     /// Once admitted: the cancel key, and the user.
     session: Option<(CancelKey, String)>,
 }
 
 impl Registration {
     fn new(shared: Arc<Shared>) -> Self {
-        let signal = Arc::new(Notify::new());
-        let mut state = shared.state.lock();
-        if state.logins.len() >= shared.settings.logins_max {
-            state.dismiss_oldest_login();
-        }
-        state.last_number += 1;
-        let number = state.last_number;
-        state.logins.insert(number, signal.clone());
-        drop(state);
-        Self { shared, signal, number, session: None }
+        Self { shared, signal: Arc::default(), role: None, session: None }
     }
 
     /// Turns a login into a session.
     pub fn admit(
         &mut self,
+        runtime: &Runtime,
         user: &str,
+        limit: Option<u32>,
         canceller: Canceller,
-        secret: u32,
     ) -> Result<CancelKey, SqlError> {
         let mut state = self.shared.state.lock();
         let free = self.shared.settings.connections_max - state.sessions.len();
-        let held = state.shares.get(user).copied().unwrap_or_default();
+        let held = state.shares.get(user).map_or(0, |(held, _)| *held);
         if free == 0 || (held >= free && user != self.shared.administrator) {
             return Err(SqlError::new(
                 SqlState::TOO_MANY_CONNECTIONS,
                 "sorry, too many clients already",
             ));
         }
-        state.logins.remove(&self.number);
+        if limit.is_some_and(|limit| held >= limit as usize) {
+            let message = format!("too many connections for role \"{user}\"");
+            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
+        }
+        state.last_number += 1;
         // Clients keep the process id in a signed integer.
-        let key = ((self.number % i32::MAX as u64) as u32, secret);
+        let key = ((state.last_number % i32::MAX as u64) as u32, runtime.random() as u32);
         state.sessions.insert(key, (self.signal.clone(), canceller));
-        state.shares.insert(user.to_owned(), held + 1);
+        let first = || (0, Arc::new(Throttle::new(runtime, &self.shared.gate, REQUEST_GRACE)));
+        let (held, throttle) = state.shares.entry(user.to_owned()).or_insert_with(first);
+        *held += 1;
+        self.role = (user != self.shared.administrator).then(|| (user.into(), throttle.clone()));
         self.session = Some((key, user.to_owned()));
         Ok(key)
     }
@@ -230,13 +235,12 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let mut state = self.shared.state.lock();
-        state.logins.remove(&self.number);
         let Some((key, user)) = self.session.take() else { return };
+        let mut state = self.shared.state.lock();
         state.sessions.remove(&key);
-        let held = state.shares.remove(&user).expect("a session is counted");
+        let (held, throttle) = state.shares.remove(&user).expect("a session is counted");
         if held > 1 {
-            state.shares.insert(user, held - 1);
+            state.shares.insert(user, (held - 1, throttle));
         }
     }
 }

@@ -4,10 +4,11 @@
 //! stalled client more time: the deadlines are kept in the socket.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Runtime, Stream};
-use conclave_sql::{Client, CopyInput, Disconnected, Response, TransactionStatus};
+use conclave_sql::{Charge, Client, CopyInput, Disconnected, Engine, Response, TransactionStatus};
 use conclave_value::{SqlError, SqlState};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -25,6 +26,9 @@ const READ_BYTES_MAX: usize = 64 << 10;
 const BACKLOG_BATCHES_MAX: usize = 8;
 /// A statement's tree and plan can take about this many times the memory of its text.
 const STATEMENT_WEIGHT: usize = 64;
+/// What a message takes beyond its bytes, once it has been decoded.
+const MESSAGE_OVERHEAD: usize = 256;
+const UNPAID_OUTPUT_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) const HEADER_BYTES: usize = 5;
 
 /// Why a connection ends.
@@ -69,6 +73,11 @@ pub(crate) struct Socket {
     budget: Option<OwnedSemaphorePermit>,
     /// The administrator's large statements are taken to be loads, and cost only their length.
     pub is_trusted: bool,
+    /// For a role, the engine from whose memory it pays for its messages and its output.
+    pub payer: Option<Engine>,
+    charge: Charge,
+    /// The memory of the messages that may still be in use.
+    received_bytes: usize,
     pub output: Vec<u8>,
     /// How much of `output` has been written.
     written: usize,
@@ -87,6 +96,9 @@ impl Socket {
             read_bytes: BUFFER_BYTES_IDLE,
             budget: None,
             is_trusted: false,
+            payer: None,
+            charge: Charge::default(),
+            received_bytes: 0,
             output: Vec::new(),
             written: 0,
             read_deadline: None,
@@ -142,15 +154,26 @@ impl Socket {
 
     pub async fn message(&mut self, limit: usize) -> Result<Message, End> {
         let size = self.frame_size(1, limit).await?;
+        self.pay(size)?;
         if size > self.shared.settings.batch_bytes_max {
             Box::pin(self.fill_large(size)).await?;
         } else {
             self.fill(size).await?;
         }
         self.read_deadline = None;
+        self.received_bytes += size + MESSAGE_OVERHEAD;
         let tag = self.input[0];
         self.input.advance(HEADER_BYTES);
         Ok(Message { tag, body: self.input.split_to(size - HEADER_BYTES).freeze() })
+    }
+
+    /// Charges a role for all that the connection holds, and for `coming` bytes more.
+    fn pay(&mut self, coming: usize) -> Result<(), SqlError> {
+        let held = self.received_bytes + self.output.capacity();
+        match &self.payer {
+            Some(engine) => self.charge.resize(held + coming, engine),
+            None => Ok(()),
+        }
     }
 
     fn read_deadline(&mut self) -> Instant {
@@ -190,7 +213,8 @@ impl Socket {
 
     /// Gives back the memory that the messages so far have taken. To be called between messages,
     /// and in particular after a large one, so that nobody waits for budget while holding some.
-    pub fn release(&mut self) {
+    pub fn release(&mut self, keeps_messages: bool) {
+        self.received_bytes *= usize::from(keeps_messages);
         self.read_deadline = None;
         let has_grown = self.read_bytes > BUFFER_BYTES_IDLE && self.input.is_empty();
         if self.budget.take().is_some() || has_grown {
@@ -200,11 +224,18 @@ impl Socket {
         if self.output.capacity() > BUFFER_BYTES_IDLE && self.output.is_empty() {
             self.output = Vec::new();
         }
+        // It has only shrunk.
+        _ = self.pay(0);
     }
 
     pub async fn write_out(&mut self) -> Result<(), Disconnected> {
         if self.output.is_empty() {
             return Ok(());
+        }
+        // If it cannot be paid for, it must leave at once.
+        let is_paid = self.pay(0).is_ok();
+        if !is_paid {
+            self.write_deadline.get_or_insert(self.runtime.now() + UNPAID_OUTPUT_TIMEOUT);
         }
         while self.written < self.output.len() {
             let deadline = self.write_deadline();
@@ -212,7 +243,8 @@ impl Socket {
             let Ok(Ok(count @ 1..)) = self.runtime.timeout_at(deadline, write).await else {
                 return Err(Disconnected);
             };
-            (self.written, self.write_deadline) = (self.written + count, None);
+            self.written += count;
+            self.write_deadline.take_if(|_| is_paid);
         }
         let deadline = self.write_deadline();
         let Ok(Ok(())) = self.runtime.timeout_at(deadline, self.stream.flush()).await else {
@@ -241,10 +273,11 @@ impl Socket {
 
     async fn next_copy_input(&mut self) -> Result<CopyInput, End> {
         loop {
+            let received_bytes = self.received_bytes;
             let Message { tag, body } =
                 self.message(self.shared.settings.message_bytes_max).await?;
-            // The copy's own limit on a row bounds what it keeps of this.
-            self.budget = None;
+            // The copy pays for what it keeps of this.
+            (self.budget, self.received_bytes) = (None, received_bytes);
             if let Some(input) = decode::copy_input(tag, body) {
                 return Ok(input);
             }

@@ -145,6 +145,21 @@ fn one_role_cannot_take_every_connection() {
 }
 
 #[test]
+fn a_role_keeps_to_its_connection_limit() {
+    simulate(0..3, async |world| {
+        let (_server, runtime) = start(&world).await;
+        let role = b"create user bank password 'secret' connection limit 0\0";
+        ask(&mut log_in(&runtime).await.unwrap(), &message(b"Q", role), b'Z').await.unwrap();
+        runtime.sleep(STALL).await;
+        assert_eq!(log_in_as(&runtime, "bank").await.err().unwrap(), "53300");
+        let change = b"alter role bank connection limit 1\0";
+        ask(&mut log_in(&runtime).await.unwrap(), &message(b"Q", change), b'Z').await.unwrap();
+        runtime.sleep(STALL).await;
+        log_in_as(&runtime, "bank").await.unwrap();
+    });
+}
+
+#[test]
 fn a_stalled_large_message_delays_only_large_ones_and_not_for_ever() {
     simulate(0..3, async |world| {
         let (_server, runtime) = start(&world).await;

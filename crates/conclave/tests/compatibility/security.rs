@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Barrier, Mutex};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
@@ -247,8 +249,10 @@ fn a_short_statement_cannot_keep_a_thread_or_fill_the_memory() {
     let life = cluster.status().instances[0].incarnation;
     succeed(&mut Peer::log_in(&cluster, 1), "create user bank password 'secret'");
     let mut bank = log_in_as_bank(&cluster, 1);
+    let wide = format!("select {}", ["repeat('x', 16000000)"; 100].join(","));
+    assert!(bank.query(&wide).has("ERROR 53200"));
+    assert!(Peer::log_in(&cluster, 1).query(&wide).has("ERROR 54000"));
     for (costly, joint) in [
-        ("repeat('x', 16000000)", ","),
         ("md5(repeat('x', 16000000))", ","),
         ("md5(repeat('x', 16000000)) = ''", " or "),
         ("repeat('a', 8000) like '%' || repeat('a', 4000) || 'b'", ","),
@@ -261,4 +265,115 @@ fn a_short_statement_cannot_keep_a_thread_or_fill_the_memory() {
     assert!(bank.query(&format!("set statement_timeout = 20; {rows}")).has("ERROR 57014"));
     assert!(peak_mebibytes(&cluster, Process::Instance(1)) < 1024);
     assert_eq!(cluster.status().instances[0].incarnation, life);
+}
+
+impl Peer {
+    /// Whatever comes of it. A connection that has been closed is not tried again at once.
+    fn attempt(&mut self, messages: &[Vec<u8>]) {
+        if self.exchange(messages).has("closed") {
+            sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+/// How many commits a bystander gets through in two seconds, and how long the slowest takes.
+fn commits_beside(victim: &mut Peer) -> (usize, Duration) {
+    let (began, mut waits) = (Instant::now(), Vec::new());
+    while began.elapsed() < Duration::from_secs(2) {
+        let sent = Instant::now();
+        succeed(victim, "insert into t default values");
+        waits.push(sent.elapsed());
+    }
+    (waits.len(), waits.into_iter().max().unwrap())
+}
+
+/// Each of many connections of one role does `attack` over and over. Returns how much the
+/// instance's memory grew, in MiB.
+fn withstand(what: &str, attack: impl Fn(&mut Peer, usize, usize) + Sync) -> u64 {
+    const ATTACKERS: usize = 200;
+    let cluster = Testbed::start(PROGRAM, Options { threads: Some(2), ..small() });
+    let life = cluster.status().instances[0].incarnation;
+    let mut victim = Peer::log_in(&cluster, 1);
+    succeed(&mut victim, "create user bank password 'secret'; create table t (k int)");
+    let (before, ready) =
+        (peak_mebibytes(&cluster, Process::Instance(1)), Barrier::new(ATTACKERS + 1));
+    let peers: Vec<_> = (0..ATTACKERS).map(|_| Mutex::new(log_in_as_bank(&cluster, 1))).collect();
+    let attacker = |thread: usize, is_over: &AtomicBool| {
+        let mut peer = peers[thread].lock().unwrap();
+        ready.wait();
+        for round in (0..).take_while(|_| !is_over.load(Relaxed)) {
+            attack(&mut peer, thread, round);
+        }
+    };
+    let mut growth = 0;
+    during(ATTACKERS, attacker, || {
+        ready.wait();
+        sleep(Duration::from_secs(3));
+        let (commits, longest) = commits_beside(&mut victim);
+        growth = peak_mebibytes(&cluster, Process::Instance(1)) - before;
+        eprintln!("{what}: {commits} commits, the longest in {longest:?}; {growth} MiB more");
+        assert!(commits >= 20, "{what} starved another client");
+        assert_eq!(cluster.status().instances[0].incarnation, life);
+        cluster.kill(Process::Instance(1));
+    });
+    growth
+}
+
+#[test]
+fn a_role_with_many_connections_cannot_take_the_threads() {
+    let costly = "select max(md5(repeat('x', 8000000 + g))) from generate_series(1, 1000) g";
+    for sql in [costly, "do $$ begin loop end loop; end $$"] {
+        assert!(withstand(sql, |peer, _, _| peer.attempt(&[query(sql)])) < 512);
+    }
+}
+
+#[test]
+fn a_role_with_many_connections_cannot_take_the_memory() {
+    let list = "1,".repeat(7000);
+    let prepare = |peer: &mut Peer, thread, round| {
+        let sql = format!("select {thread} in ({list}{round})");
+        peer.attempt(&[parse(&format!("s{round}"), &sql, &[]), sync()]);
+    };
+    assert!(withstand("prepared statements", prepare) < 512);
+
+    let value = vec![b'x'; 100_000];
+    let open = |peer: &mut Peer, _, round| {
+        let portal = bind(&format!("p{round}"), "", &[Some(&value)], false);
+        peer.attempt(&[query("begin")]);
+        peer.attempt(&[parse("", "select $1::text", &[]), portal, sync()]);
+    };
+    assert!(withstand("portals", open) < 512);
+
+    let variables = "do $$ declare a text = repeat('x', 9000000); b text = a || 'x'; begin perform pg_sleep(60); end $$";
+    assert!(withstand("variables", |peer, _, _| peer.attempt(&[query(variables)])) < 512);
+
+    let unread = |peer: &mut Peer, _, round| match round {
+        0 => peer.send(&query("select repeat('x', 16000000)")),
+        _ => sleep(Duration::from_millis(50)),
+    };
+    assert!(withstand("unread results", unread) < 768);
+}
+
+#[test]
+fn a_flood_of_logins_starves_nobody() {
+    let cluster = Testbed::start(PROGRAM, Options { threads: Some(2), ..small() });
+    let mut victim = Peer::log_in(&cluster, 1);
+    succeed(&mut victim, "create user bank password 'secret'; create table t (k int)");
+    let address = cluster.sql_address(1).to_string();
+    let startup = untagged(b"\0\x03\0\0user\0bank\0\0");
+    let flood = |_, is_over: &AtomicBool| {
+        while !is_over.load(Relaxed) {
+            let mut stream = TcpStream::connect(&address).unwrap();
+            stream.write_all(&startup).unwrap();
+            _ = stream.read(&mut [0; 64]);
+            // Closing with a reset leaves no port waiting.
+            rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).unwrap();
+        }
+    };
+    during(64, flood, || {
+        let (commits, longest) = commits_beside(&mut victim);
+        eprintln!("{commits} commits, the longest in {longest:?}");
+        assert!(commits >= 20);
+        succeed(&mut log_in_as_bank(&cluster, 1), "select 1");
+    });
 }

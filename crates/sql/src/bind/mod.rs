@@ -27,6 +27,7 @@ use crate::stop::{fail, unsupported};
 const DEPTH_MAX: usize = 256;
 /// Views and `WITH` tables are expanded at each use, so a short text can mean a huge plan.
 const RELATIONS_MAX: usize = 256;
+const PARTS_MAX: usize = 1 << 20;
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
 pub(crate) struct Binder<'a> {
@@ -51,6 +52,7 @@ pub(crate) struct Binder<'a> {
     moments: Vec<Expression>,
     depth: usize,
     relation_count: usize,
+    part_count: usize,
 }
 
 /// Binds a client's statement. `parameters` has one type for each, which may be unknown.
@@ -123,6 +125,7 @@ impl<'a> Binder<'a> {
             moments: Vec::new(),
             depth: 0,
             relation_count: 0,
+            part_count: 0,
         }
     }
 
@@ -145,6 +148,8 @@ impl<'a> Binder<'a> {
             let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
             uses.count() > 1 || !self.uses.routines.is_empty()
         });
+        // Lists grow by doubling.
+        plan.memory_bytes = 2 * (self.part_count + self.slot_count) * size_of::<Expression>();
         plan.parameters = self.parameters;
         (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
         Ok(plan)
@@ -238,7 +243,10 @@ impl<'a> Binder<'a> {
 
     /// Runs `bind` one level deeper.
     fn descend<T>(&mut self, cost: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.depth += cost;
+        (self.depth, self.part_count) = (self.depth + cost, self.part_count + 1);
+        if self.part_count > PARTS_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {PARTS_MAX} expressions");
+        }
         if self.depth > DEPTH_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
         }

@@ -8,7 +8,7 @@ use conclave_value::{
 
 use super::Binder;
 use crate::Field;
-use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
+use crate::plan::{Expression, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
 use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
@@ -25,7 +25,10 @@ impl Binder<'_> {
         let test = |operation, operand| Expression::condition(operation, vec![operand]);
         match kind {
             ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
-            ExprKind::Parameter(position) => self.parameter(*position),
+            ExprKind::Parameter(position) => match self.parameter(*position)? {
+                parameter if parameter.base().element().is_some() => unsupported!("an array"),
+                parameter => Ok(parameter),
+            },
             ExprKind::Column { table, name } => self.column(table.as_deref(), name),
             ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             ExprKind::Operator { symbol, left, right } => {
@@ -44,6 +47,9 @@ impl Binder<'_> {
             ExprKind::InList(sought, list) => self.in_list(sought, list),
             ExprKind::Quantified { left, symbol, all, query } => {
                 self.quantified(left, symbol, *all, query)
+            }
+            ExprKind::QuantifiedArray { left, symbol, all, array, element } => {
+                self.quantified_array(left, symbol, *all, array, *element)
             }
             ExprKind::Exists(query) => self.exists(query),
             ExprKind::Subquery(query) => Ok(self.scalar_subquery(query)?.0),
@@ -117,6 +123,9 @@ impl Binder<'_> {
         {
             if *parameter == Type::Unknown {
                 *parameter = target.base;
+            }
+            if parameter.element().is_some() {
+                unsupported!("an array");
             }
             value.declared = (*parameter).into();
         }
@@ -379,6 +388,62 @@ impl Binder<'_> {
         let kind = SubqueryKind::Quantified { tests, all };
         Ok(subquery_task(kind, query, operands, outside, Type::Bool.into()))
     }
+
+    /// An array is a subquery, and so is hashed, and can pick the keys of a scan.
+    fn quantified_array(
+        &mut self,
+        left: &Expr,
+        symbol: &str,
+        all: bool,
+        array: &Expr,
+        cast_to: Option<Type>,
+    ) -> Result<Expression> {
+        if all && symbol == "<>" {
+            return Ok(self.quantified_array(left, "=", false, array, cast_to)?.negated());
+        }
+        let left = self.expression(left)?;
+        let guess = || Ok(resolve_operator(symbol, Some(left.base()), Type::Unknown)?.arguments[1]);
+        let (array, base) = self.array(array, || cast_to.map_or_else(guess, Ok))?;
+        let element = self.widen(Expression::slot(0, base), cast_to.unwrap_or(base))?;
+        let resolved = resolve_operator(symbol, Some(left.base()), element.base())?;
+        if resolved.result != Type::Bool {
+            fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        let subquery = Subquery {
+            kind: SubqueryKind::Quantified { tests: vec![resolved.function], all },
+            query: Query { node: Node::Once, outputs: vec![array] },
+            is_correlated: false,
+            element: Some((base, self.widen(element, resolved.arguments[1])?)),
+        };
+        self.uses.has_subqueries = true;
+        let operands = vec![self.widen(left, resolved.arguments[0])?];
+        Ok(Expression::task(Task::Subquery(subquery), operands, Type::Bool))
+    }
+
+    /// Returns also the type of its elements, which is `guess` unless the client has declared one.
+    fn array(
+        &mut self,
+        array: &Expr,
+        guess: impl Fn() -> Result<Type>,
+    ) -> Result<(Expression, Type)> {
+        let mut array = match array.kind {
+            ExprKind::Parameter(position) => self.parameter(position)?,
+            _ => self.expression(array)?,
+        };
+        let declared =
+            if array.base() == Type::Unknown { guess()?.array() } else { Some(array.base()) };
+        let Some((declared, element)) = declared.and_then(|base| Some((base, base.element()?)))
+        else {
+            unsupported!("ANY or ALL of an array of this type");
+        };
+        if let Some(slot) = array.as_slot() {
+            self.parameters[slot] = declared;
+        } else if let Some(text) = array.as_constant().and_then(Value::as_str) {
+            Value::from_text(declared, text, &Context::default())?;
+        }
+        array.declared = declared.into();
+        Ok((array, element))
+    }
 }
 
 /// In parts. Without a limit, copies within copies would grow exponentially.
@@ -395,7 +460,7 @@ fn subquery_task(
     outside: Vec<Expression>,
     declared: DeclaredType,
 ) -> Expression {
-    let subquery = Subquery { kind, query, is_correlated: !outside.is_empty() };
+    let subquery = Subquery { kind, query, is_correlated: !outside.is_empty(), element: None };
     operands.extend(outside);
     Expression::task(Task::Subquery(subquery), operands, declared)
 }

@@ -4,9 +4,9 @@ use conclave_types::{HashMap, HashSet};
 use conclave_value::{Accumulator, Value};
 use smallvec::SmallVec;
 
-use super::memory::Charge;
 use super::rows::{compare, state};
 use super::{Cursor, Executor, Frame};
+use crate::memory::Charge;
 use crate::plan::{AggregateCall, Grouping, Slot};
 use crate::stop::Flow;
 

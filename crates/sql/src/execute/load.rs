@@ -376,6 +376,7 @@ impl Executor<'_> {
         }
         // In a replay the client has long finished: this copy must have failed the first time.
         self.work.answers.require_caught_up()?;
+        self.work.weigh(self.engine, 0)?;
         let input = self.await_client(|client| client.copy_input()).await?;
         let data = self.work.tape.copy_data(statement);
         match input {

@@ -4,7 +4,6 @@ mod group;
 mod hold;
 mod join;
 mod load;
-mod memory;
 mod modify;
 mod output;
 mod recursion;
@@ -13,6 +12,7 @@ mod rewrite;
 mod rows;
 mod scan;
 mod sequence;
+mod store;
 mod tape;
 mod task;
 mod window;
@@ -27,19 +27,20 @@ use std::time::Duration;
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::Savepoint;
-use conclave_value::{SqlError, Value};
+use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
-pub(crate) use self::memory::{MemoryPool, RowStore};
 pub(crate) use self::output::Portal;
 pub(crate) use self::rows::Cursor;
 pub(crate) use self::scan::TableReader;
 pub(crate) use self::sequence::{Drawn, Stocks};
+pub(crate) use self::store::RowStore;
 pub(crate) use self::tape::Draws;
 use self::task::Memo;
 pub(crate) use self::work::{Mark, Work};
 pub(crate) use self::write::check_row;
 use crate::catalog::{Catalog, Object};
+use crate::memory::{Charge, GRAIN, size_of_values};
 use crate::plan::effort::Effort;
 use crate::plan::{Body, Evaluator, Expression, Halt, Plan, Query, Slot, Task, Uses};
 use crate::session::Identity;
@@ -89,7 +90,9 @@ pub(crate) struct Executor<'a> {
     is_loading: bool,
     ticks: u32,
     effort_since_tick: usize,
+    made_since_tick: usize,
     effort_since_pause: usize,
+    effort_since_weighing: usize,
     deadline: Option<Instant>,
     checked_at: Option<Instant>,
 }
@@ -110,6 +113,8 @@ pub(crate) struct Frame {
     pub as_of: Option<Savepoint>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     verifies: bool,
+    /// For the long values in it.
+    charge: Charge,
 }
 
 /// What a statement's command tag says.
@@ -161,7 +166,9 @@ impl<'a> Executor<'a> {
             is_loading: false,
             ticks: 0,
             effort_since_tick: 0,
+            made_since_tick: 0,
             effort_since_pause: 0,
+            effort_since_weighing: 0,
             deadline: None,
             checked_at: None,
         }
@@ -216,6 +223,7 @@ impl<'a> Executor<'a> {
                 .iter()
                 .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
         }
+        self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.memos.clear();
         frame.preludes.clear();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
@@ -316,11 +324,13 @@ impl<'a> Executor<'a> {
         frame: &'s mut Frame,
     ) -> MostlyReady<'s, Value> {
         match self.evaluate(expression, frame, &[]) {
-            Ok(value) if self.effort_since_pause > EFFORT_PER_PAUSE => {
-                Either::Right(Box::pin(async move { self.pause().await.map(|()| value) }))
+            Ok(value) if self.effort_since_weighing > GRAIN => {
+                Either::Right(Box::pin(async move {
+                    self.weigh(frame, value.memory_size()).await.map(|()| value)
+                }))
             }
             Ok(value) => Either::Left(ready(Ok(value))),
-            Err(Halt::Error(error)) => Either::Left(ready(Err(error.into()))),
+            Err(Halt::Error(error)) => Either::Left(ready(Err(self.stop_for(error)))),
             Err(Halt::Needs(..)) => Either::Right(self.value_with_tasks(expression, frame)),
         }
     }
@@ -332,15 +342,37 @@ impl<'a> Executor<'a> {
         frame: &Frame,
         performed: &[(&Task, Value)],
     ) -> std::result::Result<Value, Halt<'e>> {
-        let (context, effort) = (&self.work.context, Effort::starting_at(self.effort_since_tick));
+        let (context, is_forwarded) = (&self.work.context, self.origin.is_none());
+        let effort = Effort::starting_at(self.effort_since_tick, is_forwarded);
         let evaluator = Evaluator { slots: &frame.slots, context, performed, effort };
         let outcome = evaluator.evaluate(expression);
         let added = evaluator.effort.bytes() - self.effort_since_tick;
-        self.effort_since_pause += added;
+        self.effort_since_weighing += added;
         // A routine may catch the error, and must then be able to go on.
         self.effort_since_tick =
             if let Err(Halt::Error(_)) = outcome { 0 } else { self.effort_since_tick + added };
         outcome
+    }
+
+    /// Forwarded work has a lower limit on its effort, so its origin must try for itself.
+    #[cold]
+    fn stop_for(&self, error: SqlError) -> Stop {
+        match self.origin {
+            None if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => Stop::Declined,
+            _ => Stop::Error(error),
+        }
+    }
+
+    /// Accounts for the memory and the time that long values have taken.
+    async fn weigh(&mut self, frame: &mut Frame, made_bytes: usize) -> Flow<()> {
+        self.made_since_tick += made_bytes;
+        self.effort_since_pause += std::mem::take(&mut self.effort_since_weighing);
+        if self.engine.role().is_some() {
+            frame
+                .charge
+                .resize(size_of_values(&frame.slots) + self.made_since_tick, self.engine)?;
+        }
+        if self.effort_since_pause > EFFORT_PER_PAUSE { self.pause().await } else { Ok(()) }
     }
 
     fn value_with_tasks<'s>(
@@ -351,12 +383,13 @@ impl<'a> Executor<'a> {
         Box::pin(async move {
             let mut performed: Vec<(&Task, Value)> = Vec::new();
             loop {
-                if self.effort_since_pause > EFFORT_PER_PAUSE {
-                    self.pause().await?;
+                if self.effort_since_weighing > GRAIN {
+                    let made_bytes = performed.last().map_or(0, |(_, value)| value.memory_size());
+                    self.weigh(frame, made_bytes).await?;
                 }
                 match self.evaluate(expression, frame, &performed) {
                     Ok(value) => return Ok(value),
-                    Err(Halt::Error(error)) => return Err(error.into()),
+                    Err(Halt::Error(error)) => return Err(self.stop_for(error)),
                     Err(Halt::Needs(task, operands)) => {
                         performed.push((task, self.perform(task, operands, frame).await?));
                     }
@@ -394,7 +427,7 @@ impl<'a> Executor<'a> {
     #[inline]
     pub fn tick(&mut self) -> MostlyReady<'_, ()> {
         self.ticks = self.ticks.wrapping_add(1);
-        self.effort_since_tick = 0;
+        (self.effort_since_tick, self.made_since_tick) = (0, 0);
         if self.ticks == TICKS_OF_SHORT_REQUEST {
             self.origin.iter().for_each(|origin| origin.identity.deadline.lift());
         }
@@ -408,6 +441,7 @@ impl<'a> Executor<'a> {
         self.effort_since_pause = 0;
         // Only the origin can notice a cancellation.
         self.identity()?.deadline.lift();
+        self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         let (runtime, database) = (self.engine.runtime(), self.engine.database());
         runtime.yield_now().await;
         self.check_interrupts()?;

@@ -7,11 +7,11 @@ use conclave_transaction::{Footprint, Intent};
 use conclave_types::HashSet;
 use conclave_value::Value;
 
-use super::memory::Charge;
 use super::reference::Pending;
 use super::write::check_row;
 use super::{Cursor, Executor, Frame, Outcome, RowStore};
 use crate::catalog::{Path, encode_columns};
+use crate::memory::Charge;
 use crate::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan};
 use crate::stop::{Flow, fail, unsupported};
 

@@ -181,6 +181,7 @@ impl Executor<'_> {
             return Ok(());
         }
         self.identity()?;
+        self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         if is_scanning {
             self.move_to_snapshot()?;
         }

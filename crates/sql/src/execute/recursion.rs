@@ -3,9 +3,9 @@
 use conclave_types::HashSet;
 use conclave_value::Value;
 
-use super::memory::Charge;
 use super::rows::state;
 use super::{Cursor, Executor, Frame, RowStore};
+use crate::memory::Charge;
 use crate::plan::Recursion;
 use crate::stop::Flow;
 

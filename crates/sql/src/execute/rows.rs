@@ -10,11 +10,11 @@ use futures::future::BoxFuture;
 use super::group::Groups;
 use super::join::JoinState;
 use super::load::CopyState;
-use super::memory::Charge;
 use super::recursion::RecursionState;
 use super::scan::ScanState;
 use super::window::WindowState;
 use super::{Executor, Frame, RowStore};
+use crate::memory::Charge;
 use crate::plan::{Call, Expression, Limit, Node, Series, Slot, Sort, SortKey};
 use crate::stop::{Flow, fail};
 

@@ -84,6 +84,11 @@ impl Tape {
         self.copies.iter().map(|copy| copy.bytes.len()).sum()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let draws = self.draws.0.iter().map(|track| size_of_val(&track.values[..]));
+        self.copied_bytes() + draws.sum::<usize>()
+    }
+
     pub fn forget_copies(&mut self) {
         self.copies.clear();
     }

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_types::HashSet;
-use conclave_value::{Comparison, Context, Function, Result, Value, timestamp_of};
+use conclave_value::{
+    Comparison, Context, Function, Result, Value, for_each_element, timestamp_of,
+};
 
-use super::memory::Charge;
 use super::tape::Source;
 use super::{Cursor, Executor, Frame, RowStore};
+use crate::Engine;
 use crate::configuration::Configuration;
+use crate::memory::Charge;
 use crate::plan::{Builtin, Expression, Operation, Subquery, SubqueryKind, Task};
 use crate::stop::{Flow, fail, unsupported};
 
@@ -27,6 +30,16 @@ pub(super) struct RowSet {
 }
 
 impl RowSet {
+    fn add(&mut self, row: Vec<Value>, engine: &Engine) -> Result<()> {
+        let has_null = row.iter().any(Value::is_null);
+        let set = if has_null { &mut self.with_nulls } else { &mut self.without_nulls };
+        if !set.contains(&row) {
+            self.charge.add_row(&row, engine)?;
+            set.insert(row);
+        }
+        Ok(())
+    }
+
     fn quantify(
         &self,
         tests: &[&Function],
@@ -148,14 +161,15 @@ impl Executor<'_> {
                 SubqueryKind::Scalar => first = Some(self.value(&query.outputs[0], frame).await?),
                 SubqueryKind::Quantified { .. } => {
                     let row = self.values(&query.outputs, frame).await?;
-                    let set = if row.iter().any(Value::is_null) {
-                        &mut rows.with_nulls
-                    } else {
-                        &mut rows.without_nulls
-                    };
-                    if !set.contains(&row) {
-                        rows.charge.add_row(&row, self.engine)?;
-                        set.insert(row);
+                    let (engine, context) = (self.engine, &self.work.context);
+                    // A null array gives what one null element does.
+                    match subquery.element.as_ref().zip(row[0].as_str()) {
+                        None => rows.add(row, engine)?,
+                        Some(((base, element), text)) => {
+                            for_each_element(text, *base, context, |value| {
+                                rows.add(vec![element.evaluate(&[value], context)?], engine)
+                            })?
+                        }
                     }
                 }
             }

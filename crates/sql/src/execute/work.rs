@@ -12,7 +12,8 @@ use crate::Engine;
 use crate::answers::Answers;
 use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
 use crate::configuration::Configuration;
-use crate::stop::Flow;
+use crate::memory::{Charge, GRAIN};
+use crate::stop::{Flow, Stop};
 
 pub(crate) struct Work {
     pub transaction: Transaction,
@@ -25,6 +26,12 @@ pub(crate) struct Work {
 
     /// Its client will see answers before it has said all that the transaction is to do.
     pub is_interactive: bool,
+
+    /// The memory of the steps that are kept to be run again.
+    pub step_bytes: usize,
+    /// The deepest of its statements.
+    pub nesting: usize,
+    charge: Charge,
 
     // What earlier runs have taught.
     pub expects_writes: bool,
@@ -86,6 +93,9 @@ impl Work {
             context: Context { zone: configuration.zone.clone(), now },
             initial: configuration.clone(),
             is_interactive: false,
+            step_bytes: 0,
+            nesting: 0,
+            charge: Charge::default(),
             expects_writes: false,
             wants_snapshot: false,
             prefers_loads: false,
@@ -124,6 +134,19 @@ impl Work {
             self.transaction.expect_writes();
         }
         Ok(())
+    }
+
+    /// Charges a role for what its transaction holds, while statements of this total `depth` run.
+    pub fn weigh(&mut self, engine: &Engine, depth: usize) -> Flow<()> {
+        if engine.role().is_none() {
+            return Ok(());
+        }
+        // Each operator may hold a grain unasked. Their number is guessed from the nesting.
+        let operators = (self.nesting * self.portals.len() + depth) / 4;
+        let buffers = self.answers.memory_bytes() + self.value.capacity() + self.key.capacity();
+        let kept = self.step_bytes + self.tape.memory_bytes() + self.transaction.memory_bytes();
+        let bytes = operators.saturating_sub(2) * GRAIN + buffers + kept;
+        self.charge.resize(bytes, engine).map_err(Stop::Lost)
     }
 
     pub fn initial_configuration(&self) -> &Arc<Configuration> {

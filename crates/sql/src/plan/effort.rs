@@ -15,20 +15,26 @@ use crate::stop::fail;
 const LONG_BYTES: usize = 256;
 const BYTES_MAX: usize = 16 * VALUE_SIZE_MAX;
 
+/// A hub knows nothing of how much the sender's role has asked for, so it does only what is quick.
+const FORWARDED_BYTES_MAX: usize = 1 << 20;
+
 /// These make long values from short ones.
 const EXPANDING: [&str; 4] = ["repeat", "lpad", "rpad", "format"];
 
 /// Bytes of long values that have been read or made.
 #[derive(Default)]
-pub(crate) struct Effort(Cell<usize>);
+pub(crate) struct Effort {
+    bytes: Cell<usize>,
+    is_forwarded: bool,
+}
 
 impl Effort {
-    pub fn starting_at(bytes: usize) -> Self {
-        Self(Cell::new(bytes))
+    pub fn starting_at(bytes: usize, is_forwarded: bool) -> Self {
+        Self { bytes: Cell::new(bytes), is_forwarded }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.get()
+        self.bytes.get()
     }
 
     #[inline]
@@ -47,8 +53,8 @@ impl Effort {
 
     #[cold]
     fn add(&self, bytes: usize) -> Result<()> {
-        self.0.set(self.bytes() + bytes);
-        if self.bytes() > BYTES_MAX {
+        self.bytes.set(self.bytes() + bytes);
+        if self.bytes() > if self.is_forwarded { FORWARDED_BYTES_MAX } else { BYTES_MAX } {
             fail!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "one row's expressions handle more than {BYTES_MAX} bytes"

@@ -82,6 +82,8 @@ pub(crate) struct Subquery {
     pub query: Query,
     /// If not, it is run once for the whole statement.
     pub is_correlated: bool,
+    /// The query gives one array, whose elements are the rows. This makes each from slot zero.
+    pub element: Option<(Type, Expression)>,
 }
 
 pub(crate) enum SubqueryKind {

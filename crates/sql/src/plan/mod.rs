@@ -44,6 +44,8 @@ pub(crate) struct Plan {
     pub fields: Option<Vec<Field>>,
     pub slot_count: usize,
     pub uses: Uses,
+    /// A guess.
+    pub memory_bytes: usize,
     touches: OnceLock<Vec<Touch>>,
 }
 
@@ -153,6 +155,7 @@ impl Plan {
             fields,
             slot_count: 0,
             uses: Uses::default(),
+            memory_bytes: 0,
             touches: OnceLock::new(),
         }
     }

@@ -213,9 +213,10 @@ impl Script {
 
 /// Runs a transaction that another instance has forwarded. Returns the reply, unless it committed.
 pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Option<Vec<u8>> {
-    let (Some(engine), Ok(request)) = (engine, codec::decode(&forwarded.request)) else {
+    let (Some(engine), Ok(request)) = (engine, codec::decode::<Request>(&forwarded.request)) else {
         return Some(codec::encode(&Reply::Declined));
     };
+    let engine = engine.for_role(request.role.clone());
     let Some(mut script) = receive(&engine, request, forwarded.ticket) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };

@@ -129,7 +129,8 @@ impl Session {
 
     /// Answers `requests`, and empties it. A batch ends with its only `Query` or `Sync`; or with
     /// neither, when the client sent `Flush` or the batch grew too large. `engine` is `None` while
-    /// the instance is not serving, and every request then gets 57P03.
+    /// the instance is not serving, and every request then gets 57P03. A role is held to its share
+    /// of the memory if `engine` was made by [`Engine::for_role`].
     ///
     /// The session itself passes over messages between an error and the next `Sync`, and calls
     /// [`Client::ready`]. The caller flushes afterwards. The future must not be dropped unless
@@ -156,6 +157,10 @@ impl Session {
             query_start = matches!(request, Request::Query(_)).then_some(steps.len());
             self.names.resolve(request, engine, &mut steps);
         }
+        let limited = engine.filter(|engine| engine.role().is_some());
+        if let Some(engine) = limited {
+            self.pay(engine, &mut steps);
+        }
         if self.is_skipping && !has_sync {
             return Ok(());
         }
@@ -166,7 +171,11 @@ impl Session {
             self.run_steps(engine, &mut steps, closes, client).await?;
         steps.shrink_to(64);
         self.steps = steps;
-        self.names.settle(failed, matches!(self.state, State::Idle | State::Failed));
+        self.names.settle(
+            failed,
+            matches!(self.state, State::Idle | State::Failed),
+            limited.is_some(),
+        );
 
         let is_ready = match query_start {
             Some(start) => failed.is_none_or(|failed| failed >= start),
@@ -178,6 +187,19 @@ impl Session {
             client.ready(self.status());
         }
         Ok(())
+    }
+
+    /// Charges a role for its statements and their names. The first that it cannot afford fails.
+    fn pay(&mut self, engine: &Engine, steps: &mut Vec<Step>) {
+        let names = self.names.weigh(engine).map_err(|error| (0, error));
+        let pay =
+            |(position, step): (_, &Step)| step.pay(engine).map_err(|error| (position, error));
+        if let Err((position, error)) =
+            names.and_then(|()| steps.iter().enumerate().try_for_each(pay))
+        {
+            steps.truncate(position);
+            steps.push(Step::Fail(error));
+        }
     }
 
     /// Runs the steps until one fails. If the batch `closes`, an implicit transaction commits.
@@ -370,6 +392,12 @@ impl Session {
     /// client has sent meanwhile have waited as long, and should be refused.
     pub fn was_blocked(&self) -> bool {
         self.was_blocked
+    }
+
+    /// Whether parts of the messages since the transaction began may still be in memory.
+    pub fn keeps_messages(&self) -> bool {
+        matches!(&self.state, State::Open(_, script)
+            if script.is_replayable || self.names.has_named_portals())
     }
 
     /// Whether an open transaction keeps an engine alive.

@@ -10,7 +10,7 @@ use conclave_value::{Result, SqlError, Type, client_text};
 use super::step::{Arguments, Prepared, Run, Step};
 use crate::statement::{Statement, Template};
 use crate::stop::{error, fail, unsupported};
-use crate::{Bind, Engine, Formats, Request, Target};
+use crate::{Bind, Charge, Engine, Formats, Request, Target};
 
 const STATEMENTS_MAX: usize = 10_000;
 /// Of their texts together. Trees and plans take some dozens of times as much.
@@ -30,6 +30,8 @@ pub(super) struct Names {
     portal_count: u64,
     lifter: Lifter,
     shapes: HashMap<Name, Arc<Prepared>>,
+    /// For the names. The statements are shared, and paid for once.
+    charge: Charge,
 }
 
 struct Portal {
@@ -90,7 +92,7 @@ impl Names {
     }
 
     /// Ends a batch: takes back what the steps from the one that `failed` did to the statements.
-    pub fn settle(&mut self, failed: Option<usize>, has_transaction_ended: bool) {
+    pub fn settle(&mut self, failed: Option<usize>, has_transaction_ended: bool, is_limited: bool) {
         for (position, name, before) in self.undo.drain(..).rev() {
             match before {
                 _ if failed.is_none_or(|failed| position < failed) => None,
@@ -98,9 +100,25 @@ impl Names {
                 None => self.statements.remove(&name),
             };
         }
+        if failed.is_some() && is_limited {
+            self.shapes.retain(|_, prepared| prepared.statement.is_paid());
+        }
         if has_transaction_ended {
             self.portals.clear();
         }
+    }
+
+    /// Charges a role for the names that this batch has changed.
+    pub fn weigh(&mut self, engine: &Engine) -> Result<()> {
+        const OVERHEAD: usize = 256;
+        if self.undo.iter().all(|(_, name, _)| name.is_empty()) {
+            return Ok(());
+        }
+        self.charge.resize(self.statements.keys().map(|name| OVERHEAD + name.len()).sum(), engine)
+    }
+
+    pub fn has_named_portals(&self) -> bool {
+        self.portals.iter().any(|(name, _)| !name.is_empty())
     }
 
     fn statement(&self, name: &[u8]) -> Result<&Arc<Prepared>> {

@@ -27,8 +27,7 @@ pub(super) struct Script {
     pub first: usize,
     /// Whether an implicit transaction ends with the last step.
     closes: bool,
-    /// The memory that the earlier steps take. Beyond a limit they are dropped.
-    bytes: usize,
+    /// The earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
     /// It is being committed with writes, or is with a hub.
     pub is_in_doubt: bool,
@@ -57,7 +56,6 @@ impl Script {
             steps,
             first: 0,
             closes: false,
-            bytes: 0,
             is_replayable: true,
             is_in_doubt: false,
             errand: None,
@@ -265,6 +263,9 @@ impl Script {
         }
         self.work.answers.require_caught_up()?;
         let ending = self.block.ending(self.closes);
+        if ending == Ending::Stays {
+            self.work.weigh(engine, 0)?;
+        }
         self.is_in_doubt = ending == Ending::Committed && self.work.transaction.has_writes();
         match (ending, &self.errand) {
             (Ending::Committed, Some(errand)) => errand.commit(&mut self.work).await?,
@@ -305,10 +306,11 @@ impl Script {
         let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
         self.steps.extend(last);
-        self.bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
-        if self.bytes + self.work.tape.copied_bytes() > engine.settings().replay_bytes {
+        self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
+        if self.work.step_bytes + self.work.tape.copied_bytes() > engine.settings().replay_bytes {
             (self.steps, self.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
+            self.work.step_bytes = 0;
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::catalog::Catalog;
 use crate::plan::{Body, Plan};
 use crate::statement::Statement;
 use crate::stop::{error, fail};
-use crate::{Client, Field, Format, Formats, Response};
+use crate::{Client, Engine, Field, Format, Formats, Response};
 
 pub(super) enum Step {
     /// Checks that a statement can be bound.
@@ -167,6 +167,17 @@ impl Step {
                 .into_iter()
                 .flatten()
                 .for_each(|response| client.send(response)),
+        }
+    }
+
+    /// Charges a role for the statement that this uses or names.
+    pub fn pay(&self, engine: &Engine) -> Result<()> {
+        match self {
+            Self::Parse(prepared)
+            | Self::Run(
+                Run { arguments: Arguments::Naming(prepared), .. } | Run { prepared, .. },
+            ) => prepared.statement.pay(engine),
+            _ => Ok(()),
         }
     }
 
@@ -329,5 +340,27 @@ impl Run {
             Arguments::Values(values) => Ok(values[position].clone()),
             Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whatever is accepted in binary must be accepted again as the text that it is kept as.
+    #[test]
+    fn fuzz_arrays() {
+        let binary =
+            b"\0\0\0\x01\0\0\0\x01\0\0\0\x19\0\0\0\x02\0\0\0\x01\0\0\0\x02\"\\\xFF\xFF\xFF\xFF";
+        let context = Context::default();
+        conclave_simulator::fuzz("arrays", &[binary, br#"{ a\,b , "c\"d",NULL}"#], |input| {
+            match Value::from_binary(Type::TextArray, input) {
+                Ok(kept) => Value::from_text(Type::TextArray, kept.as_str()?, &context).unwrap(),
+                Err(_) => {
+                    Value::from_text(Type::TextArray, str::from_utf8(input).ok()?, &context).ok()?
+                }
+            };
+            Some(input.to_vec())
+        });
     }
 }

@@ -101,7 +101,11 @@ impl Connection {
     pub fn new(engine: Engine, user: &str, is_administrator: bool) -> Self {
         let session =
             Session::new(User { name: user.into(), is_administrator }, "conclave", &[]).unwrap();
-        Self { session, engine: Some(engine), inbox: Inbox::default() }
+        Self {
+            session,
+            engine: Some(engine.for_role((!is_administrator).then(|| user.into()))),
+            inbox: Inbox::default(),
+        }
     }
 
     pub async fn send(&mut self, requests: impl IntoIterator<Item = Request>) -> Outcome {

@@ -20,10 +20,10 @@ fn a_role_reaches_tables_only_through_what_it_is_granted() {
         let engine = cluster.next_life(2).await.layers;
         assert!(
             engine
-                .verifier("bank")
+                .login("bank")
                 .await
                 .unwrap()
-                .is_some_and(|verifier| !verifier.contains("secret"))
+                .is_some_and(|login| !login.verifier.contains("secret"))
         );
 
         let mut bank = Connection::new(engine, "bank", false);

@@ -47,6 +47,14 @@ pub enum ExprKind {
     /// `IS TRUE`, `IS FALSE`, or for `None`, `IS UNKNOWN`.
     IsTruth(Box<Expr>, Option<bool>),
     IsDistinctFrom(Box<Expr>, Box<Expr>),
+    /// `x = ANY ($1)`. The array is a parameter or a string, and `element` the type that it is cast to.
+    QuantifiedArray {
+        left: Box<Expr>,
+        symbol: String,
+        all: bool,
+        array: Box<Expr>,
+        element: Option<Type>,
+    },
     /// `x IN (a, b)`, and `x = ANY (ARRAY[a, b])`.
     InList(Box<Expr>, Vec<Expr>),
     /// `left symbol ANY (query)` or `ALL (query)`. `x IN (query)` is given as `x = ANY (query)`.

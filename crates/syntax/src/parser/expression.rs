@@ -257,12 +257,28 @@ impl Parser<'_> {
                 query: Box::new(query),
             });
         }
+        if self.at("(") && matches!(self.ahead(1).kind, Kind::Parameter | Kind::String) {
+            return self.parenthesized(|parser| parser.quantified_array(left, symbol, all));
+        }
         if !matches!((symbol, all), ("=", false) | ("<>", true)) || !self.eat("( array [") {
             return Err(self.unsupported("ANY or ALL of an array"));
         }
         let items = self.expressions()?;
         self.expect("] )")?;
         Ok(negated_if(all, ExprKind::InList(Box::new(left.expr), items), left.position))
+    }
+
+    fn quantified_array(&mut self, left: Left, symbol: &str, all: bool) -> Result<ExprKind> {
+        let position = self.peek().position;
+        let array = Box::new(Expr { kind: self.operand()?, position });
+        let element = self.after("::", Self::element_type)?;
+        if element.is_some_and(|declared| declared.modifier.is_some() || !self.eat("[ ]"))
+            || !self.at(")")
+        {
+            return Err(self.unsupported("ANY or ALL of this array"));
+        }
+        let (left, element) = (Box::new(left.expr), element.map(|declared| declared.base));
+        Ok(ExprKind::QuantifiedArray { left, symbol: symbol.into(), all, array, element })
     }
 
     fn test(&mut self, left: Left) -> Result<ExprKind> {

@@ -33,6 +33,12 @@ const MISSING_TYPES: &str = "aclitem anyarray anyelement bit box char cid cidr c
 
 impl Parser<'_> {
     pub(super) fn declared_type(&mut self) -> Result<DeclaredType> {
+        let declared = self.element_type()?;
+        if self.at_any("[ array") { Err(self.unsupported("an array")) } else { Ok(declared) }
+    }
+
+    /// A type, up to any brackets.
+    pub(super) fn element_type(&mut self) -> Result<DeclaredType> {
         let position = self.peek().position;
         let has_default_length = self.at_any("char character") && self.symbol_at(1) != "varying";
         let mut base = self
@@ -52,11 +58,7 @@ impl Parser<'_> {
         if base == Type::Interval && self.at_any("year month day hour minute second") {
             return Err(self.unsupported("restricting the fields of an interval"));
         }
-        if self.at_any("[ array") {
-            Err(self.unsupported("an array"))
-        } else {
-            Ok(DeclaredType { base, modifier })
-        }
+        Ok(DeclaredType { base, modifier })
     }
 
     fn type_by_name(&mut self) -> Result<Type> {

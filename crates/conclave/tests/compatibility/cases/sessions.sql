@@ -70,3 +70,19 @@ rollback to p
 select count(*) from t; commit
 create role limited connection limit 3; alter role limited connection limit -1
 alter role limited connection limit -2
+
+-- Arrays, as far as they go
+create table k (id bigint primary key, name varchar(9)); insert into k values (1, 'a'), (2, 'b c'), (3, null), (4, 'null'), (5, '"\')
+select id from k where id = any('{1, 3,9 ,1}') order by id
+select id, id = any('{1,NULL}'), id <> all('{}'), id > all('{1,2}'::int[]), id < any('{2.5}'::numeric[]) from k order by id
+select id from k where name = any('{ b c , "null",null, "\"\\"}') order by id
+select id from k where name like any('{b%,nu\ll}') order by id
+select null::int = any('{}'), null::int = any('{1}'), 1 = any('{x}')
+select 1 = any('{1,}')
+select 1 = any('{1 2}')
+select 'a' = any('{"a"b}')
+select 1 = any('1')
+refused: select 1 = any('{{1},{2}}')
+prepare listed as select id from k where id = any($1) order by id
+execute listed('{2,4}')
+execute listed(null)

@@ -26,6 +26,13 @@ public class Check {
             assert insert.executeBatch().length == 2000 && insert.getGeneratedKeys().next();
             connection.commit();
 
+            var listed = connection.prepareStatement("select count(*) from rows where id = any(?)");
+            for (int run = 0; run < 7; run++) {
+                listed.setArray(1, connection.createArrayOf("bigint", new Long[] {5L, null, 7L, -1L}));
+                ResultSet count = listed.executeQuery();
+                assert count.next() && count.getInt(1) == 2;
+            }
+
             Savepoint savepoint = connection.setSavepoint();
             try {
                 insert.executeUpdate();

@@ -12,6 +12,7 @@ async function check() {
   assert.equal((await client.query(insert)).rowCount, 1);
   await assert.rejects(client.query(insert), { code: "23505", constraint: "things_pkey" });
   assert.deepStrictEqual((await client.query("select * from things where id = $1 limit $2", [1, 5])).rows, [thing]);
+  assert.equal((await client.query("select from things where id = any($1) and name = any($2::text[])", [[3, 1], ["é"]])).rowCount, 1);
   assert.equal((await client.query("begin; delete from things; rollback; select * from things"))[3].rowCount, 1);
   await client.end();
 }

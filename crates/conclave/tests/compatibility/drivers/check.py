@@ -37,6 +37,9 @@ with psycopg.connect() as connection:
         except psycopg.errors.UniqueViolation as error:
             assert (error.diag.constraint_name, error.diag.table_name) == ("keys_pkey", "keys")
     assert count(connection) == 100
+    for style in "stb":
+        for column, values in [("c", [1, ROW[2]]), ("g", ['"', ROW[6], None]), ("i", [ROW[8]]), ("j", [ROW[9]])]:
+            assert connection.execute(f"select count(*) from kinds where {column} = any(%{style})", [values]).fetchone() == (9,)
     connection.rollback()
 
     connection.autocommit = True

@@ -1,0 +1,137 @@
+//! One budget for all the memory that clients can make an instance hold.
+//!
+//! Sorts and hash tables, variables, prepared statements, open transactions, and messages and
+//! results on their way each have a [`Charge`]. A role may hold no more than it leaves free, so
+//! one role takes at most half, and there is always some left for another.
+
+use std::sync::Arc;
+
+use conclave_types::HashMap;
+use conclave_value::{Result, SqlError, Value};
+use parking_lot::Mutex;
+
+use crate::Engine;
+use crate::stop::error;
+
+/// A charge may hold this much without asking, so that small transactions share no counter, and
+/// are never refused.
+pub(crate) const GRAIN: usize = 32 << 10;
+
+/// Absent for the administrator.
+type Owner = Option<Arc<str>>;
+
+pub(crate) struct Budget {
+    limit: usize,
+    taken: Mutex<Taken>,
+}
+
+#[derive(Default)]
+struct Taken {
+    total: usize,
+    by_owner: HashMap<Owner, usize>,
+}
+
+/// Bytes taken from the budget. They are given back when this is dropped.
+pub(crate) struct Reservation {
+    budget: Arc<Budget>,
+    owner: Owner,
+    bytes: usize,
+}
+
+/// The memory that one thing holds, of which the first [`GRAIN`] bytes are free.
+#[derive(Default)]
+pub struct Charge {
+    used: usize,
+    reservation: Option<Box<Reservation>>,
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, taken: Mutex::default() })
+    }
+}
+
+impl Reservation {
+    pub fn new(engine: &Engine) -> Self {
+        Self { budget: engine.budget().clone(), owner: engine.role().cloned(), bytes: 0 }
+    }
+
+    /// Always takes effect. It fails if it has grown beyond the budget: the caller must then let go.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        let mut taken = self.budget.taken.lock();
+        let own = taken.by_owner.remove(&self.owner).unwrap_or(0) + bytes - before;
+        taken.by_owner.extend((own > 0).then(|| (self.owner.clone(), own)));
+        taken.total = taken.total + bytes - before;
+        let needed = taken.total + if self.owner.is_some() { own } else { 0 };
+        if bytes <= before || needed <= self.budget.limit {
+            return Ok(());
+        }
+        Err(out_of_memory(format!(
+            "The clients of an instance share {} MiB, and a role may hold as much as it leaves free.",
+            self.budget.limit >> 20
+        )))
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0).expect("giving back cannot fail");
+    }
+}
+
+fn out_of_memory(detail: String) -> SqlError {
+    error!(OUT_OF_MEMORY, "out of memory").with_detail(detail)
+}
+
+impl Charge {
+    pub(crate) fn used(&self) -> usize {
+        self.used
+    }
+
+    /// Makes it `bytes` in all, for the role that `engine` serves. After an error, which is 53200,
+    /// the memory must be freed.
+    #[inline]
+    pub fn resize(&mut self, bytes: usize, engine: &Engine) -> Result<()> {
+        self.used = bytes;
+        if bytes <= GRAIN {
+            self.reservation = None;
+            return Ok(());
+        }
+        let reservation =
+            self.reservation.get_or_insert_with(|| Box::new(Reservation::new(engine)));
+        match bytes.abs_diff(reservation.bytes) {
+            ..=GRAIN => Ok(()),
+            _ => reservation.resize(bytes),
+        }
+    }
+
+    /// For an operator, which has a limit of its own too.
+    #[inline]
+    pub(crate) fn add(&mut self, bytes: usize, engine: &Engine) -> Result<()> {
+        self.used += bytes;
+        if self.used <= GRAIN { Ok(()) } else { self.grow(engine) }
+    }
+
+    /// For a row that is a vector of its own, in a table or a list.
+    pub(crate) fn add_row(&mut self, row: &[Value], engine: &Engine) -> Result<()> {
+        const OVERHEAD: usize = 64;
+        self.add(OVERHEAD + size_of_values(row), engine)
+    }
+
+    fn grow(&mut self, engine: &Engine) -> Result<()> {
+        let limit = engine.settings().operator_memory_bytes;
+        let outcome = match self.used > limit {
+            true => {
+                Err(out_of_memory(format!("One step of a query may hold {} MiB.", limit >> 20)))
+            }
+            false => self.resize(self.used, engine),
+        };
+        let hint = "Select fewer rows, or sort, group and join by the columns of a key.";
+        outcome.map_err(|error| error.with_hint(hint))
+    }
+}
+
+pub(crate) fn size_of_values(values: &[Value]) -> usize {
+    values.iter().map(Value::memory_size).sum()
+}

@@ -1,0 +1,124 @@
+//! Keeps any one role, and all who have yet to log in, from taking the threads of the others.
+//!
+//! Each statement gives way now and then, but the scheduler is fair to connections, and a role may
+//! have thousands. So the time of its long requests is added up. While they want more than their
+//! share, all that role's work passes through a gate, and runs beside the worker threads. Nothing
+//! is refused, so no answer depends on the clock.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+use std::time::Duration;
+
+use conclave_runtime::{Instant, Runtime};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+/// How far a role may run ahead of its share.
+const DEBT_MAX: Duration = Duration::from_millis(50);
+/// How long the gate stays after the last excess.
+const PROBATION: Duration = Duration::from_secs(2);
+
+/// What all who are held back pass through: half of the threads.
+#[derive(Clone)]
+pub(crate) struct Gate {
+    width: usize,
+    places: Arc<Semaphore>,
+}
+
+pub(crate) struct Throttle {
+    runtime: Runtime,
+    gate: Gate,
+    /// Keeps one role's crowd from standing in front of another's at the gate.
+    approach: Semaphore,
+    /// How much time a request may take before it counts.
+    grace: Duration,
+    is_held_back: AtomicBool,
+    account: Mutex<Account>,
+}
+
+struct Account {
+    debt: Duration,
+    settled_at: Instant,
+    held_back_until: Instant,
+}
+
+impl Gate {
+    pub fn new(runtime: &Runtime) -> Self {
+        let width = (runtime.parallelism() / 2).max(1);
+        Self { width, places: Arc::new(Semaphore::new(width)) }
+    }
+}
+
+impl Throttle {
+    pub fn new(runtime: &Runtime, gate: &Gate, grace: Duration) -> Self {
+        let now = runtime.now();
+        Self {
+            runtime: runtime.clone(),
+            gate: gate.clone(),
+            approach: Semaphore::new(gate.width),
+            grace,
+            is_held_back: AtomicBool::new(false),
+            account: Mutex::new(Account {
+                debt: Duration::ZERO,
+                settled_at: now,
+                held_back_until: now,
+            }),
+        }
+    }
+
+    /// Runs `request`. It has a place in the gate only while it computes, never while it waits.
+    pub async fn run<T>(&self, mut request: Pin<&mut (dyn Future<Output = T> + Send + '_)>) -> T {
+        let mut spent = Duration::ZERO;
+        loop {
+            let slice = poll_fn(|context| {
+                let began = self.runtime.now();
+                Poll::Ready((request.as_mut().poll(context), self.runtime.now() - began))
+            });
+            let is_held_back = self.is_held_back.load(Ordering::Relaxed);
+            let (outcome, time) = match is_held_back {
+                true => Box::pin(self.through_gate(slice)).await,
+                false => slice.await,
+            };
+            spent += time;
+            if spent > self.grace || is_held_back {
+                self.charge(if spent > self.grace { time } else { Duration::ZERO });
+            }
+            match outcome {
+                Poll::Ready(output) => return output,
+                Poll::Pending => until_woken().await,
+            }
+        }
+    }
+
+    async fn through_gate<F: Future>(&self, slice: F) -> F::Output {
+        let _places = (self.approach.acquire().await, self.gate.places.acquire().await);
+        self.runtime.aside(slice).await
+    }
+
+    fn charge(&self, time: Duration) {
+        let mut account = self.account.lock();
+        let now = self.runtime.now();
+        // The share is less than the gate lets through, so that a role which fills it stays there.
+        let share = (now - account.settled_at) * self.gate.width as u32 / 2;
+        account.debt = account.debt.saturating_sub(share) + time;
+        account.settled_at = now;
+        if account.debt > DEBT_MAX {
+            self.runtime.probe("wire: held a role back");
+            account.debt = DEBT_MAX;
+            account.held_back_until = now + PROBATION.max(2 * time);
+        }
+        self.is_held_back.store(now < account.held_back_until, Ordering::Relaxed);
+    }
+}
+
+/// Returns when the task is next woken, by whatever it has arranged.
+async fn until_woken() {
+    let mut has_waited = false;
+    poll_fn(
+        |_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending },
+    )
+    .await;
+}
