@@ -10,13 +10,14 @@ mod local;
 mod serve;
 mod status;
 mod table;
+mod top;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use conclave_instance::backup::UnfinishedRestore;
 use conclave_instance::{Deployment, Directory, Settings, admin};
 use conclave_runtime::Runtime;
@@ -75,6 +76,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Watch the rate, the latency, what requests wait for, the busiest keys and the disks' queues.
+    Top(top::Arguments),
     /// Print the variables that point PostgreSQL's clients at the cluster, for `eval`.
     Env {
         /// The instance to connect to. The default is the first.
@@ -99,6 +102,8 @@ enum Command {
     Fs(files::Arguments),
     /// Load and run the settlement workload, check the books, and report rate and latency.
     Bench(Box<conclave_bench::Options>),
+    /// Print a script that makes a shell complete these commands.
+    Completions { shell: clap_complete::Shell },
 }
 
 /// A mistake in the arguments that only shows once they have been parsed.
@@ -144,6 +149,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         }
         Command::Instance(arguments) => serve::instance(directory, &arguments),
         Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),
+        Command::Top(arguments) => block_on(async |it| top::run(it, directory, arguments).await),
         Command::Instances(it) => block_on(async |runtime| it.run(runtime, directory).await),
         Command::Env { instance } => print_environment(directory, instance),
         Command::Check(arguments) => {
@@ -154,6 +160,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Restore(place) => backup::restore(directory, &place),
         Command::Fs(arguments) => block_on(async |it| files::run(it, directory, arguments).await),
         Command::Bench(options) => conclave_bench::run(*options, || bench_target(directory)),
+        Command::Completions { shell } => print_completions(shell),
     }
 }
 
@@ -181,6 +188,12 @@ fn print_environment(directory: &Directory, instance: Option<u16>) -> Result<()>
     let variables = deployment.client_variables(&instance.sql);
     let assignments = variables.map(|(name, value)| format!("{name}={}", quoted(&value)));
     print(format_args!("export {}\n", assignments.join(" ")))
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "conclave", &mut script);
+    print(String::from_utf8(script)?)
 }
 
 fn bench_target(directory: &Directory) -> Result<conclave_bench::Target> {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
-use conclave_instance::{Directory, Instance, Settings, Stop};
+use conclave_instance::{Directory, Instance, Settings, Stop, monitor};
 use conclave_runtime::Runtime;
 use conclave_types::{DiskId, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -105,6 +105,10 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         let stop = stop_requested()?;
         let server = DiskServer::start(&runtime, &deployment.credentials, config, &settings).await;
         let server = server.with_context(|| format!("disk {} at {}", disk.id, path.display()))?;
+        if let Some(address) = &disk.monitor {
+            monitor::serve_disk(&runtime, address, server.header_reader())
+                .with_context(|| format!("cannot listen on {address}"))?;
+        }
         let conclave_disk::Header { capacity, epoch, .. } = server.header();
         let epoch = epoch.map(|epoch| epoch.0);
         tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, "serving");

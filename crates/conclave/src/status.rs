@@ -58,6 +58,10 @@ pub fn describe(status: &Status) -> String {
     .join("\n")
 }
 
+pub fn headline(status: &Status) -> String {
+    verdict(status).swap_remove(0)
+}
+
 /// Whether all is well and, if not, what to do.
 fn verdict(status: &Status) -> Vec<String> {
     if status.disks.iter().all(|disk| disk.unreachable.is_some()) {

@@ -94,6 +94,8 @@ pub struct Counters {
     pub bytes_read: u64,
     pub bytes_written: u64,
     pub device_errors: u64,
+    /// The time that operations took at the device, added up.
+    pub device_microseconds: u64,
     /// Operations at the device now.
     pub in_flight: u64,
 }

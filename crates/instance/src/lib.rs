@@ -1,5 +1,5 @@
 //! One node's layers put together, and what operators need around them: the configuration,
-//! formatting, status and checks.
+//! formatting, status, metrics and checks.
 //!
 //! Apart from [`Directory`], all of it runs on any [`conclave_runtime::Runtime`], so the simulator
 //! tests the same assembly that production runs.
@@ -7,7 +7,7 @@
 //! # Invariants
 //!
 //! 1. An incarnation's tasks and memory all belong to one scope, which is dropped when it is
-//!    evicted. The next incarnation starts with nothing cached. Only the SQL and admin listeners
+//!    evicted. The next incarnation starts with nothing cached. Only the listeners
 //!    outlive it, and they refuse work while there is none.
 //! 2. No node joins a cluster whose format has not been finished, and a finished one is never
 //!    formatted again.
@@ -22,6 +22,7 @@ mod departure;
 mod deployment;
 mod directory;
 mod life;
+pub mod monitor;
 mod stack;
 pub mod status;
 #[cfg(feature = "testing")]

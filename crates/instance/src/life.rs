@@ -9,6 +9,7 @@ use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 
 use crate::departure::{Departure, Stop};
+use crate::monitor::{self, Vitals};
 use crate::{Deployment, Settings, Stack, admin};
 
 /// How far the present incarnation has come.
@@ -61,7 +62,13 @@ impl Instance {
         let admin =
             runtime.listen(&own.admin.to_string()).with_context(|| cannot_listen(&own.admin))?;
         let (phase, stop) = (Watched::new(Phase::Joining), Watched::default());
-        admin::serve(runtime, &deployment.credentials, admin, phase.clone(), stop.clone());
+        let vitals =
+            Vitals { runtime: runtime.clone(), node, phase: phase.clone(), clients: sql.gauges() };
+        if let Some(address) = &own.monitor {
+            monitor::serve_instance(address, vitals.clone())
+                .with_context(|| cannot_listen(address))?;
+        }
+        admin::serve(&deployment.credentials, admin, vitals, stop.clone());
         let cluster = deployment.cluster_config(&settings.cluster);
         Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, stop, sql })
     }

@@ -13,9 +13,9 @@ use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 use futures::future::{Either, join_all, select};
 use serde::{Deserialize, Serialize};
 
-use crate::Deployment;
 use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig};
+use crate::{Deployment, Stack};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -59,6 +59,12 @@ pub struct InstanceStatus {
 pub struct Activity {
     pub pages: conclave_pages::Statistics,
     pub transactions: conclave_transaction::Statistics,
+}
+
+impl Activity {
+    pub(crate) fn of(stack: &Stack) -> Self {
+        Self { pages: stack.pages.statistics(), transactions: stack.database.statistics() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +152,16 @@ impl Status {
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
             history: seen.history.iter().map(epoch_status).collect(),
         })
+    }
+
+    /// The same, taking a process for silent after `patience`.
+    pub async fn glance(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        patience: Duration,
+    ) -> Result<Self, conclave_cluster::Error> {
+        let settings = conclave_cluster::Settings { suspicion: patience, ..Default::default() };
+        Self::gather(runtime, deployment, &settings).await
     }
 
     pub fn all_serve(&self) -> bool {

@@ -31,13 +31,26 @@ pub struct Claim {
     is_first_call: bool,
     /// The pages that may have one of its keepers.
     kept: Vec<PageId>,
+    last_delay: Delay,
+}
+
+/// What a wave was waiting for: that which kept the last of its pages to come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Delay {
+    /// The directory, or another cache.
+    #[default]
+    Transfer,
+    Disk,
+    /// A change of members, or the rebuilding of a lost page.
+    Recovery,
 }
 
 impl Pages {
     /// A claim on nothing yet.
     pub fn claim(&self, age: Age) -> Claim {
         let instance = self.0.clone();
-        Claim { instance, age, claimant: None, is_first_call: true, kept: Vec::new() }
+        let (kept, last_delay) = Default::default();
+        Claim { instance, age, claimant: None, is_first_call: true, kept, last_delay }
     }
 
     pub(crate) fn claim_from(&self, source: Source) -> Claim {
@@ -91,6 +104,10 @@ impl Claim {
         Ok(())
     }
 
+    pub fn last_delay(&self) -> Delay {
+        self.last_delay
+    }
+
     /// Lets go of every page. The claim keeps its age and can be used again.
     pub fn release(&mut self) {
         let Some(claimant) = &self.claimant else { return };
@@ -115,6 +132,9 @@ impl Claim {
             let patience = self.begin_wave(&claimant, wanted, &pins)?;
             if let Ok(result) = runtime.timeout(patience, claimant.end_of_wave()).await {
                 instance.cohorts.note_wait(runtime.now() - started);
+                let overlapped = instance.recovered_at.load(Ordering::Relaxed) > started.as_nanos();
+                let delay = std::mem::take(&mut claimant.wave.lock().delay);
+                self.last_delay = if overlapped { Delay::Recovery } else { delay };
                 return result;
             }
             runtime.probe("pages: a wave outlasted its patience");

@@ -14,6 +14,7 @@
 //! about the pages in doubt. Doubt is only ever removed by a finished step, so it carries over.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use conclave_redo::LogSpan;
 use conclave_runtime::Instant;
@@ -66,6 +67,7 @@ impl Instance {
         let generation = roster.generation;
         tracing::debug!(%generation, "adopting a generation");
         self.observe(|| Event::Adopted { generation, members: roster.members.clone() });
+        self.recovered_at.store(u64::MAX, Ordering::Relaxed);
         self.inbox.set(Inbox { generation, ..Inbox::default() });
         self.rounds.enter(generation);
         for share in Share::all() {

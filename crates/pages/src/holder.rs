@@ -21,7 +21,7 @@ use crate::message::{Holding, Selection, ToDirectory, ToHolder};
 use crate::page::{BLANK, Body, Mode, PageId, Version};
 use crate::recall::Recall;
 use crate::roster::Roster;
-use crate::{Error, Event, Instance};
+use crate::{Delay, Error, Event, Instance};
 
 /// A page that is held here, or wanted.
 #[derive(Default)]
@@ -361,11 +361,13 @@ impl Holder {
         page: PageId,
         loaded: Result<Loaded<'_>, Error>,
     ) {
-        if self.backlog.remove(&page).is_some() && self.backlog.is_empty() {
+        let was_lost = self.backlog.remove(&page).is_some();
+        if was_lost && self.backlog.is_empty() {
             self.backlog.shrink_to_fit();
         }
         self.update(instance, page, |visit, activity| {
             assert!(std::mem::take(&mut activity.is_loading), "page {page} was not being loaded");
+            activity.keepers.delay = if was_lost { Delay::Recovery } else { Delay::Disk };
             match loaded {
                 Ok(Loaded { version, body, is_dirty }) => {
                     let dirty_since = is_dirty.then_some(Round::BEFORE_ALL);

@@ -12,7 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::age::Age;
 use crate::load::Source;
 use crate::page::Mode;
-use crate::{Error, Settings};
+use crate::{Delay, Error, Settings};
 
 /// A wave's right to pin as many frames as it has pages.
 pub(crate) type Pins = Arc<OwnedSemaphorePermit>;
@@ -40,6 +40,8 @@ pub(crate) struct Wave {
     pub pins: Option<Pins>,
     pub failure: Option<Error>,
     pub waker: Option<Waker>,
+    /// What kept the last page that it had to wait for.
+    pub delay: Delay,
 }
 
 impl Wave {
@@ -69,11 +71,12 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     /// Notes that the page has come, or gone. Returns whether the interest goes on.
-    fn note(&self, is_here: bool) -> bool {
+    fn note(&self, is_here: bool, delay: Option<Delay>) -> bool {
         let mut wave = self.claimant.wave.lock();
         match (wave.number == self.wave, is_here) {
             (false, _) => false,
             (true, true) => {
+                wave.delay = delay.unwrap_or(wave.delay);
                 wave.count_arrival();
                 !wave.is_stalled
             }
@@ -107,6 +110,8 @@ pub(crate) struct Keepers {
     /// Those that came before the recall, and have not yet been seen waiting for something else. Later
     /// ones get no turn, or the page might never leave.
     turns: Vec<Rank>,
+    /// What kept the page, if it is about to be found to have come.
+    pub delay: Delay,
 }
 
 impl Keepers {
@@ -123,7 +128,7 @@ impl Keepers {
     pub fn insert(&mut self, mode: Mode, keeper: Keeper) {
         self.remove(keeper.claimant.rank, Removal::All);
         let group = &mut self.groups[mode as usize];
-        if !group.is_satisfied || keeper.note(true) {
+        if !group.is_satisfied || keeper.note(true, None) {
             group.keepers.insert(keeper.claimant.rank, keeper);
         }
     }
@@ -137,10 +142,11 @@ impl Keepers {
 
     /// Notes what latches may now do with the page.
     pub fn update(&mut self, access: Option<Mode>) {
+        let delay = Some(std::mem::take(&mut self.delay));
         for (group, mode) in self.groups.iter_mut().zip(Self::MODES) {
             let is_here = access >= Some(mode);
             if is_here != std::mem::replace(&mut group.is_satisfied, is_here) {
-                group.keepers.retain(|_, keeper| keeper.note(is_here));
+                group.keepers.retain(|_, keeper| keeper.note(is_here, delay));
             }
         }
     }

@@ -93,7 +93,7 @@ use tokio::sync::{Notify, Semaphore};
 
 pub use age::Age;
 pub use check::{CheckReport, Flaw, Problem};
-pub use claim::Claim;
+pub use claim::{Claim, Delay};
 pub use clock::Clock;
 pub use conclave_redo::{LogPosition, Reservation};
 use directory::Directory;
@@ -160,6 +160,8 @@ struct Instance {
     inbox: Watched<inbox::Inbox>,
     /// The last generation whose recovery got far enough for every page to be served.
     last_opened: Watched<Option<Epoch>>,
+    /// When the present generation got that far, in nanoseconds, or else the most. Only reported.
+    recovered_at: AtomicU64,
     rounds: checkpoint::Rounds,
     deposits: Mutex<gather::Deposits>,
 }
@@ -212,6 +214,7 @@ impl Pages {
             tickets: borrow::Tickets::default(),
             inbox: Watched::default(),
             last_opened: Watched::default(),
+            recovered_at: AtomicU64::new(u64::MAX),
             rounds: checkpoint::Rounds::default(),
             deposits: Mutex::default(),
         });

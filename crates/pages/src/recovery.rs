@@ -9,6 +9,7 @@
 //! A start after every process died is the same thing with every share suspect.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_redo::{LogPosition, LogSpan};
@@ -87,6 +88,7 @@ impl Instance {
             self.sweep().await;
         }
         self.last_opened.set(Some(roster.generation));
+        self.recovered_at.store(self.runtime.now().as_nanos(), Ordering::Relaxed);
         if !dead_logs.is_empty() {
             self.membership.note_recovery(roster.generation, self.runtime.now() - started);
         }

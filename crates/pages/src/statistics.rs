@@ -33,16 +33,24 @@ macro_rules! counters {
             pub cached_pages: u64,
             /// Bytes of this instance's log that are not yet covered by a checkpoint.
             pub redo_bytes: u64,
+            pub redo_capacity: u64,
+            /// Group commits.
+            pub redo_writes: u64,
+            /// Whether some pages may be blocked by a change of members.
+            pub is_recovering: bool,
             $($(#[$attribute])* pub $name: u64,)*
         }
 
         impl Pages {
             pub fn statistics(&self) -> Statistics {
-                let cache = &self.0.cache;
+                let (cache, redo) = (&self.0.cache, self.0.redo.usage());
                 Statistics {
                     cache_capacity: cache.capacity() as u64,
                     cached_pages: (cache.capacity() - cache.free_count()) as u64,
-                    redo_bytes: self.0.redo.usage().used,
+                    redo_bytes: redo.used,
+                    redo_capacity: redo.capacity,
+                    redo_writes: redo.writes,
+                    is_recovering: self.0.recovered_at.load(Ordering::Relaxed) == u64::MAX,
                     $($name: self.0.counters.$name.get(),)*
                 }
             }

@@ -30,6 +30,10 @@ pub trait Host: Send + Sync {
     ) -> BoxFuture<'a, io::Result<Device>>;
     fn planted(&self, bug: Bug) -> bool;
 
+    fn now_in_waker(&self) -> Option<Instant> {
+        Some(self.now())
+    }
+
     fn step_aside(&self, work: &mut dyn FnMut()) {
         work();
     }

@@ -70,6 +70,11 @@ impl Runtime {
         self.host.now()
     }
 
+    /// The same, for a waker to call. The simulator cannot say while it is itself doing the waking.
+    pub fn now_in_waker(&self) -> Option<Instant> {
+        self.host.now_in_waker()
+    }
+
     /// The time of day. It may jump either way, so nothing but display may depend on it.
     pub fn wall_clock(&self) -> SystemTime {
         self.host.wall_clock()

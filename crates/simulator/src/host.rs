@@ -44,6 +44,10 @@ impl Host for SimulatedHost {
         self.world.lock().clock_of(self.life.process)
     }
 
+    fn now_in_waker(&self) -> Option<Instant> {
+        Some(self.world.try_lock()?.clock_of(self.life.process))
+    }
+
     fn wall_clock(&self) -> SystemTime {
         let state = self.world.lock();
         let start = START_SECONDS + state.processes[self.life.process].wall_clock_error_seconds;

@@ -240,6 +240,10 @@ impl World {
         self.0.state.lock()
     }
 
+    pub(crate) fn try_lock(&self) -> Option<MutexGuard<'_, State>> {
+        self.0.state.try_lock()
+    }
+
     pub(crate) fn set_running(&self, process: Option<usize>) {
         self.0.running.store(process.unwrap_or(TEST_PROCESS), Ordering::Relaxed);
     }

@@ -33,6 +33,7 @@
 
 mod answers;
 mod bind;
+mod busiest;
 mod catalog;
 mod check;
 mod configuration;
@@ -49,6 +50,7 @@ mod statement;
 mod stop;
 mod system;
 
+pub use busiest::Busy;
 pub use engine::{Engine, Login, Settings};
 pub use memory::Charge;
 pub use protocol::*;

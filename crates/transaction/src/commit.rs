@@ -10,7 +10,7 @@ use crate::reads::Verdict;
 use crate::snapshot::Stamp;
 use crate::transaction::Attempt;
 use crate::turns::Blocker;
-use crate::{Database, Error, FreshTree, KeyBuffer, Result, Transaction};
+use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result, Transaction, Wait};
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
@@ -79,9 +79,11 @@ impl Transaction {
         // A snapshot reads durable copies only, and is checked batch by batch.
         if !self.is_on_snapshot() {
             let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
+            let _waiting = self.stopwatch.wait(Wait::Redo);
             self.database.unless_blocked(self.database.await_release(&happened)).await?;
         }
         if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
+            let _waiting = self.stopwatch.wait(Wait::Membership);
             self.database.unless_blocked(self.database.0.pages.confirm()).await?;
         }
         self.database.0.counters.checks.increment();
@@ -94,6 +96,7 @@ impl Transaction {
     /// drops this future midway cannot know the outcome.
     pub async fn commit(&mut self) -> Result<()> {
         let Some(commit) = self.commit_noting(&[]).await? else { return Ok(()) };
+        let _waiting = self.stopwatch.wait(Wait::Redo);
         let released = self.database.unless_blocked(self.database.release(commit)).await;
         released.map_err(|_| Error::Unknown)
     }
@@ -103,7 +106,9 @@ impl Transaction {
     /// the origin gets it even if this instance dies. Keep it short.
     pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
         match self.commit_noting(&ticket.note(reply)).await? {
-            Some(commit) => self.database.0.replies.owe(commit, ticket, reply),
+            Some(commit) => {
+                self.database.0.replies.owe(commit, ticket, reply, self.stopwatch.clone())
+            }
             None => self.database.0.forwarder.send_reply(ticket, reply),
         }
         Ok(())
@@ -113,14 +118,25 @@ impl Transaction {
     async fn commit_noting(&mut self, note: &[u8]) -> Result<Option<Commit>> {
         if !self.has_writes() {
             self.confirm().await?;
+            self.note_rows();
             self.places.clear();
             return Ok(None);
         }
         let happened = self.happen(Goal::Apply { note }).await?;
+        self.note_rows();
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places.clear();
         let Attempt { attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
         Ok(Some(Commit { happened, _attached: attached, dropped_a_tree }))
+    }
+
+    fn note_rows(&self) {
+        let Attempt { reads, writes, .. } = &self.attempt;
+        self.stopwatch.note_rows(|| {
+            let written = writes.iter().map(|write| (write.tree, write.key, Intent::Write));
+            let read = reads.wants().filter(|want| !self.has_written(want.tree, want.key));
+            written.chain(read.map(|want| (want.tree, want.key, Intent::Read)))
+        });
     }
 
     fn let_go(&mut self) {
@@ -159,12 +175,14 @@ impl Transaction {
             Obstacle::Changed => return Err(Error::Conflict),
             Obstacle::MissingLeaves => {
                 let mut wants = wants(&self.attempt, goal, located);
+                let waiting = self.stopwatch.wait(Wait::PageTransfer);
                 // Every transaction reads the root tree. Recalling it from all instances while one
                 // is silent would hold them all up until its eviction; this holds up only us.
                 if wants.iter().any(|it| it.tree == TreeId::ROOT && it.mode == Mode::Exclusive) {
                     shared.pages.call_roll().await?;
                 }
                 shared.forest.acquire(&mut self.claim, &mut wants).await?;
+                self.blame_delay(waiting);
                 *located = wants.iter().map(|want| want.near).collect();
             }
             Obstacle::Split(cuts) => {
@@ -174,11 +192,13 @@ impl Transaction {
             }
             Obstacle::Turn(blocker) => {
                 self.attempt.waited_for_a_turn = true;
+                let _waiting = self.stopwatch.wait(Wait::Conflict);
                 shared.turns.wait_for(blocker).await;
             }
             Obstacle::Supplies(needs) => {
                 // Making room may need the very pages that are claimed.
                 self.claim.release();
+                let _waiting = self.stopwatch.wait(Wait::Space);
                 self.database.unless_blocked(shared.forest.provide(needs, supplies)).await?;
             }
         }

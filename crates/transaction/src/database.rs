@@ -17,12 +17,14 @@ use crate::forward::Forwarder;
 use crate::fresh::FreshTrees;
 use crate::memory::Budget;
 use crate::placement::Placement;
+use crate::profile::{Busiest, Profile, Profiler};
 use crate::queue::Queues;
 use crate::replies::Replies;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
 use crate::{
-    BulkLoad, Error, Footprint, Forwarded, KeyBuffer, Result, Settings, Ticket, Transaction,
+    BulkLoad, Error, Footprint, Forwarded, KeyBuffer, Result, Settings, Stopwatch, Ticket,
+    Transaction, Wait,
 };
 
 /// A cheap handle.
@@ -45,6 +47,7 @@ pub(crate) struct Shared {
     pub placement: Arc<Placement>,
     pub fresh: FreshTrees,
     pub counters: Arc<Counters>,
+    profiler: Arc<Profiler>,
     unique_keys: AtomicU64,
 }
 
@@ -96,7 +99,9 @@ impl Database {
         forest: &Forest,
         settings: Settings,
     ) -> Self {
-        let forwarder = Forwarder::start(runtime, membership, pages, settings.blocked_limit);
+        let profiler = Profiler::new(runtime);
+        let forwarder =
+            Forwarder::start(runtime, membership, pages, &profiler, settings.blocked_limit);
         let counters = Arc::default();
         let database = Self(Arc::new(Shared {
             runtime: runtime.clone(),
@@ -114,6 +119,7 @@ impl Database {
             replies: Replies::default(),
             fresh: FreshTrees::default(),
             counters,
+            profiler,
             unique_keys: AtomicU64::new(0),
             settings,
         }));
@@ -174,9 +180,19 @@ impl Database {
 
     /// Has `hub` run `request`, and returns its handler's reply. `Conflict` means that the hub died
     /// and the request surely had no effect.
-    pub async fn forward(&self, hub: Member, request: &[u8]) -> Result<Bytes> {
+    pub async fn forward(
+        &self,
+        hub: Member,
+        request: &[u8],
+        stopwatch: &Stopwatch,
+    ) -> Result<Bytes> {
         self.0.counters.forwarded.increment();
-        self.0.forwarder.forward(hub, request).await
+        let waiting = stopwatch.wait(Wait::Forwarding);
+        let reply = self.0.forwarder.forward(hub, request, stopwatch.weight()).await;
+        if stopwatch.weight() > 0 && !self.0.membership.view().contains(hub) {
+            waiting.blame(Wait::Recovery);
+        }
+        reply
     }
 
     /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
@@ -192,6 +208,22 @@ impl Database {
 
     pub fn begin_forwarded(&self, ticket: Ticket) -> Transaction {
         Transaction::new(self.clone(), ticket.age, ticket.origin.node)
+    }
+
+    /// A stopwatch for a client's request, which runs only if the request is drawn to be timed.
+    /// `lot` is any number at hand that differs from one request to the next.
+    #[inline]
+    pub fn time_request(&self, lot: u64) -> Stopwatch {
+        self.0.profiler.time_request(lot)
+    }
+
+    pub fn profile(&self) -> Profile {
+        self.0.profiler.profile()
+    }
+
+    /// Of the transactions that committed here within `window`, or as much of it as is remembered.
+    pub fn busiest(&self, window: Duration) -> Busiest {
+        self.0.profiler.busiest(window)
     }
 
     pub fn statistics(&self) -> Statistics {

@@ -22,7 +22,8 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::errands::Errands;
-use crate::{Error, Result};
+use crate::profile::Profiler;
+use crate::{Error, Result, Stopwatch};
 
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
@@ -48,13 +49,22 @@ pub struct Forwarded {
     pub origin: Member,
     pub ticket: Ticket,
     pub request: Bytes,
+    /// For [`crate::Transaction::time_with`].
+    pub stopwatch: Stopwatch,
 }
 
 /// Followed by the bytes of the request or the reply.
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Request { number: u64 },
-    Reply { number: u64, durable: LogPosition },
+    /// `weight` is that of the origin's stopwatch.
+    Request {
+        number: u64,
+        weight: u32,
+    },
+    Reply {
+        number: u64,
+        durable: LogPosition,
+    },
 }
 
 #[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
@@ -62,6 +72,7 @@ pub(crate) struct Forwarder {
     runtime: Runtime,
     membership: Membership,
     pages: Pages,
+    profiler: Arc<Profiler>,
     blocked_limit: Duration,
     state: Mutex<State>,
     pub errands: Arc<Errands<Forwarded>>,
@@ -91,12 +102,14 @@ impl Forwarder {
         runtime: &Runtime,
         membership: &Membership,
         pages: &Pages,
+        profiler: &Arc<Profiler>,
         blocked_limit: Duration,
     ) -> Arc<Self> {
         let forwarder = Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
             pages: pages.clone(),
+            profiler: profiler.clone(),
             blocked_limit,
             state: Mutex::default(),
             errands: Errands::new(runtime),
@@ -105,7 +118,7 @@ impl Forwarder {
         forwarder
     }
 
-    pub async fn forward(&self, hub: Member, request: &[u8]) -> Result<Bytes> {
+    pub async fn forward(&self, hub: Member, request: &[u8], weight: u32) -> Result<Bytes> {
         let (outcome, answered) = oneshot::channel();
         let sent_at = self.runtime.now();
         let number = {
@@ -124,7 +137,7 @@ impl Forwarder {
             number
         };
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            codec::encode_into(&Header::Request { number }, buffer);
+            codec::encode_into(&Header::Request { number, weight }, buffer);
             buffer.extend_from_slice(request);
         });
         answered.await.unwrap_or(Err(Error::Unknown))
@@ -154,8 +167,8 @@ impl Forwarder {
         let (handler, replier) = (Arc::new(handler), self.clone());
         self.errands.start(
             move |forwarded: Forwarded| {
-                let ticket = forwarded.ticket;
-                handler(forwarded).map(move |reply| (ticket, reply))
+                let (ticket, stopwatch) = (forwarded.ticket, forwarded.stopwatch.clone());
+                stopwatch.time(handler(forwarded)).map(move |reply| (ticket, reply))
             },
             move |(ticket, reply)| {
                 if let Some(reply) = reply {
@@ -170,10 +183,11 @@ impl Forwarder {
                 (Header::Reply { number, durable }, reply) => {
                     forwarder.receive_reply(from, number, durable, reply);
                 }
-                (Header::Request { number }, request) => {
+                (Header::Request { number, weight }, request) => {
                     let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
-                    forwarder.errands.push(Forwarded { origin: from, ticket, request });
+                    let stopwatch = forwarder.profiler.time_errand(weight);
+                    forwarder.errands.push(Forwarded { origin: from, ticket, request, stopwatch });
                 }
             }
         });

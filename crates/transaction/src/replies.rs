@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use crate::commit::Commit;
-use crate::{Database, Ticket};
+use crate::{Database, Stopwatch, Ticket, Wait};
 
 /// It needs no limit of its own: each entry has a record in the log's buffer, which has one.
 #[derive(Default)]
@@ -24,11 +24,13 @@ struct Owed {
     commit: Commit,
     ticket: Ticket,
     reply: SmallVec<[u8; 64]>,
+    stopwatch: Stopwatch,
 }
 
 impl Replies {
-    pub fn owe(&self, commit: Commit, ticket: Ticket, reply: &[u8]) {
-        let entry = Owed { commit, ticket, reply: SmallVec::from_slice(reply) };
+    pub fn owe(&self, commit: Commit, ticket: Ticket, reply: &[u8], stopwatch: Stopwatch) {
+        stopwatch.leave_waiting(Wait::Redo);
+        let entry = Owed { commit, ticket, reply: SmallVec::from_slice(reply), stopwatch };
         let mut owed = self.owed.lock();
         owed.push(entry);
         let is_first = owed.len() == 1;
@@ -45,11 +47,12 @@ impl Database {
         loop {
             replies.arrival.notified().await;
             std::mem::swap(&mut batch, &mut *replies.owed.lock());
-            for Owed { commit, ticket, reply } in batch.drain(..) {
+            for Owed { commit, ticket, reply, stopwatch } in batch.drain(..) {
                 // Otherwise this hub is evicted, and the origin will look in its log.
                 if self.release(commit).await.is_ok() {
                     self.0.forwarder.send_reply(ticket, &reply);
                 }
+                drop(stopwatch);
             }
         }
     }

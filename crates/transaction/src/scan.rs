@@ -8,7 +8,7 @@ use crate::long_value::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::snapshot::Coverage;
-use crate::{Database, Error, Intent, Result, Savepoint, Transaction};
+use crate::{Database, Error, Intent, Result, Savepoint, Transaction, Wait};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const MAX_READ_AHEAD: usize = 256;
@@ -77,6 +77,7 @@ impl Transaction {
             self.attempt.unconfirmed = true;
             let rows = match self.attempt.snapshot.clone() {
                 Some(snapshot) if snapshot.covers(cursor.tree) => {
+                    let _waiting = self.stopwatch.wait(Wait::Snapshot);
                     let (range, rows) = next_batch(&self.database, cursor).await?;
                     snapshot.as_of_cut(cursor, range, rows).await?
                 }
@@ -106,7 +107,9 @@ impl Transaction {
                 break source;
             }
             patience.check(&self.database.0.runtime)?;
+            let waiting = self.stopwatch.wait(Wait::PageTransfer);
             near = self.fetch_leaves(cursor).await?;
+            self.blame_delay(waiting);
         };
         let (tree, direction) = (cursor.tree, cursor.direction);
         let range = cursor.covered_since(before);

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::footprint::Landmarks;
 use crate::long_value::{self, Header};
 use crate::memory::Share;
+use crate::profile::Waiting;
 use crate::queue::Place;
 use crate::reads::ReadSet;
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
@@ -19,7 +20,7 @@ use crate::snapshot::{Coverage, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
 use crate::{Database, Error, Footprint, FreshTree, Intent, KeyBuffer, MAX_KEY_LENGTH, RESERVED};
-use crate::{Result, fresh};
+use crate::{Result, Stopwatch, Wait, fresh};
 
 /// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
 const WIDE_READS: usize = 12;
@@ -50,6 +51,7 @@ pub struct Transaction {
     pub(crate) places: Vec<Place>,
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
+    pub(crate) stopwatch: Stopwatch,
     conflicts: u32,
     reads_lost: usize,
     /// When the present run of conflicts began.
@@ -99,10 +101,20 @@ impl Transaction {
             places: Vec::new(),
             will_write: false,
             coverage: Coverage::All,
+            stopwatch: Stopwatch::default(),
             conflicts: 0,
             reads_lost: 0,
             conflicting_since: None,
         }
+    }
+
+    /// Tells `stopwatch` what the transaction waits for, from now on.
+    pub fn time_with(&mut self, stopwatch: Stopwatch) {
+        self.stopwatch = stopwatch;
+    }
+
+    pub fn stopwatch(&self) -> &Stopwatch {
+        &self.stopwatch
     }
 
     /// Returns the instance that had better run this whole transaction, or else prefetches for it.
@@ -110,7 +122,9 @@ impl Transaction {
         if let Some(hub) = self.database.route(footprint) {
             return Ok(Some(hub));
         }
+        let waiting = self.stopwatch.wait(Wait::HubQueue);
         self.database.0.forwarder.errands.give_way().await;
+        drop(waiting);
         let placement = self.database.0.placement.clone();
         let hub = tokio::select! {
             biased;
@@ -128,7 +142,10 @@ impl Transaction {
             return Ok(());
         }
         let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
-        match self.database.0.forest.acquire(&mut self.claim, &mut wants).await {
+        let waiting = self.stopwatch.wait(Wait::PageTransfer);
+        let acquired = self.database.0.forest.acquire(&mut self.claim, &mut wants).await;
+        self.blame_delay(waiting);
+        match acquired {
             // The footprint came from an old catalog, which the transaction is about to find out.
             Err(conclave_tree::Error::Destroyed(_)) => Ok(()),
             // A reader will do without, on a snapshot.
@@ -138,6 +155,12 @@ impl Transaction {
                 Ok(outcome?)
             }
         }
+    }
+
+    /// Only when pages have come is it known what kept them.
+    #[inline]
+    pub(crate) fn blame_delay(&self, waiting: Waiting) {
+        waiting.blame(self.claim.last_delay().into());
     }
 
     /// The value of `key`, which may be of any length. Sees the transaction's own writes.
@@ -197,7 +220,9 @@ impl Transaction {
         let mut patience = self.database.patience();
         loop {
             patience.check(&self.database.0.runtime)?;
+            let waiting = self.stopwatch.wait(Wait::PageTransfer);
             self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
+            self.blame_delay(waiting);
             // The hints may not lead there: they are dropped when splits outrun their parent.
             if let Some(found) = self.look_up_here(tree, key, wants[0].near) {
                 return Ok(found);
@@ -328,6 +353,7 @@ impl Transaction {
     pub async fn use_snapshot(&mut self) -> Result<()> {
         assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
         self.claim.release();
+        let _waiting = self.stopwatch.wait(Wait::Snapshot);
         let opening = self.database.0.snapshots.open(self.coverage.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())
@@ -344,6 +370,7 @@ impl Transaction {
         // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
         self.attempt.unconfirmed = true;
         self.claim.release();
+        let _waiting = self.stopwatch.wait(Wait::RowQueue);
         self.database.0.queues.join(tree, key, &mut self.places).await
     }
 
@@ -380,6 +407,7 @@ impl Transaction {
     async fn escalate(&mut self, mut failed: Attempt, long: bool, wide: bool) -> Result<()> {
         failed.snapshot = None;
         self.turn = None;
+        let _waiting = self.stopwatch.wait(Wait::Conflict);
         self.back_off().await?;
         if !self.will_write && (long || wide) {
             return self.use_snapshot().await;

@@ -31,7 +31,7 @@ mod tls;
 
 use std::time::Duration;
 
-pub use server::{Config, Server};
+pub use server::{Config, Failure, Gauges, Server};
 pub use tls::{Tls, TlsError};
 
 #[derive(Clone, Debug)]

@@ -67,6 +67,46 @@ pub(crate) struct Shared {
     pub strangers: Throttle,
     gate: Gate,
     state: Mutex<State>,
+    errors: Mutex<BTreeMap<Failure, u64>>,
+}
+
+/// The kinds of error that an operator tells apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Failure {
+    /// 40001 and 40P01.
+    Conflict,
+    /// 57P03.
+    Unavailable,
+    /// 08007.
+    Unknown,
+    /// Class 53: no room on the disks or in memory.
+    Resources,
+    /// Class XX: damaged data, or a bug.
+    Internal,
+    /// A mistake of the client's, such as a broken constraint.
+    Client,
+}
+
+impl Failure {
+    pub const ALL: [Self; 6] = [
+        Self::Conflict,
+        Self::Unavailable,
+        Self::Unknown,
+        Self::Resources,
+        Self::Internal,
+        Self::Client,
+    ];
+
+    fn of(state: SqlState) -> Self {
+        match state.as_str() {
+            "40001" | "40P01" => Self::Conflict,
+            "57P03" => Self::Unavailable,
+            "08007" => Self::Unknown,
+            code if code.starts_with("53") => Self::Resources,
+            code if code.starts_with("XX") => Self::Internal,
+            _ => Self::Client,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -99,6 +139,7 @@ impl Server {
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
             verifier: Verifier::new(&password, &runtime),
             state: Mutex::default(),
+            errors: Mutex::default(),
             settings,
             administrator,
             tls,
@@ -126,16 +167,40 @@ impl Server {
         for (welcome, limit) in [(Welcome::InTransaction, grace), (Welcome::Nobody, LAST_CALL)] {
             let deadline = runtime.now() + limit;
             self.shared.state.lock().narrow(welcome);
-            while self.connections() > 0 && runtime.now() < deadline {
+            while self.gauges().connections() > 0 && runtime.now() < deadline {
                 runtime.sleep(DRAIN_POLL).await;
             }
         }
-        self.connections()
+        self.gauges().connections()
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        Gauges(self.shared.clone())
+    }
+}
+
+/// A view of a [`Server`], for monitoring. Cheap to clone.
+#[derive(Clone)]
+pub struct Gauges(Arc<Shared>);
+
+impl Gauges {
+    /// Whether it has an engine.
+    pub fn takes_work(&self) -> bool {
+        self.0.state.lock().engine.is_some()
     }
 
     /// How many clients are logged in.
     pub fn connections(&self) -> usize {
-        self.shared.state.lock().sessions.len()
+        self.0.state.lock().sessions.len()
+    }
+
+    pub fn connections_max(&self) -> usize {
+        self.0.settings.connections_max
+    }
+
+    /// How many statements have failed in this way since the server started.
+    pub fn errors(&self, failure: Failure) -> u64 {
+        self.0.errors.lock().get(&failure).copied().unwrap_or_default()
     }
 }
 
@@ -173,6 +238,11 @@ impl Shared {
     pub fn standing(&self) -> (Option<Engine>, Welcome) {
         let state = self.state.lock();
         (state.engine.clone(), state.welcome)
+    }
+
+    #[cold]
+    pub fn count_error(&self, error: &SqlError) {
+        *self.errors.lock().entry(Failure::of(error.state)).or_default() += 1;
     }
 
     pub fn cancel(&self, key: CancelKey) {

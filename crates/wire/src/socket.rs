@@ -287,6 +287,9 @@ impl Socket {
 
 impl Client for Socket {
     fn send(&mut self, response: Response<'_>) {
+        if let Response::Error(error) = &response {
+            self.shared.count_error(error);
+        }
         encode::response(&response, &mut self.output);
     }
 

@@ -122,7 +122,7 @@ fn idlers_cannot_keep_others_from_logging_in() {
         let began = runtime.now();
         let _admitted = (log_in(&runtime).await.unwrap(), log_in(&runtime).await.unwrap());
         assert_eq!(log_in(&runtime).await.err().unwrap(), "53300");
-        assert!(server.connections() == 2 && runtime.now() - began < STALL);
+        assert!(server.gauges().connections() == 2 && runtime.now() - began < STALL);
         for idler in &mut idlers {
             assert_eq!(world.within(2 * STALL, expect(idler, b'Z')).await.unwrap_err(), "closed");
         }
@@ -195,6 +195,6 @@ fn a_client_that_stops_reading_or_copying_is_closed() {
             .await
             .unwrap();
         runtime.sleep(3 * STALL).await;
-        assert_eq!(server.connections(), 0);
+        assert_eq!(server.gauges().connections(), 0);
     });
 }

@@ -249,6 +249,7 @@ impl Ticket {
     /// Lets a request through. The caller must hold the result until the device has finished.
     pub fn enter(&self, access: Access) -> Result<InFlight, Stopped> {
         let is_write = matches!(access, Access::Write { .. });
+        let entered = self.gate.runtime.now();
         self.gate.state.update(|gate| {
             if let Err(error) = self.gate.check_data(gate, &self.hello) {
                 if is_write && matches!(error, Error::Revoked(_)) {
@@ -260,10 +261,10 @@ impl Ticket {
             let session = gate.sessions.get_mut(&self.id).filter(|it| it.live.is_some());
             session.ok_or(Stopped::SessionEnded)?.writes += u32::from(is_write);
             if gate.status.counters.in_flight == 0 {
-                gate.progressed = self.gate.runtime.now();
+                gate.progressed = entered;
             }
             gate.status.counters.in_flight += 1;
-            Ok(InFlight { gate: self.gate.clone(), session: self.id, access })
+            Ok(InFlight { gate: self.gate.clone(), session: self.id, access, entered })
         })
     }
 
@@ -284,6 +285,7 @@ pub(super) struct InFlight {
     gate: Gate,
     session: SessionId,
     access: Access,
+    entered: Instant,
 }
 
 impl Drop for InFlight {
@@ -293,6 +295,7 @@ impl Drop for InFlight {
             gate.progressed = now;
             let counters = &mut gate.status.counters;
             counters.in_flight -= 1;
+            counters.device_microseconds += (now - self.entered).as_micros() as u64;
             match self.access {
                 Access::Read { bytes } => {
                     counters.reads += 1;

@@ -121,6 +121,12 @@ impl DiskServer {
         self.control.header()
     }
 
+    /// Gives the header as it is at each call, for as long as the process lasts.
+    pub fn header_reader(&self) -> impl Fn() -> Header + Send + Sync + use<> {
+        let control = self.control.clone();
+        move || control.header()
+    }
+
     /// Waits until the device's contents are found to have been replaced by blank or older ones.
     /// This server then serves nothing more. A new one shows the cluster what the device now holds.
     pub async fn replaced(&self) {

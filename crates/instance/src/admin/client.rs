@@ -14,6 +14,7 @@ use super::{Answer, Error, Files, Opening, Report, Request};
 use crate::Deployment;
 use crate::check::CheckReport;
 use crate::config::InstanceConfig;
+use crate::monitor::Reading;
 
 /// For reaching an instance at all.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(5);
@@ -39,6 +40,16 @@ pub async fn ask_to_drain(
 ) -> bool {
     let asking = open::<()>(runtime, deployment, instance, Opening::Drain);
     matches!(runtime.timeout(ATTACH_PATIENCE, asking).await, Ok(Ok(_)))
+}
+
+/// The instance's counters, and the tables and keys that were busiest on it within `window`.
+pub async fn ask_for_reading(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    instance: &InstanceConfig,
+    window: Duration,
+) -> Result<Reading, conclave_transport::Error> {
+    Ok(open(runtime, deployment, instance, Opening::Reading { window }).await?.1)
 }
 
 async fn open<T: DeserializeOwned>(

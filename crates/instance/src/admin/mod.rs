@@ -7,6 +7,7 @@ mod client;
 mod server;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_storage::FileMap;
@@ -14,7 +15,7 @@ use conclave_types::{Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client::ask_for_report;
-pub use self::client::{Session, ask_to_drain};
+pub use self::client::{Session, ask_for_reading, ask_to_drain};
 pub(crate) use self::server::serve;
 
 use crate::status::Activity;
@@ -54,6 +55,8 @@ impl From<conclave_pages::Error> for Error {
 enum Opening {
     /// Answered by a [`Report`].
     Report,
+    /// Answered by a [`Reading`](crate::monitor::Reading).
+    Reading { window: Duration },
     /// Answered by a `bool`: whether the instance is serving.
     Attach,
     /// Has the instance drain and end. Answered by `()` at once.
@@ -101,6 +104,10 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!((Opening, Request), (Answer, Report));
+        conclave_simulator::fuzz_codec!(
+            (Opening, Request),
+            (Answer, Report),
+            crate::monitor::Reading
+        );
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
 use crate::life::Phase;
+use crate::monitor::Vitals;
 use crate::status::Activity;
 use crate::{Stack, Stop, check};
 
@@ -24,16 +25,16 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 const USAGE_PATIENCE: Duration = Duration::from_millis(300);
 
 pub(crate) fn serve(
-    runtime: &Runtime,
     credentials: &Credentials,
     listener: Listener,
-    phase: Watched<Phase>,
+    vitals: Vitals,
     stop: Watched<Option<Stop>>,
 ) {
+    let runtime = vitals.runtime.clone();
     let service = Service {
         runtime: runtime.clone(),
         credentials: credentials.clone(),
-        phase,
+        vitals,
         stop,
         lobby: Lobby::default(),
         places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
@@ -44,7 +45,7 @@ pub(crate) fn serve(
 struct Service {
     runtime: Runtime,
     credentials: Credentials,
-    phase: Watched<Phase>,
+    vitals: Vitals,
     stop: Watched<Option<Stop>>,
     lobby: Lobby,
     places: Arc<Semaphore>,
@@ -73,8 +74,11 @@ impl Service {
             conclave_transport::accept(&self.runtime, &self.credentials, stream, Purpose::Admin);
         let mut connection = self.lobby.admit(peer, handshake).await?;
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
-        match (connection.reader.receive().await?, self.phase.get()) {
+        match (connection.reader.receive().await?, self.vitals.phase.get()) {
             (Opening::Report, phase) => connection.writer.send(&self.report(phase).await).await,
+            (Opening::Reading { window }, _) => {
+                connection.writer.send(&self.vitals.read(window)).await
+            }
             (Opening::Attach, Phase::Serving(stack)) if stack.membership.in_contact() => {
                 connection.writer.send(&true).await?;
                 stack.runtime.clone().spawn(async move {
@@ -100,11 +104,8 @@ impl Service {
                 Report { member: Some(membership.me()), ..Report::default() }
             }
             Phase::Serving(stack) | Phase::Draining(stack) => {
-                let Stack { membership, group, pages, database, .. } = stack;
-                let activity = Some(Activity {
-                    pages: pages.statistics(),
-                    transactions: database.statistics(),
-                });
+                let activity = Some(Activity::of(&stack));
+                let Stack { membership, group, .. } = stack;
                 let (me, mut storage) = (membership.me(), None);
                 if membership.view().control == me {
                     let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;

@@ -16,6 +16,7 @@ impl Config {
                 None => DiskConfig {
                     id,
                     address: disk.address.clone().try_into().ok()?,
+                    monitor: None,
                     size: ByteSize(disk.capacity).max(super::MIN_DISK_SIZE),
                     failure_group,
                     vote,
@@ -62,6 +63,7 @@ impl Config {
         DiskConfig {
             id,
             address: beside(&model.address),
+            monitor: model.monitor.as_ref().map(beside),
             size: model.size,
             failure_group: (replaced.filter(is_there).or(neighbour))
                 .map_or(unused_group, |disk| disk.failure_group),

@@ -12,6 +12,8 @@ const MESH_PORTS: u16 = 100;
 const DISK_PORTS: u16 = 200;
 const HEARTBEAT_PORTS: u16 = 400;
 const ADMIN_PORTS: u16 = 500;
+const INSTANCE_MONITOR_PORTS: u16 = 600;
+const DISK_MONITOR_PORTS: u16 = 700;
 const ALL_PORTS: u16 = 1000;
 
 const MAX_DEFAULT_REDO: ByteSize = ByteSize(1536 << 20);
@@ -113,6 +115,7 @@ impl Layout {
             mesh: address(MESH_PORTS),
             heartbeat: address(HEARTBEAT_PORTS),
             admin: address(ADMIN_PORTS),
+            monitor: Some(address(INSTANCE_MONITOR_PORTS)),
             cache: self.cache,
             redo: self.redo.unwrap_or_else(|| self.default_redo()),
             threads: None,
@@ -123,6 +126,7 @@ impl Layout {
         DiskConfig {
             id: DiskId(index + 1),
             address: self.address(&self.disk_hosts, DISK_PORTS, index),
+            monitor: Some(self.address(&self.disk_hosts, DISK_MONITOR_PORTS, index)),
             size: self.disk_size,
             failure_group: index + 1,
             vote: false,

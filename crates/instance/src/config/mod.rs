@@ -80,6 +80,8 @@ pub struct InstanceConfig {
     pub mesh: Address,
     pub heartbeat: Address,
     pub admin: Address,
+    /// Where it answers HTTP requests for `/metrics` and `/ready`, if it does.
+    pub monitor: Option<Address>,
     pub cache: ByteSize,
     /// The size of its redo log, which is fixed when it first starts.
     pub redo: ByteSize,
@@ -92,6 +94,8 @@ pub struct InstanceConfig {
 pub struct DiskConfig {
     pub id: DiskId,
     pub address: Address,
+    /// Where it answers HTTP requests for `/metrics` and `/ready`, if it does.
+    pub monitor: Option<Address>,
     /// Used only to create a missing file.
     pub size: ByteSize,
     /// Disks with the same number may fail together, so they never mirror each other.
@@ -214,12 +218,14 @@ impl InstanceConfig {
         Ok(sibling)
     }
 
-    fn addresses_mut(&mut self) -> [&mut Address; 4] {
+    fn addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
         [&mut self.sql, &mut self.mesh, &mut self.heartbeat, &mut self.admin]
+            .into_iter()
+            .chain(&mut self.monitor)
     }
 
-    pub fn addresses(&self) -> [&Address; 4] {
-        [&self.sql, &self.mesh, &self.heartbeat, &self.admin]
+    fn addresses(&self) -> impl Iterator<Item = &Address> {
+        [&self.sql, &self.mesh, &self.heartbeat, &self.admin].into_iter().chain(&self.monitor)
     }
 
     fn validate(
@@ -228,7 +234,7 @@ impl InstanceConfig {
         taken: &mut BTreeSet<Address>,
     ) -> Result<(), String> {
         check_id(self.id.0, MAX_INSTANCES, ids)?;
-        self.addresses().into_iter().try_for_each(|address| check_address(address, taken))?;
+        self.addresses().try_for_each(|address| check_address(address, taken))?;
         if self.cache < MIN_CACHE {
             return Err(format!("the cache must be at least {MIN_CACHE}"));
         }
@@ -253,7 +259,10 @@ impl DiskConfig {
         if ids.len() > MAX_DISKS.into() {
             return Err(format!("a cluster has at most {MAX_DISKS} disks"));
         }
-        check_address(&self.address, taken)?;
+        [&self.address]
+            .into_iter()
+            .chain(&self.monitor)
+            .try_for_each(|it| check_address(it, taken))?;
         if self.size < MIN_DISK_SIZE || self.size.0 > 1 << 60 {
             return Err(format!("the size must be at least {MIN_DISK_SIZE}, and under 1024PiB"));
         }
@@ -294,7 +303,7 @@ mod tests {
             ("\"127.0.0.1:5434\"", "\"127.0.0.1\"", 0, "host:port"),
             ("id = 3", "id = 2", 1, "instance 2: that id is used twice"),
             ("127.0.0.1:5634", "127.0.0.1:5433", 2, "disk 2: 127.0.0.1:5433 is used twice"),
-            ("vote = true", "vote = false", 5, "3 or 5 disks"),
+            ("vote = true", "vote = false", 6, "3 or 5 disks"),
         ] {
             let line = 1 + good.lines().position(|line| line.contains(from)).unwrap();
             let error = Config::parse(&good.replacen(from, to, 1)).unwrap_err();

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_transaction::{Error, Transaction, TreeId};
+use conclave_transaction::{Error, Transaction, TreeId, Wait};
 
 use super::{Executor, TableReader};
 use crate::Engine;
@@ -120,6 +120,7 @@ impl Executor<'_> {
         let (engine, runtime) = (self.engine, self.engine.runtime());
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
+        let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
         // Of two holders that wait for each other, the one with the greater token gives way.
         let may_deadlock =
             self.work.tape.holds.as_ref().is_some_and(|holds| holds.token > hold.token);

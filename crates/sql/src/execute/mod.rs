@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::Savepoint;
+use conclave_transaction::{Savepoint, Wait};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
@@ -443,7 +443,9 @@ impl<'a> Executor<'a> {
         self.identity()?.deadline.lift();
         self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         let (runtime, database) = (self.engine.runtime(), self.engine.database());
+        let waiting = self.work.transaction.stopwatch().wait(Wait::ProcessorQueue);
         runtime.yield_now().await;
+        drop(waiting);
         self.check_interrupts()?;
         if !database.is_member(database.me()).await? {
             return Err(Stop::Lost(not_serving()));
@@ -493,6 +495,7 @@ impl<'a> Executor<'a> {
         wait: for<'c> fn(&'c mut dyn Client) -> BoxFuture<'c, Result<T, Disconnected>>,
     ) -> Flow<T> {
         let (engine, started) = (self.engine, self.engine.runtime().now());
+        let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
         loop {
             let (deadline, origin) = (self.next_look(), self.origin()?);
             if let Some(result) =

@@ -123,16 +123,18 @@ impl Script {
             if request.len() > REQUEST_BYTES_MAX {
                 return Ok(None);
             }
-            let reply = match database.forward(hub, &request).await {
-                Err(Error::Conflict) => {
-                    let Some(next) = database.route(footprint).filter(|_| hubs < HUBS_MAX) else {
-                        return Ok(None);
-                    };
-                    (hub, hubs) = (next, hubs + 1);
-                    continue;
-                }
-                reply => reply?,
-            };
+            let reply =
+                match database.forward(hub, &request, self.work.transaction.stopwatch()).await {
+                    Err(Error::Conflict) => {
+                        let Some(next) = database.route(footprint).filter(|_| hubs < HUBS_MAX)
+                        else {
+                            return Ok(None);
+                        };
+                        (hub, hubs) = (next, hubs + 1);
+                        continue;
+                    }
+                    reply => reply?,
+                };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
                 Reply::Answered { answers, drawn } => {
                     engine.runtime().probe(match self.first {
@@ -220,6 +222,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     let Some(mut script) = receive(&engine, request, forwarded.ticket) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
+    script.work.transaction.time_with(forwarded.stopwatch);
     let mut footprint = Footprint::default();
     if script.errand.as_ref().is_some_and(|errand| errand.version == script.work.catalog.version) {
         script.foresee(&mut footprint);

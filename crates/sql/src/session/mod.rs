@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
-use conclave_transaction::Footprint;
+use conclave_transaction::{Footprint, Stopwatch};
 use conclave_value::{SqlError, timestamp_of};
 
 pub use self::cancel::Canceller;
@@ -255,12 +255,15 @@ impl Session {
         script.extend(steps, closes);
         let began = engine.runtime().now();
         self.identity.deadline.start(began);
+        let stopwatch = engine.database().time_request(began.as_nanos());
+        script.work.transaction.time_with(stopwatch.clone());
         let origin = Origin { client, identity: &self.identity };
         let result = {
             // Pinned here, so that it is not moved again with all that it holds.
             let advance = pin!(script.advance(engine, origin, &mut self.footprint));
-            engine.unless_given_up(Some(&self.identity.deadline), advance).await
+            engine.unless_given_up(Some(&self.identity.deadline), stopwatch.time(advance)).await
         };
+        script.work.transaction.time_with(Stopwatch::default());
         let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
         let has_copied = take(&mut script.work.has_copied);
         let (ending, failed) = match result {

@@ -1,0 +1,128 @@
+//! What a process tells of itself: over HTTP to anyone, and as a [`Reading`] to `conclave top`.
+//!
+//! | path | answer |
+//! |---|---|
+//! | `/metrics` | Prometheus's text format |
+//! | `/ready` | 200 if the process takes work, and otherwise 503 with the reason |
+//!
+//! Nobody is authenticated here, so the answers hold only numbers: no key, row, statement or name
+//! from the database. They are made on a thread of their own, so that neither a busy instance nor a
+//! flood of callers delays the other.
+
+mod disk;
+mod exposition;
+mod http;
+mod instance;
+
+use std::fmt;
+use std::time::Duration;
+
+use conclave_runtime::{Runtime, Watched};
+use conclave_sql::Busy;
+pub use conclave_transaction::profile::{Histogram, PerWait, Profile, Rates, Wait};
+use conclave_types::{Member, NodeId};
+use conclave_wire::{Failure, Gauges};
+use serde::{Deserialize, Serialize};
+
+pub use self::disk::serve_disk;
+pub(crate) use self::instance::serve_instance;
+use crate::Stack;
+pub use crate::admin::ask_for_reading;
+use crate::life::Phase;
+use crate::status::Activity;
+
+/// Whether a load balancer should send an instance new connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    Ready,
+    /// For the first time, or again after an eviction.
+    Joining,
+    Evicted,
+    CutOff,
+    Draining,
+}
+
+impl fmt::Display for Readiness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Ready => "ready",
+            Self::Joining => "joining",
+            Self::Evicted => "evicted",
+            Self::CutOff => "cut off",
+            Self::Draining => "draining",
+        })
+    }
+}
+
+/// An instance's counters at one instant. Rates come from comparing two.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub readiness: Readiness,
+    /// By the process's own monotonic clock.
+    pub taken_at: Duration,
+    pub connections: usize,
+    /// Failed statements since the process started, other than by the client's own mistake.
+    pub errors: u64,
+    /// Absent unless an incarnation has opened the database.
+    pub life: Option<Life>,
+}
+
+/// The part of a [`Reading`] that starts from nothing with each incarnation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Life {
+    pub member: Member,
+    pub heartbeat: Duration,
+    pub activity: Activity,
+    pub profile: Profile,
+    pub busiest: Vec<Busy>,
+}
+
+/// A view of one instance through all its incarnations. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Vitals {
+    pub runtime: Runtime,
+    pub node: NodeId,
+    pub phase: Watched<Phase>,
+    pub clients: Gauges,
+}
+
+impl Vitals {
+    fn stack(&self) -> Option<Stack> {
+        match self.phase.get() {
+            Phase::Joining | Phase::Opening(_) => None,
+            Phase::Serving(stack) | Phase::Draining(stack) => Some(stack),
+        }
+    }
+
+    pub fn readiness(&self) -> Readiness {
+        let takes_work = self.clients.takes_work();
+        self.phase.read(|phase| match phase {
+            Phase::Joining | Phase::Opening(_) => Readiness::Joining,
+            Phase::Serving(stack) if stack.membership.is_evicted() => Readiness::Evicted,
+            Phase::Serving(stack) if stack.membership.in_contact() && takes_work => {
+                Readiness::Ready
+            }
+            Phase::Serving(_) => Readiness::CutOff,
+            Phase::Draining(_) => Readiness::Draining,
+        })
+    }
+
+    /// With the tables and keys that were busiest within `window`.
+    pub fn read(&self, window: Duration) -> Reading {
+        let life = self.stack().map(|stack| Life {
+            member: stack.membership.me(),
+            heartbeat: stack.membership.heartbeat_latency(),
+            activity: Activity::of(&stack),
+            profile: stack.database.profile(),
+            busiest: stack.engine.busiest(window),
+        });
+        let failures = Failure::ALL.into_iter().filter(|&failure| failure != Failure::Client);
+        Reading {
+            readiness: self.readiness(),
+            taken_at: Duration::from_nanos(self.runtime.now().as_nanos()),
+            connections: self.clients.connections(),
+            errors: failures.map(|failure| self.clients.errors(failure)).sum(),
+            life,
+        }
+    }
+}
