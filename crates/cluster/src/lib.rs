@@ -26,6 +26,10 @@
 //! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
 //!    one copy that has gone back, by however little, cannot shorten a log.
 //!
+//! These also hold while the votes move to other disks. The old voters decide the record that names the
+//! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
+//! so a node that has not heard of the move can neither confirm itself nor decide anything.
+//!
 //! A disk that returns blank or old has forgotten its votes. Invariants 1 and 6 survive that for as
 //! long as the vote disks that have forgotten and those that the proposer cannot reach are together
 //! a minority. Beyond that the service waits if any disk that it reaches shows that something is

@@ -36,8 +36,10 @@ struct Scenario {
     forgets: bool,
     /// Whether a judge may find one disk unreachable.
     hides: bool,
-    /// Whether a node may move the votes from disks 1, 2 and 3 to disk 4.
-    moves_votes: bool,
+    /// The disks to which a node may move the votes of disks 1, 2 and 3, if any.
+    new_votes: &'static [u16],
+    /// The disk that restarts alone, or forgets. Unless votes move, the vote disks are all alike.
+    victim: DiskId,
     flaw: Option<Flaw>,
 }
 
@@ -245,7 +247,8 @@ impl Scenario {
         let (evidence, base) = (self.look(state, node, None)?, &state.nodes[node].known);
         (base.epoch() == Epoch(1)).then_some(())?;
         let mut draft = base.successor(&fixture::hindsight(stamp_of(Epoch(1))));
-        Change::SetVoteDisks([DiskId(4)].into()).apply(&mut draft, &evidence).ok()?;
+        let votes = self.new_votes.iter().copied().map(DiskId).collect();
+        Change::SetVoteDisks(votes).apply(&mut draft, &evidence).ok()?;
         self.propose(state, node, draft, evidence)
     }
 
@@ -351,11 +354,10 @@ impl Scenario {
         }
     }
 
-    /// The vote disks are alike, so it is enough that the first is the one to suffer.
     fn restarts(&self) -> impl Iterator<Item = Action> {
-        let only = (self.restart == Restart::OneDisk).then_some(DiskId(1));
+        let only = (self.restart == Restart::OneDisk).then_some(self.victim);
         let images = [Image::Blank, Image::Initial].into_iter().filter(|_| self.forgets);
-        let losses = images.map(|image| Some((DiskId(1), image))).chain([None]);
+        let losses = images.map(|image| Some((self.victim, image))).chain([None]);
         losses.map(move |forgets| Action::Restart { only, forgets })
     }
 }
@@ -395,7 +397,7 @@ impl Model for Scenario {
             if state.ballots_used < self.ballots && known.epoch().0 < self.last_epoch {
                 let hidden = self.disk_ids().filter(|_| self.hides).map(Some).chain([None]);
                 actions.extend(hidden.map(|hidden| Action::Judge { node, hidden }));
-                actions.extend(self.moves_votes.then_some(Action::MoveVotes { node }));
+                actions.extend(self.new_votes.first().map(|_| Action::MoveVotes { node }));
             }
         }
         if self.restart != Restart::Never && !state.has_restarted {
@@ -463,7 +465,8 @@ const BASIC: Scenario = Scenario {
     restart: Restart::Never,
     forgets: false,
     hides: false,
-    moves_votes: false,
+    new_votes: &[],
+    victim: DiskId(1),
     flaw: None,
 };
 
@@ -506,7 +509,21 @@ fn three_ballots_for_one_epoch() {
 #[ignore = "takes minutes"]
 fn two_epochs_in_a_row() {
     SURVIVED.into_iter().for_each(|scenario| holds(Scenario { last_epoch: 3, ..scenario }));
-    holds(Scenario { disks: 4, last_epoch: 3, moves_votes: true, hides: true, ..BASIC });
+    holds(Scenario { disks: 4, last_epoch: 3, new_votes: &[4], hides: true, ..BASIC });
+}
+
+/// Disk 4 takes the vote of disk 1, and the new voters decide an epoch. Meanwhile a disk cannot be
+/// reached, or the leaving, a staying or the new voter forgets.
+#[test]
+#[ignore = "takes minutes"]
+fn a_vote_disk_is_replaced() {
+    let replacing = Scenario { disks: 4, last_epoch: 3, new_votes: &[2, 3, 4], ..BASIC };
+    holds(Scenario { hides: true, ..replacing });
+    for victim in [1, 2, 4].map(DiskId) {
+        for restart in [Restart::OneDisk, Restart::EveryDisk] {
+            holds(Scenario { restart, forgets: true, victim, ..replacing });
+        }
+    }
 }
 
 #[test]

@@ -42,6 +42,7 @@ pub struct SimulatedCluster {
     pub deployment: Deployment,
     settings: Settings,
     instances: Arc<Mutex<BTreeMap<NodeId, Weak<Instance>>>>,
+    added_disks: Arc<Mutex<Vec<u16>>>,
 }
 
 impl SimulatedCluster {
@@ -71,8 +72,13 @@ impl SimulatedCluster {
         let credentials = Credentials::new(config.id, [7; 32]);
         let deployment =
             Deployment { config, credentials, password: "password".into(), server_identity: None };
-        let cluster =
-            Self { world: world.clone(), deployment, settings, instances: Arc::default() };
+        let cluster = Self {
+            world: world.clone(),
+            deployment,
+            settings,
+            instances: Arc::default(),
+            added_disks: Arc::default(),
+        };
 
         cluster.deployment.config.disks.iter().for_each(|disk| cluster.start_disk(disk));
         let formatted =
@@ -81,6 +87,12 @@ impl SimulatedCluster {
         (1..=instances).for_each(|id| cluster.start_instance(NodeId(id)));
         world.within(PATIENCE, cluster.whole()).await;
         cluster
+    }
+
+    /// Starts the server of a disk that is in no instance's configuration.
+    pub fn add_disk_server(&self, disk: &DiskConfig) {
+        self.added_disks.lock().push(disk.id.0);
+        self.start_disk(disk);
     }
 
     fn start_disk(&self, disk: &DiskConfig) {
@@ -153,7 +165,8 @@ impl SimulatedCluster {
     }
 
     pub fn disks(&self) -> Vec<Process> {
-        self.deployment.config.disks.iter().map(|it| self.disk(it.id.0)).collect()
+        let first = self.deployment.config.disks.iter().map(|it| it.id.0);
+        first.chain(self.added_disks.lock().clone()).map(|id| self.disk(id)).collect()
     }
 
     /// The layers of a serving instance. It may be paused, or evicted without knowing it yet.

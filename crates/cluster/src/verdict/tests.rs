@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use conclave_disk::Stamp;
+use conclave_types::DiskId;
 
 use super::*;
 use crate::fence::stamp_of;
@@ -77,4 +78,21 @@ fn a_cold_start_goes_on_only_if_two_copies_of_every_log_are_left_or_the_operator
     assert!(starts_without(&[], 2, &settings) && starts_without(&[4], 3, &settings));
     assert!(!starts_without(&[4], 2, &settings) && !starts_without(&[4, 5], 3, &settings));
     assert!(starts_without(&[4, 5], 3, &Settings { give_up_missing_disks: true, ..settings }));
+}
+
+#[test]
+fn just_after_the_votes_have_moved_a_restart_is_judged_only_once_the_former_voters_are_heard() {
+    let settled = fixture::first_record(1, 5, &[&[4, 5]]);
+    let mut base = settled.successor(&fixture::hindsight(stamp_of(settled.epoch())));
+    let shown = |disk| Some(fixture::shown((disk == 5).into(), stamp_of(settled.epoch())));
+    let mut disks = fixture::disk_evidence((1..=5).map(shown));
+    crate::Change::SetVoteDisks([2, 3, 4].map(DiskId).into()).apply(&mut base, &disks).unwrap();
+    let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
+    // Disks 1 and 2 may have recorded a stamp that disk 5 has lost, and that 3 and 4 never heard of.
+    for (last_asked_before_the_restart, is_judged) in [(1, true), (2, false)] {
+        let sighting = disks.sightings.get_mut(&DiskId(last_asked_before_the_restart)).unwrap();
+        sighting.answer_age = Duration::from_millis(50);
+        let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
+        assert_eq!(!moves.is_empty(), is_judged);
+    }
 }

@@ -60,7 +60,6 @@ pub struct Faults {
     ledger: Ledger,
     world: World,
     nodes: Vec<Process>,
-    disks: Vec<Process>,
     ambush: Ambush,
     /// When the last operation that was given to a slowed device will have ended.
     slow_until: Mutex<Duration>,
@@ -84,9 +83,9 @@ impl Faults {
                 spring(&at_adoptions, ADOPTION, &origin.process);
             }
         });
-        let (nodes, disks) = (run.cluster.nodes(), run.cluster.disks());
+        let nodes = run.cluster.nodes();
         let slow_until = Mutex::default();
-        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, disks, ambush, slow_until }
+        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, ambush, slow_until }
     }
 
     /// Goes through a few episodes. The last one's faults are over, but not its consequences.
@@ -150,8 +149,12 @@ impl Faults {
         }
     }
 
+    fn disks(&self) -> Vec<Process> {
+        self.run.cluster.disks()
+    }
+
     fn any_disk(&self) -> Process {
-        self.world.choose(&self.disks).clone()
+        self.world.choose(&self.disks()).clone()
     }
 
     fn drive_of(&self, disk: &Process) -> Drive {
@@ -159,7 +162,7 @@ impl Faults {
     }
 
     fn everyone(&self) -> Vec<Process> {
-        [&self.nodes[..], &self.disks].concat()
+        [&self.nodes[..], &self.disks()].concat()
     }
 
     /// Stops `victim` in some way for a while.
@@ -239,7 +242,7 @@ impl Faults {
 
     /// All instances, all disks or everything goes down at once, and comes back bit by bit.
     async fn blackout(&self) {
-        let groups = [self.nodes.clone(), self.disks.clone(), self.everyone(), self.everyone()];
+        let groups = [self.nodes.clone(), self.disks(), self.everyone(), self.everyone()];
         let victims = self.world.choose(&groups);
         let stop = self.world.choose(&[Process::kill, Process::cut_power, Process::cut_power]);
         victims.iter().for_each(stop);
@@ -263,7 +266,7 @@ impl Faults {
             far.clear();
         }
         let disk_share = *world.choose(&[0.0, 0.5, 1.0]);
-        far.extend(self.disks.iter().filter(|_| world.chance(disk_share)).cloned());
+        far.extend(self.disks().iter().filter(|_| world.chance(disk_share)).cloned());
         let links = || near.iter().flat_map(|near| far.iter().map(move |far| (near, far)));
         match self.run.below(4) {
             0 => links().for_each(|(near, far)| world.cut_one_way(near, far)),
@@ -276,7 +279,7 @@ impl Faults {
 
     /// Devices that share a controller or a file system go wrong together.
     async fn trouble_devices(&self) {
-        let disks = if self.world.chance(0.3) { self.disks.clone() } else { vec![self.any_disk()] };
+        let disks = if self.world.chance(0.3) { self.disks() } else { vec![self.any_disk()] };
         let drives = Vec::from_iter(disks.iter().map(|disk| self.drive_of(disk)));
         let failures = [
             DeviceFailure::Frozen,
@@ -450,6 +453,8 @@ impl Faults {
 
     /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
     async fn corrupt_a_disk(&self) {
+        // A move would take the damage to another disk, and so to a second failure group.
+        self.world.within(PATIENCE, self.run.is_reshaping.wait_until(|it| !it)).await;
         self.await_sound_disks().await;
         self.run.expect(Trouble::Corruption);
         let drive = self.drive_of(&self.any_disk());

@@ -1,7 +1,8 @@
 //! The whole stack, under SQL load and every kind of fault, from one seed.
 //!
 //! A run draws a cluster and its settings (`shape`), loads a ledger, and sets clients to work over
-//! PostgreSQL's protocol (`ledger`, `shelves`, `pegs`, `schema`) and on plain files (`files`). It then goes
+//! PostgreSQL's protocol (`ledger`, `shelves`, `pegs`, `schema`) and on plain files (`files`).
+//! In a third of the runs an operator changes the disks meanwhile (`disks`). It then goes
 //! through a few episodes of faults (`faults`), heals everything, and demands progress, a history
 //! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
 //! watches every disk write, lock and extent.
@@ -10,6 +11,7 @@ mod bounds;
 mod client;
 mod connection;
 mod coverage;
+mod disks;
 mod drains;
 mod faults;
 mod files;

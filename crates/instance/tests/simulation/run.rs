@@ -18,7 +18,7 @@ use crate::ledger::Ledger;
 use crate::pegs::Board;
 use crate::shape::Shape;
 use crate::shelves::Shelf;
-use crate::{files, schema};
+use crate::{disks, files, schema};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -65,6 +65,8 @@ fn start_clients(ledger: &Ledger, shelves: &[Shelf], board: &Board) -> Vec<Task<
         runtime.spawn_owned(files::resize(run.clone())),
         runtime.spawn_owned(run.clone().keep_checking()),
     ];
+    clients
+        .extend(run.is_reshaping.get().then(|| runtime.spawn_owned(disks::operate(run.clone()))));
     for bank in 0..run.shape.banks {
         clients.push(runtime.spawn_owned(ledger.clone().pay(bank)));
     }
@@ -100,6 +102,8 @@ pub struct Run {
     pub runtime: Runtime,
     pub cluster: SimulatedCluster,
     pub shape: Arc<Shape>,
+    /// Whether disks are yet to be added or removed.
+    pub is_reshaping: Watched<bool>,
     pace: Watched<Pace>,
     troubles: Arc<Mutex<Vec<Trouble>>>,
 }
@@ -115,7 +119,8 @@ impl Run {
     fn new(cluster: SimulatedCluster, shape: Shape) -> Self {
         let (world, runtime) = (cluster.world.clone(), cluster.world.runtime());
         let (shape, pace) = (Arc::new(shape), Watched::new(Pace::default()));
-        Self { world, runtime, cluster, shape, pace, troubles: Arc::default() }
+        let is_reshaping = Watched::new(world.seed() % 3 == 1);
+        Self { world, runtime, cluster, shape, is_reshaping, pace, troubles: Arc::default() }
     }
 
     pub fn instances(&self) -> impl Iterator<Item = u16> + use<> {
