@@ -322,9 +322,9 @@ impl Operator<'_> {
                     return eprintln!("{}", describe(&progress));
                 }
                 Ok(Some(progress)) => describe(&progress),
-                Err(error) => {
+                Err(Error::Failed(why) | Error::Unknown(why)) => {
                     self.session = None;
-                    format!("Waiting: {error}.")
+                    format!("Waiting: {why}.")
                 }
             };
             if news != reported && self.runtime.now() - reported_at >= REPORT_PERIOD {

@@ -22,6 +22,9 @@ const ATTACH_PATIENCE: Duration = Duration::from_secs(5);
 /// For an answer about files. It outlasts any takeover or eviction.
 const FILE_PATIENCE: Duration = Duration::from_secs(120);
 
+/// For a request that may be made twice, and is better made elsewhere than left with a dead machine.
+const REPEATABLE_PATIENCE: Duration = Duration::from_secs(15);
+
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 
 pub(crate) async fn ask_for_report(
@@ -163,12 +166,12 @@ impl Session {
 
     /// Begins to add or remove a disk, or to rebalance. Returns about how many bytes are to move.
     pub async fn reshape(&mut self, request: Reshape) -> Result<u64, Error> {
-        self.call(Request::Reshape(request), FILE_PATIENCE).await
+        self.call(Request::Reshape(request), REPEATABLE_PATIENCE).await
     }
 
     /// The rebalancing that is under way, if any.
     pub async fn rebalancing(&mut self) -> Result<Option<Rebalancing>, Error> {
-        self.look(Request::Rebalancing).await
+        self.call(Request::Rebalancing, REPEATABLE_PATIENCE).await
     }
 
     /// A request that changes nothing has no unknown outcome.

@@ -164,6 +164,7 @@ impl Control {
         let next = census.next(|disk| view.is_online(disk));
         if let Some((file, planned)) = next.and_then(|shift| self.plan_move(&geometry, &shift)) {
             drop(reshaping);
+            *self.obstacle.lock() = None;
             let moved = match file.id {
                 METADATA_FILE => self.move_metadata(&view, planned, changing).await?,
                 _ => self.make_move(&view, &file, planned, changing).await?,
