@@ -7,6 +7,7 @@ mod files;
 mod init;
 mod instances;
 mod local;
+mod scrub;
 mod serve;
 mod status;
 mod table;
@@ -86,6 +87,11 @@ enum Command {
     },
     /// Verify the disk group and the database of a running cluster.
     Check(check::Arguments),
+    /// Read every copy of everything now, and repair those that are damaged.
+    ///
+    /// This also happens in the background, more slowly. If this command is interrupted the scrub
+    /// goes on, and running it again follows the same one.
+    Scrub(scrub::Arguments),
     /// Copy the running database, as it is at one instant, into a directory.
     ///
     /// If it is interrupted, run it again: it goes on from where it was while the redo since then
@@ -158,6 +164,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Backup(arguments) => backup::back_up(directory, arguments),
         Command::VerifyBackup(place) => backup::verify(&place),
         Command::Restore(place) => backup::restore(directory, &place),
+        Command::Scrub(arguments) => {
+            block_on(async |it| scrub::run(it, directory, arguments).await)
+        }
         Command::Fs(arguments) => block_on(async |it| files::run(it, directory, arguments).await),
         Command::Bench(options) => conclave_bench::run(*options, || bench_target(directory)),
         Command::Completions { shell } => print_completions(shell),

@@ -77,7 +77,9 @@ fn verdict(status: &Status) -> Vec<String> {
     let serving = status.instances.iter().filter(|it| it.state == InstanceState::Serving).count();
     let online = status.disks.iter().filter(|disk| disk.state == DiskState::Online).count();
     let (instances, disks) = (status.instances.len(), status.disks.len());
+    let is_damaged = status.scrub.as_ref().is_some_and(|scrub| scrub.unrepairable() > 0);
     let health = match serving {
+        1.. if is_damaged && status.vote_majority => "Damaged",
         _ if serving == instances && online == disks => "All is well",
         1.. if status.vote_majority => "Degraded",
         _ => "Not serving",
@@ -100,6 +102,7 @@ fn verdict(status: &Status) -> Vec<String> {
     lines.extend(status.instances.iter().filter_map(instance_advice));
     lines.extend(status.disks.iter().filter_map(disk_advice));
     lines.extend(status.rebalancing.iter().map(|it| format!("- {}", crate::disks::describe(it))));
+    lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
     if status.disks_have_changed && status.rebalancing.is_none() {
         lines.push(
             "- This host's cluster.toml lists the disks as they were: `conclave disks sync`."

@@ -141,3 +141,36 @@ fn a_table_can_be_filled_through_one_instance_and_emptied_through_another() {
     }
     cluster.succeed(["check"]);
 }
+
+#[test]
+fn a_scrub_mends_a_rotten_disk_beside_payments_and_outlives_its_control_node() {
+    use std::os::unix::fs::FileExt;
+
+    let cluster = Testbed::start(PROGRAM, Options::default());
+    open_accounts(&cluster);
+    settle(&cluster);
+    cluster.restart_everything();
+    cluster.await_all_serving();
+    let files: serde_json::Value =
+        serde_json::from_str(&cluster.succeed(["fs", "ls", "--json"])).unwrap();
+    let pages = files.as_array().unwrap().iter().find(|file| file["name"] == "db/pages").unwrap();
+    let copy = |index: usize, field| pages["extents"][0][index][field].as_u64().unwrap();
+    let device =
+        std::fs::File::options().write(true).open(cluster.disk_path(copy(1, "disk") as u16));
+    let extent_size = conclave_storage::Settings::default().extent_size;
+    let start = conclave_disk::RESERVED_BYTES + copy(1, "extent") * extent_size;
+    device.unwrap().write_all_at(&vec![0xa5; extent_size as usize], start).unwrap();
+
+    cluster.succeed(["scrub", "--detach", "--rate", "1KiB"]);
+    let status = cluster.await_status("the first extent is mended", |status| {
+        status.scrub.as_ref().is_some_and(|scrub| scrub.repaired_total > 0)
+    });
+    assert!(cluster.succeed(["status"]).contains("Scrubbing"));
+    cluster.restart(Process::Instance(status.control.unwrap().0));
+    cluster.await_all_serving();
+    let scrub = self::start(cluster.command(["scrub"]));
+    settle(&cluster);
+    assert!(finish(scrub).unwrap().contains("0 beyond repair"));
+    assert_eq!(cluster.status().scrub.unwrap().last.unwrap().number, 1);
+    assert_books(&cluster, 1, 6 * PAYMENTS);
+}

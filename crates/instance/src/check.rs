@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
+use conclave_pages::ring_of_file;
 use conclave_types::DiskId;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Stack;
@@ -67,7 +69,21 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         let problems = stack.engine.check().await.map_err(unfinished("tables", repair))?;
         problems.into_iter().for_each(|problem| report.note("tables", problem, false));
     }
+    check_redo(stack, repair, &mut report).await?;
     Ok(report)
+}
+
+async fn check_redo(stack: &Stack, repair: bool, report: &mut CheckReport) -> Result<(), Error> {
+    let files = stack.group.list().await?;
+    let nodes: Vec<_> = files.iter().filter_map(|file| ring_of_file(&file.name)).collect();
+    let checks = nodes.iter().map(|&node| stack.pages.check_ring(node, 0..u64::MAX, repair));
+    let found = try_join_all(checks).await.map_err(unfinished("redo", repair))?;
+    for (node, flaws) in nodes.iter().zip(found).filter(|(_, flaws)| flaws.damaged > 0) {
+        let description =
+            format!("{} blocks of instance {node}'s log have a damaged copy", flaws.damaged);
+        report.note("redo", description, repair);
+    }
+    Ok(())
 }
 
 fn unfinished<E: Display>(layer: &str, repair: bool) -> impl FnOnce(E) -> Error {

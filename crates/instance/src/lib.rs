@@ -23,6 +23,7 @@ mod deployment;
 mod directory;
 mod life;
 pub mod monitor;
+pub mod scrub;
 mod stack;
 pub mod status;
 #[cfg(feature = "testing")]

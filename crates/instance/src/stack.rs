@@ -14,6 +14,7 @@ use conclave_tree::Forest;
 use crate::Deployment;
 use crate::backup::{Formatting, UnfinishedRestore};
 use crate::config::{Config, InstanceConfig};
+use crate::scrub::{self, Scrubber};
 
 /// The timeouts and sizes of every layer.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +28,7 @@ pub struct Settings {
     pub wire: conclave_wire::Settings,
     pub departure: crate::DepartureSettings,
     pub backup: conclave_backup::Settings,
+    pub scrub: scrub::Settings,
 }
 
 impl Settings {
@@ -42,6 +44,12 @@ impl Settings {
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {
             pages.checkpoint_interval = Duration::from_secs(seconds.into());
+        }
+        if let Some(hours) = tuning.scrub_interval_hours {
+            settings.scrub.interval = (hours > 0).then(|| Duration::from_hours(hours.into()));
+        }
+        if let Some(rate) = tuning.scrub_rate {
+            settings.scrub.bytes_per_second = rate.0;
         }
         if let Some(forwarding) = tuning.forwarding {
             settings.transaction.forwarding = forwarding;
@@ -66,6 +74,7 @@ pub struct Stack {
     pub database: Database,
     pub engine: Engine,
     pub backups: conclave_backup::Service,
+    pub scrubber: Scrubber,
 }
 
 impl Stack {
@@ -87,7 +96,8 @@ impl Stack {
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
         let engine = Engine::start(runtime.clone(), database.clone(), settings.sql);
-        Ok(Self { runtime, membership, group, pages, forest, database, engine, backups })
+        let scrubber = Scrubber::start(&group, &forest, settings.scrub);
+        Ok(Self { runtime, membership, group, pages, forest, database, engine, backups, scrubber })
     }
 }
 

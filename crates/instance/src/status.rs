@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig};
+use crate::scrub::Scrub;
 use crate::{Deployment, Stack};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub struct Status {
     pub disks_have_changed: bool,
     /// Known only while the control node answers.
     pub rebalancing: Option<Rebalancing>,
+    /// Absent unless the control node answered.
+    pub scrub: Option<Scrub>,
     /// The recent epochs, oldest first.
     pub history: Vec<EpochStatus>,
 }
@@ -150,6 +153,7 @@ impl Status {
                 .as_ref()
                 .is_some_and(|it| !config.edits_for(it).is_empty()),
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
+            scrub: reports.values().flatten().find_map(|report| report.scrub.clone()),
             history: seen.history.iter().map(epoch_status).collect(),
         })
     }

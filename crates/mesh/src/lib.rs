@@ -58,6 +58,7 @@ pub enum Channel {
     Placement,
     Checkpoint,
     Backup,
+    RedoCheck,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

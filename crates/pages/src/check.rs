@@ -1,20 +1,25 @@
 //! Verifying the copies of every page, while they stay in use.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_storage::Priority;
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use crate::checkpoint::Round;
 use crate::load::{Source, offset_of};
 use crate::page::{Block, Mode, PageId, Version};
-use crate::{Error, Pages};
+use crate::{Error, Pages, RingFlaws};
 
 const READ_PAGES: u64 = 256;
-const READS_IN_FLIGHT: usize = 8;
+const READS_IN_FLIGHT: usize = 16;
+/// How long a scrub gives a write to end, before it takes copies that differ for damage.
+const WRITE_PATIENCE: Duration = Duration::from_millis(250);
 /// Suspects are settled after this many pages, which bounds their number.
 const SECTION_PAGES: u64 = 1 << 20;
 /// A repair can be spoiled by the page being taken away, or hidden by a further write.
@@ -35,6 +40,14 @@ impl CheckReport {
     /// Whether all is sound, or has been made so.
     pub fn is_sound(&self) -> bool {
         self.problem_count == self.repaired_count
+    }
+
+    fn note(&mut self, problem: Problem) {
+        self.problem_count += 1;
+        self.repaired_count += u64::from(problem.is_repaired);
+        if self.problems.len() < PROBLEMS_LISTED_MAX {
+            self.problems.push(problem);
+        }
     }
 }
 
@@ -74,9 +87,8 @@ struct Suspect {
 }
 
 impl Suspect {
-    fn among(page: PageId, copies: &[&[u8]]) -> Option<Self> {
-        let blocks: Vec<_> = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-        let flaw = match Block::best(&blocks) {
+    fn among(page: PageId, copies: &[&[u8]], blocks: &[Block]) -> Option<Self> {
+        let flaw = match Block::best(blocks) {
             None => Flaw::NoSoundCopy,
             Some(_) if blocks.contains(&Block::Damaged) => Flaw::DamagedCopy,
             Some(_) if copies.iter().any(|copy| *copy != copies[0]) => Flaw::MirrorsDiffer,
@@ -92,7 +104,56 @@ impl Suspect {
     }
 }
 
+/// What some pages looked like on disk.
+#[derive(Default)]
+struct Survey {
+    suspects: Vec<Suspect>,
+    /// Those of which no copy shows a change.
+    blank: Vec<PageId>,
+}
+
+/// The first page and the length of each read.
+fn runs_of(pages: Range<u64>) -> impl Iterator<Item = (PageId, u64)> {
+    let firsts = pages.clone().step_by(READ_PAGES as usize);
+    firsts.map(move |first| (PageId(first), READ_PAGES.min(pages.end - first)))
+}
+
 impl Pages {
+    /// Like [`Pages::check`] with repair, for a few pages, and gentler: it reads one run at a time and
+    /// forces no checkpoint, since rewriting a sound page does no harm. Also returns the pages that
+    /// are blank on disk, which only the layer above can tell from lost ones.
+    pub async fn scrub(&self, pages: Range<u64>) -> Result<(CheckReport, Vec<PageId>), Error> {
+        let (mut report, mut blank) = (CheckReport::default(), Vec::new());
+        for (first, count) in runs_of(pages) {
+            let survey = self.survey(first, count).await?;
+            report.pages_checked += count;
+            blank.extend(survey.blank);
+            let suspects = self.unchanged(survey.suspects).await?;
+            if !suspects.is_empty() {
+                self.0.runtime.sleep(WRITE_PATIENCE).await;
+            }
+            for Suspect { page, flaw, .. } in self.unchanged(suspects).await? {
+                report.note(Problem { page, flaw, is_repaired: self.repair(page).await? });
+            }
+        }
+        Ok((report, blank))
+    }
+
+    /// Checks some `bytes` of the file that holds `node`'s redo. With `repair`, nothing that is
+    /// needed stays damaged: what cannot be mended is made needless by a checkpoint.
+    pub async fn check_ring(
+        &self,
+        node: NodeId,
+        bytes: Range<u64>,
+        repair: bool,
+    ) -> Result<RingFlaws, Error> {
+        let flaws = self.0.redo.check(node, bytes, repair).await?;
+        if repair && flaws.beyond_repair > 0 {
+            self.checkpoint().await?;
+        }
+        Ok(flaws)
+    }
+
     /// Compares and checksums every copy of every page. With `repair`, a flawed page is rewritten
     /// from a cache or from its best copy.
     pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {
@@ -100,16 +161,10 @@ impl Pages {
         let mut report = CheckReport { pages_checked: count, ..CheckReport::default() };
         for start in (0..count).step_by(SECTION_PAGES as usize) {
             let end = count.min(start + SECTION_PAGES);
-            let firsts = (start..end).step_by(READ_PAGES as usize);
-            let reads = firsts.map(|first| (PageId(first), READ_PAGES.min(end - first)));
-            let suspects = self.suspects_in(reads.collect()).await?;
+            let suspects = self.suspects_in(runs_of(start..end).collect()).await?;
             for Suspect { page, flaw, .. } in self.confirm_flaws(suspects).await? {
                 let is_repaired = repair && self.repair(page).await?;
-                report.problem_count += 1;
-                report.repaired_count += u64::from(is_repaired);
-                if report.problems.len() < PROBLEMS_LISTED_MAX {
-                    report.problems.push(Problem { page, flaw, is_repaired });
-                }
+                report.note(Problem { page, flaw, is_repaired });
             }
         }
         Ok(report)
@@ -117,18 +172,30 @@ impl Pages {
 
     /// Reads runs of pages, each given by its first and their number.
     async fn suspects_in(&self, runs: Vec<(PageId, u64)>) -> Result<Vec<Suspect>, Error> {
-        let reads = stream::iter(runs).map(|(first, count)| self.suspects_in_run(first, count));
-        reads.buffered(READS_IN_FLIGHT).try_concat().await
+        let start = |(first, count)| {
+            let pages = self.clone();
+            self.0.runtime.spawn_owned(async move { pages.survey(first, count).await })
+        };
+        let surveys = stream::iter(runs).map(start).buffered(READS_IN_FLIGHT);
+        surveys.map(|survey| Ok(survey.map_err(|_| Error::Evicted)??.suspects)).try_concat().await
     }
 
-    async fn suspects_in_run(&self, first: PageId, count: u64) -> Result<Vec<Suspect>, Error> {
+    async fn survey(&self, first: PageId, count: u64) -> Result<Survey, Error> {
         let (offset, length) = (offset_of(first), count as usize * BLOCK_SIZE);
         let copies = self.0.file.read_copies(offset, length, Priority::Background).await?.current;
-        let suspect = |index: usize| {
-            let blocks = copies.iter().map(|copy| &copy[index * BLOCK_SIZE..][..BLOCK_SIZE]);
-            Suspect::among(PageId(first.0 + index as u64), &blocks.collect::<Vec<_>>())
-        };
-        Ok((0..count as usize).filter_map(suspect).collect())
+        let mut survey = Survey::default();
+        for (page, start) in (first.0..).map(PageId).zip((0..length).step_by(BLOCK_SIZE)) {
+            let copies: SmallVec<[_; 3]> =
+                copies.iter().map(|copy| &copy[start..][..BLOCK_SIZE]).collect();
+            // Equal copies need only one checksum.
+            let is_same = copies.iter().all(|copy| *copy == copies[0]);
+            let copies = if is_same { &copies[..1] } else { &copies };
+            let blocks: SmallVec<[_; 3]> =
+                copies.iter().map(|copy| Block::parse(page, copy)).collect();
+            survey.blank.extend(Block::best(&blocks).filter(|it| it.0 == Version(0)).map(|_| page));
+            survey.suspects.extend(Suspect::among(page, copies, &blocks));
+        }
+        Ok(survey)
     }
 
     /// A checkpoint ends every write that was in flight and every recovery that was under way, so a
@@ -161,7 +228,7 @@ impl Pages {
             }
             self.mark_for_repair(page).await?;
             self.0.write_all(vec![page], Round::BEFORE_ALL.next(), &batches).await;
-            if self.suspects_in_run(page, 1).await?.is_empty() {
+            if self.survey(page, 1).await?.suspects.is_empty() {
                 return Ok(true);
             }
         }

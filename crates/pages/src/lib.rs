@@ -95,7 +95,9 @@ pub use age::Age;
 pub use check::{CheckReport, Flaw, Problem};
 pub use claim::{Claim, Delay};
 pub use clock::Clock;
-pub use conclave_redo::{LogPosition, Reservation};
+pub use conclave_redo::{
+    Flaws as RingFlaws, LogPosition, Reservation, node_of_file as ring_of_file,
+};
 use directory::Directory;
 pub use error::Error;
 pub use event::{Event, Observation};

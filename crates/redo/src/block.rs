@@ -123,6 +123,10 @@ pub(crate) fn filler(node: NodeId) -> Vec<u8> {
     encode(Kind::Filler, node, &())
 }
 
+pub(crate) fn is_filler(block: &[u8], node: NodeId) -> bool {
+    contents(block, Kind::Filler, node).is_some()
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(kind: Kind, node: NodeId, block: &[u8]) -> Option<T> {
     Some(codec::decode_prefix(contents(block, kind, node)?).ok()?.0)
 }

@@ -81,6 +81,11 @@ enum Request {
     Discard(NodeId),
     /// Answered with [`Life`]s in place of spans.
     ListLives,
+    /// Answered with whether the directory had a damaged copy, unless there is no such ring.
+    Check {
+        node: NodeId,
+        repair: bool,
+    },
 }
 
 type Reply<T = LogSpan> = Result<Vec<T>, Error>;
@@ -105,6 +110,14 @@ pub(crate) async fn discard(membership: &Membership, node: NodeId) -> Reply {
 
 pub(crate) async fn lives(membership: &Membership) -> Reply<Life> {
     ask(membership, Request::ListLives).await
+}
+
+pub(crate) async fn check(
+    membership: &Membership,
+    node: NodeId,
+    repair: bool,
+) -> Result<bool, Error> {
+    Ok(ask(membership, Request::Check { node, repair }).await?.contains(&true))
 }
 
 async fn ask<T: DeserializeOwned>(membership: &Membership, request: Request) -> Reply<T> {
@@ -195,6 +208,16 @@ impl Keeper {
             Request::ListSealed => reply(tidy_all().await?.iter().flat_map(|(_, it)| &it.sealed)),
             Request::ListLives => {
                 reply(tidy_all().await?.iter().flat_map(|(node, it)| it.lives(*node)))
+            }
+            Request::Check { node, repair } => {
+                let shelf = shelves.lock().entry(node).or_default().clone();
+                self.tidy(node, shelf.clone(), None).await?;
+                match &*shelf.lock().await {
+                    Some(Kept { ring, directory }) => {
+                        reply([ring.check_register(directory, repair).await?])
+                    }
+                    None => reply(None::<bool>),
+                }
             }
             Request::Discard(node) => {
                 let shelf = shelves.lock().entry(node).or_default().clone();

@@ -9,7 +9,7 @@
 //!
 //! 1. **A position is reported durable only when every block up to it is durable on every current
 //!    copy.** Several writes may be in flight, but they are acknowledged in order.
-//! 2. **A block of a log is written once.** A write closes its last block, however empty, and each
+//! 2. **A block of a log only ever has one content.** A write closes its last block, however empty, and each
 //!    block names its life and its place. So a block that passes its checks is right, on whichever
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
 //! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** Its
@@ -25,6 +25,7 @@
 
 mod ahead;
 mod block;
+mod check;
 mod keeper;
 mod log;
 mod pacing;
@@ -44,10 +45,12 @@ use conclave_types::{HashMap, Member, NodeId, number_type};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use check::Flaws;
 use log::Log;
 pub use log::{Reservation, Usage};
 pub use read::{Chunk, Records};
 use ring::Ring;
+pub use ring::node_of_file;
 
 number_type! {
     /// A place in one node's logs, in bytes of the ring since its first log began. A record is known
@@ -175,6 +178,7 @@ impl Redo {
         let log = Log::start(&runtime, &membership, ring.clone(), own.start, earlier, settings);
         let rings = Mutex::new([(me, ring)].into_iter().collect());
         let redo = Self(Arc::new(Shared { runtime, membership, group, log, rings }));
+        redo.serve_checks();
         if !earlier.is_empty() {
             let redo = redo.clone();
             redo.0.runtime.clone().spawn(async move { redo.await_retirements().await });

@@ -72,6 +72,8 @@ pub(crate) struct Appended {
     pub(crate) tail: Tail,
     /// The writer wants waking by the first append from this time on, or by one that fills a write.
     pub(crate) wake_from: Option<Instant>,
+    /// The place of this block is being mended, so the log must stop short of it.
+    pub(crate) held_at: Option<u64>,
 }
 
 struct Space {
@@ -124,7 +126,11 @@ impl Log {
                 limit: first,
                 writes: 0,
             }),
-            appended: Mutex::new(Appended { tail: Tail::new(start), wake_from: None }),
+            appended: Mutex::new(Appended {
+                tail: Tail::new(start),
+                wake_from: None,
+                held_at: None,
+            }),
             work: Notify::new(),
             durable: AtomicU64::new(start.0),
             waiters: Mutex::new(Some(Vec::new())),
@@ -268,6 +274,18 @@ impl Log {
             self.change_space(|space| space.cut = position);
         }
         Ok(())
+    }
+
+    /// Returns whether some copy of the cut mark was damaged.
+    pub(crate) async fn check_cut_mark(&self, repair: bool) -> Result<bool, Error> {
+        let _turn = self.cutting.lock().await;
+        let mark = CutMark { incarnation: self.me.incarnation, position: self.span().start };
+        self.ring.check_register(&mark, repair).await
+    }
+
+    /// The blocks before this one are durable.
+    pub(crate) fn durable_blocks(&self) -> u64 {
+        self.space.lock().durable
     }
 
     pub(crate) fn span(&self) -> LogSpan {

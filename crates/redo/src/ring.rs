@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_storage::{DiskGroup, File, Priority};
+use conclave_storage::{Copies, DiskGroup, File, Priority};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -21,6 +21,11 @@ const FEWEST_BLOCKS: u64 = 16;
 
 /// See [`Ring::window`]. Changing this changes the format.
 const WIDEST_WINDOW: u64 = 256;
+
+/// Whose ring the file of this name is, if it is one.
+pub fn node_of_file(name: &str) -> Option<NodeId> {
+    name.strip_prefix(NAME_PREFIX)?.parse().ok().map(NodeId)
+}
 
 /// A block at a fixed place, which has one writer at a time.
 pub(crate) trait Register: Serialize + DeserializeOwned + Default {
@@ -66,8 +71,7 @@ pub(crate) struct Ring {
 impl Ring {
     /// The nodes that have a ring.
     pub(crate) async fn list(group: &DiskGroup) -> Result<Vec<NodeId>, Error> {
-        let node = |name: &str| name.strip_prefix(NAME_PREFIX)?.parse().ok().map(NodeId);
-        Ok(group.list().await?.iter().filter_map(|file| node(&file.name)).collect())
+        Ok(group.list().await?.iter().filter_map(|file| node_of_file(&file.name)).collect())
     }
 
     /// A new file reads as zeros, which is a ring with no logs.
@@ -123,6 +127,43 @@ impl Ring {
     pub(crate) async fn write_register<R: Register>(&self, value: &R) -> Result<(), Error> {
         let block = block::encode(R::KIND, self.node, value);
         Ok(self.file.write(R::PLACE * BLOCK_BYTES, block.into(), Priority::Redo).await?)
+    }
+
+    /// Returns whether some copy was damaged. Only the register's writer may call this, with a value
+    /// that it is right to write.
+    pub(crate) async fn check_register<R: Register>(
+        &self,
+        value: &R,
+        repair: bool,
+    ) -> Result<bool, Error> {
+        let offset = R::PLACE * BLOCK_BYTES;
+        let copies = self.file.read_copies(offset, BLOCK_SIZE, Priority::Background).await?.current;
+        let right = block::encode(R::KIND, self.node, value);
+        let is_garbage = |copy: &Bytes| {
+            copy.iter().any(|&byte| byte != 0)
+                && block::decode::<R>(R::KIND, self.node, copy).is_none()
+        };
+        // Until this writer has written it, the copies may hold whatever the last one left.
+        let is_damaged = match copies.iter().any(|copy| *copy == right) {
+            true => copies.iter().any(|copy| *copy != right),
+            false => copies.iter().any(is_garbage),
+        };
+        if is_damaged && repair {
+            self.write_register(value).await?;
+        }
+        Ok(is_damaged)
+    }
+
+    /// The places for log blocks that lie in some `bytes` of the file.
+    pub(crate) fn places_in(&self, bytes: Range<u64>) -> Range<u64> {
+        let place =
+            |offset: u64| (offset / BLOCK_BYTES).saturating_sub(LEADING_BLOCKS).min(self.blocks);
+        place(bytes.start)..place(bytes.end)
+    }
+
+    pub(crate) async fn read_places(&self, places: Range<u64>) -> Result<Copies, Error> {
+        let (offset, length) = self.pieces(places).next().expect("there are some");
+        Ok(self.file.read_copies(offset, length, Priority::Background).await?)
     }
 
     /// Writes log blocks durably, starting at block `first`.
@@ -188,8 +229,10 @@ impl Ring {
     /// Blocks cannot tear, so a place that was not written holds a filler or a block of an earlier
     /// log. Mere garbage proves nothing if the copies agree: a resync spreads the rot of one disk.
     pub(crate) async fn has_rotted(&self, member: Member, number: u64) -> Result<bool, Error> {
-        let (copies, filler) = (self.copies_at(number).await?, block::filler(self.node));
-        let is_sound = |copy: &Bytes| *copy == filler || Header::read(copy, self.node).is_some();
+        let copies = self.copies_at(number).await?;
+        let is_sound = |copy: &Bytes| {
+            block::is_filler(copy, self.node) || Header::read(copy, self.node).is_some()
+        };
         let is_evidence = |copy: &Bytes| {
             *copy != copies[0]
                 || block::is_labelled(copy, member, number)

@@ -95,6 +95,7 @@ impl Writer {
         let log = &self.log;
         let mut appended = log.appended.lock();
         let limit = self.ahead.limit().min(self.durable + log.ring.window());
+        let limit = appended.held_at.map_or(limit, |held_at| held_at.min(limit));
         let room = (limit - appended.tail.first()) as usize;
         if room == 0 || in_flight >= log.settings.writes_in_flight.max(1) {
             appended.wake_from = None;

@@ -9,6 +9,7 @@ use conclave_types::DiskId;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use crate::file::Repair;
 use crate::node::Node;
 use crate::protocol::ControlRequest;
 use crate::{Error, File, FileMap, Kind};
@@ -51,8 +52,14 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
     let files: Vec<Arc<FileMap>> = node.ask_control(ControlRequest::List).await?;
     for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
         let file = File::from_id(node, map.id).await?;
+        let how = if repair { Repair::Always } else { Repair::Never };
+        let file = &file;
+        let differs = |index| async move {
+            let found = check_extent(node, file, map, index, how).await?;
+            Ok::<_, Error>(matches!(found, Extent::Unequal | Extent::Repaired).then_some(index))
+        };
         let mut unequal: Vec<u64> = stream::iter(0..map.extents.len())
-            .map(|index| differs(node, &file, map, index, repair))
+            .map(differs)
             .buffer_unordered(node.settings.batch_extents)
             .try_filter_map(async |index| Ok(index))
             .try_collect()
@@ -74,25 +81,36 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
     })
 }
 
-/// Returns `index` if the copies of that extent differ.
-async fn differs(
+/// What the copies of one extent of a plain file were found to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Extent {
+    /// Never written, and so not read.
+    Hole,
+    Equal,
+    Repaired,
+    Unequal,
+}
+
+pub(crate) async fn check_extent(
     node: &Node,
     file: &File,
     map: &FileMap,
     index: u64,
-    repair: bool,
-) -> Result<Option<u64>, Error> {
-    if node.disks.is_hole(&map.extents.mirrors(index)).await? {
-        return Ok(None);
+    repair: Repair,
+) -> Result<Extent, Error> {
+    if index >= map.extents.len() || node.disks.is_hole(&map.extents.mirrors(index)).await? {
+        return Ok(Extent::Hole);
     }
     let extent_size = node.root.extent_size;
     let step = extent_size.min(MAX_TRANSFER as u64);
-    let mut differs = false;
+    let mut found = Extent::Equal;
     for start in (index * extent_size..(index + 1) * extent_size).step_by(step as usize) {
-        differs |= match file.differs(start..start + step, repair).await {
-            Err(Error::NotFound(_)) => false,
-            outcome => outcome?,
-        };
+        found = found.max(match file.differs(start..start + step, repair).await {
+            Ok(None) | Err(Error::NotFound(_)) => Extent::Equal,
+            Ok(Some(true)) => Extent::Repaired,
+            Ok(Some(false)) => Extent::Unequal,
+            Err(error) => return Err(error),
+        });
     }
-    Ok(differs.then_some(index))
+    Ok(found)
 }

@@ -7,11 +7,13 @@ use conclave_cluster::{Change, Membership, ProposeError};
 use conclave_runtime::Runtime;
 
 use crate::control::Log;
+use crate::file::Repair;
 use crate::metadata::layout::{Geometry, Root};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState};
 use crate::{
-    CheckReport, Error, File, FileMap, Options, Reshape, Settings, Status, check, service,
+    CheckReport, Error, Extent, File, FileMap, Options, Problem, Reshape, Settings, Status, check,
+    service,
 };
 
 /// Makes an empty disk group of the cluster's disks, and opens it. No other member may exist yet.
@@ -140,6 +142,20 @@ impl DiskGroup {
     /// Verifies the metadata and the mirrors of plain files, while they stay in use.
     pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {
         check::run(&self.node, repair).await
+    }
+
+    /// Verifies the metadata alone, and mends its copies.
+    pub async fn scrub_metadata(&self) -> Result<Vec<Problem>, Error> {
+        self.node.ask_control(ControlRequest::Check { repair: true }).await
+    }
+
+    /// Compares the copies of one extent of a plain file, and mends any that two others outvote.
+    pub async fn scrub_extent(&self, map: &FileMap, index: u64) -> Result<Extent, Error> {
+        let file = File::from_id(&self.node, map.id).await?;
+        let Some(map) = file.access().await.map(|access| access.map) else {
+            return Ok(Extent::Hole);
+        };
+        check::check_extent(&self.node, &file, &map, index, Repair::ByMajority).await
     }
 
     /// From the return on, a disk that comes back without some write that ended before the call is

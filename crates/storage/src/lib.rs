@@ -52,7 +52,7 @@ mod settings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use check::{CheckReport, Problem};
+pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::Priority;
 pub use error::Error;
 pub use file::{Copies, File};

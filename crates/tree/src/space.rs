@@ -18,6 +18,7 @@ use std::ops::Range;
 
 use conclave_pages::{Body, PageId, Version};
 use conclave_types::{NodeId, codec};
+use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +160,39 @@ impl Forest {
             Ok(((kind, FORMAT), _)) if kind == Kind::Space as u8 => Ok(()),
             _ => Err(Error::Damaged(format!("the trees are not in format {FORMAT}"))),
         }
+    }
+
+    /// Those of `pages` that have had contents, and have lost them.
+    pub async fn lost_among(&self, mut pages: Vec<PageId>) -> Result<Vec<PageId>> {
+        if pages.is_empty() {
+            return Ok(pages);
+        }
+        // In this order: below the frontier, pages only ever stop being blank.
+        let space = Space::of(self.borrow_page(SPACE_PAGE).await?.body());
+        let ledgers: Vec<PageId> = space.ledgers.iter().map(|&node| Ledger::page(node)).collect();
+        pages.retain(|page| {
+            let is_allocated = (FIRST_ALLOCATED_PAGE..space.frontier).contains(&page.0);
+            is_allocated || *page <= TreeId::ROOT.root || ledgers.contains(page)
+        });
+        if pages.is_empty() {
+            return Ok(pages);
+        }
+        for ledger in ledgers {
+            let blank = Ledger::of(self.pages().borrow(ledger).await?.body()).blank;
+            pages.retain(|page| !blank.contains(&page.0));
+        }
+        let mut lost = Vec::new();
+        for some in pages.chunks(self.0.settings.batch_pages) {
+            for (page, copy) in
+                some.iter().zip(join_all(some.iter().map(|&it| self.borrow_page(it))).await)
+            {
+                match copy {
+                    Err(Error::Pages(conclave_pages::Error::Corrupt(_))) => lost.push(*page),
+                    copy => drop(copy?),
+                }
+            }
+        }
+        Ok(lost)
     }
 
     /// The pages of `batch`, or `None` if its trunk is gone.

@@ -15,6 +15,7 @@ use crate::Deployment;
 use crate::check::CheckReport;
 use crate::config::InstanceConfig;
 use crate::monitor::Reading;
+use crate::scrub::{Order, Scrub};
 
 /// For reaching an instance at all.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(5);
@@ -116,6 +117,11 @@ impl Session {
         patience: Duration,
     ) -> Result<Result<Bytes, conclave_backup::Refusal>, Error> {
         self.call(Request::Backup(request), patience).await
+    }
+
+    /// Returns the state of the scrub afterwards, or `None` if this instance does not run it.
+    pub async fn scrub(&mut self, order: Order) -> Result<Option<Scrub>, Error> {
+        self.call(Request::Scrub(order), ATTACH_PATIENCE).await
     }
 
     pub async fn list(&mut self) -> Result<Files, Error> {

@@ -18,6 +18,7 @@ pub(crate) use self::client::ask_for_report;
 pub use self::client::{Session, ask_for_reading, ask_to_drain};
 pub(crate) use self::server::serve;
 
+use crate::scrub::{Order, Scrub};
 use crate::status::Activity;
 
 /// The most bytes that one request reads or writes.
@@ -72,6 +73,8 @@ pub(crate) struct Report {
     pub activity: Option<Activity>,
     /// Only the control node gives this.
     pub storage: Option<conclave_storage::Status>,
+    /// Likewise.
+    pub scrub: Option<Scrub>,
 }
 
 /// Each is described at its method of [`Session`].
@@ -91,6 +94,7 @@ enum Request {
     Backup(conclave_backup::Request),
     Reshape(conclave_storage::Reshape),
     Rebalancing,
+    Scrub(Order),
 }
 
 /// Holds the encoding of the request's own kind of answer.

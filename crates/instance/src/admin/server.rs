@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
 use crate::life::Phase;
 use crate::monitor::Vitals;
+use crate::scrub::Order;
 use crate::status::Activity;
 use crate::{Stack, Stop, check};
 
@@ -105,14 +106,15 @@ impl Service {
             }
             Phase::Serving(stack) | Phase::Draining(stack) => {
                 let activity = Some(Activity::of(&stack));
-                let Stack { membership, group, .. } = stack;
+                let Stack { membership, group, scrubber, .. } = stack;
                 let (me, mut storage) = (membership.me(), None);
                 if membership.view().control == me {
                     let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;
                     storage = usage.ok().and_then(Result::ok);
                 }
                 let serving = membership.in_contact() && !draining;
-                Report { member: Some(me), serving, draining, activity, storage }
+                let scrub = scrubber.order(Order::Look);
+                Report { member: Some(me), serving, draining, activity, storage, scrub }
             }
         }
     }
@@ -147,6 +149,7 @@ impl Attachment {
             Request::Backup(request) => done(self.stack.backups.answer(request).await),
             Request::Reshape(request) => done(group.reshape(request).await?),
             Request::Rebalancing => done(group.status().await?.rebalancing),
+            Request::Scrub(order) => done(self.stack.scrubber.order(order)),
             Request::List => done(group.list().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;

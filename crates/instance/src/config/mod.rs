@@ -29,7 +29,8 @@ const MIN_DISK_SIZE: ByteSize = ByteSize(32 << 20);
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
-# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding and gathering.
+# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering,
+# scrub_interval_hours and scrub_rate.
 
 ";
 
@@ -64,6 +65,10 @@ pub struct Tuning {
     pub forwarding: Option<bool>,
     /// Whether the other transactions are sent there too, while it has room for all their pages.
     pub gathering: Option<bool>,
+    /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.
+    pub scrub_interval_hours: Option<u16>,
+    /// How much of the files the background scrub checks each second.
+    pub scrub_rate: Option<ByteSize>,
 }
 
 impl Tuning {

@@ -12,6 +12,7 @@ use super::http::{self, Subject};
 use super::{PerWait, Profile, Readiness, Vitals};
 use crate::Stack;
 use crate::config::Address;
+use crate::scrub::{Order, Scrub};
 
 /// A scrape goes without the disks' usage rather than wait for a takeover.
 const USAGE_PATIENCE: Duration = Duration::from_millis(300);
@@ -40,6 +41,7 @@ impl Subject for Vitals {
         if view.control == stack.membership.me() && stack.membership.in_contact() {
             cluster(&mut it, &view);
             last_eviction(&mut it, &stack.membership.history());
+            stack.scrubber.order(Order::Look).inspect(|state| scrub(&mut it, state));
             if let Ok(Ok(usage)) = self.runtime.timeout(USAGE_PATIENCE, stack.group.status()).await
             {
                 space(&mut it, &usage);
@@ -140,6 +142,17 @@ fn last_eviction(it: &mut Exposition, history: &[EpochSummary]) {
     let steps = steps.into_iter().filter_map(|(step, took)| Some((label("step", step), took?.as_secs_f64())));
     it.one("conclave_cluster_last_eviction_timestamp_seconds", "When an instance was last evicted.", unix_seconds(epoch.proposed_at()));
     it.each("conclave_cluster_last_eviction_duration_seconds", "How long each step of that took.", steps);
+}
+
+#[rustfmt::skip]
+fn scrub(it: &mut Exposition, scrub: &Scrub) {
+    let remaining = scrub.running.as_ref().map_or(0, |pass| pass.total_bytes - pass.done_bytes);
+    it.one("conclave_cluster_scrub_remaining_bytes", "What the running scrub has yet to check.", remaining);
+    it.one("conclave_cluster_scrub_repairs_total", "Blocks that had a damaged copy, and were mended.", scrub.repaired_total);
+    it.one("conclave_cluster_scrub_unrepairable_blocks", "Damage that the running or the last scrub could not mend.", scrub.unrepairable());
+    if let Some(ended) = scrub.last.as_ref().and_then(|pass| pass.ended_unix_ms) {
+        it.one("conclave_cluster_last_scrub_timestamp_seconds", "When a scrub last finished.", ended / 1000);
+    }
 }
 
 #[rustfmt::skip]

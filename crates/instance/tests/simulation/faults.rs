@@ -43,6 +43,7 @@ const MOMENTS: &[&str] = &[
     "bulk load",
     "instance: step",
     "pages: a draining",
+    "scrub: ",
     "sql: waited",
     "sql: turned",
     "sql: forwarded",

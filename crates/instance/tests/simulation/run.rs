@@ -7,6 +7,7 @@ use std::time::Duration;
 use conclave_instance::Stack;
 use conclave_instance::admin::Session;
 use conclave_instance::check::{CheckReport, Problem};
+use conclave_instance::scrub::Order;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Runtime, Task, Watched};
 use conclave_simulator::World;
@@ -220,7 +221,22 @@ impl Run {
                 let is_sound = self.expects(Trouble::Corruption)
                     || report.problems.iter().all(|problem| problem.repaired || is_true(problem));
                 assert!(is_sound, "a check under load found {report:?}");
+                self.assert_scrub_is_calm();
             }
+        }
+    }
+
+    /// Nor may they make a scrub. It may well find that it cannot check something just now.
+    fn assert_scrub_is_calm(&self) {
+        let scrubs =
+            self.instances().filter_map(|id| self.cluster.stack(id)?.scrubber.order(Order::Look));
+        let problems =
+            scrubs.flat_map(|it| it.running.into_iter().chain(it.last)).flat_map(|it| it.problems);
+        for problem in problems.filter(|problem| !problem.contains("cannot be checked")) {
+            let is_true = self.expects(Trouble::Corruption)
+                || self.expects(Trouble::ReadErrors)
+                    && problem == conclave_storage::Error::Unreadable.to_string();
+            assert!(is_true, "a scrub found that {problem}");
         }
     }
 

@@ -100,6 +100,9 @@ fn vary_storage(world: &World, settings: &mut Settings) {
     storage.checkpoint_after_bytes = *world.choose(&[8, 64]) << 10;
     storage.stamp_interval = millis(world, &[200, 5000]);
     storage.resync_bytes_per_second = *world.choose(&[8, 128]) << 20;
+    settings.scrub.interval = Some(Duration::from_secs(*world.choose(&[3, 20, 1000])));
+    settings.scrub.bytes_per_second = *world.choose(&[1, 8]) << 20;
+    settings.scrub.save_period = millis(world, &[100, 5000]);
     let redo = &mut settings.pages.redo;
     redo.capacity_bytes = *world.choose(&[512, 1024, 4096]) << 10;
     redo.write_bytes = *world.choose(&[8, 256]) * KIB;

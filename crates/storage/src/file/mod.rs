@@ -16,6 +16,7 @@ use tokio::sync::RwLockReadGuard;
 
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
+pub(crate) use self::plain::Repair;
 use self::unstoppable::unstoppable;
 use crate::Error;
 use crate::metadata::layout::METADATA_FILE;

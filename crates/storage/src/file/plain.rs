@@ -12,6 +12,15 @@ use crate::mirror::{Payload, Put};
 use crate::protocol::ControlRequest;
 use crate::{Copies, Error};
 
+/// How far to go in making the copies of a plain file equal. No checksum says which is right.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Repair {
+    Never,
+    ByMajority,
+    /// Without a majority, to the first copy.
+    Always,
+}
+
 /// How much of a dead writer's range is made equal at a time.
 const REPAIR_STEP: usize = 4 << 20;
 
@@ -162,42 +171,51 @@ impl File {
         disks.write(&puts.collect::<Vec<Put>>(), Priority::Read).await
     }
 
-    /// Whether the online copies of some `blocks` of one span differ, and not just because a write
-    /// is under way. With `repair` they are then made equal: to the majority if there is one, and
-    /// else to the copy that is read, since plain files have no checksums to say which is right.
-    pub(crate) async fn differs(&self, blocks: Range<u64>, repair: bool) -> Result<bool, Error> {
+    /// `None` unless the online copies of some `blocks` of one span differ, and not just because a
+    /// write is under way. Otherwise, whether `repair` allowed them to be made equal.
+    pub(crate) async fn differs(
+        &self,
+        blocks: Range<u64>,
+        repair: Repair,
+    ) -> Result<Option<bool>, Error> {
         if self.verdict(&blocks).await?.is_none() {
-            return Ok(false);
+            return Ok(None);
         }
         let file = self.clone();
         let look_again = async move {
             let look = async {
-                let Some(right) = file.verdict(&blocks).await? else { return Ok(false) };
-                if repair {
+                let Some((right, needed)) = file.verdict(&blocks).await? else { return Ok(None) };
+                if repair >= needed {
                     let access = file.access().await.ok_or_else(|| file.not_found())?;
                     // The file may have shrunk since the look.
                     let kept = access.map.size.next_multiple_of(BLOCK).saturating_sub(blocks.start);
                     let right = right.slice(..right.len().min(kept as usize));
                     file.overwrite(&access, blocks.start, right, Priority::Read).await?;
                 }
-                Ok(true)
+                Ok(Some(repair >= needed))
             };
             file.in_turn(blocks.clone(), look).await
         };
         unstoppable(&self.node.runtime, look_again).await
     }
 
-    /// What the copies of `blocks` should hold, if they differ.
-    async fn verdict(&self, blocks: &Range<u64>) -> Result<Option<Bytes>, Error> {
+    /// What the copies of `blocks` should hold if they differ, and how sure that is.
+    async fn verdict(&self, blocks: &Range<u64>) -> Result<Option<(Bytes, Repair)>, Error> {
         let Some(access) = self.access().await else { return Ok(None) };
         let end = blocks.end.min(access.map.size.next_multiple_of(BLOCK));
         let spans = access.spans(blocks.start..end);
         let copies = self.node.disks.read_copies(&spans, Priority::Background).await?;
-        Ok(copies.first().and_then(|Copies { current, .. }| match &current[..] {
-            [first, others @ ..] if others.iter().all(|other| other == first) => None,
-            [_, second, third] if second == third => Some(second.clone()),
-            _ => current.first().cloned(),
-        }))
+        let differ = |copies: &&Copies| copies.current.iter().any(|it| *it != copies.current[0]);
+        let Some(copies) = copies.first().filter(differ) else { return Ok(None) };
+        let (mut right, mut needed) = (copies.current[0].to_vec(), Repair::ByMajority);
+        for (start, block) in (0..).step_by(BLOCK_SIZE).zip(right.chunks_mut(BLOCK_SIZE)) {
+            match vote(copies, start) {
+                Vote::Unanimous(_) => {}
+                Vote::Majority(agreed) => block.copy_from_slice(agreed),
+                Vote::Split => needed = Repair::Always,
+            }
+        }
+        Ok(Some((right.into(), needed)))
     }
 }
 

@@ -1,0 +1,336 @@
+//! The scrub: the control node reads every copy of every file, slowly, and has damaged ones mended
+//! before their mirrors fail too.
+//!
+//! Each layer judges and mends its own blocks (`step`), and all of that is safe beside traffic and
+//! may be repeated. So what is kept on disk (`bookmark`) is only how far the pass has come. A new
+//! control node goes on from there, and losing it costs no more than a new pass.
+
+mod bookmark;
+mod step;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use conclave_cluster::{DiskState, Membership};
+use conclave_pages::Pages;
+use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_storage::{DiskGroup, FileMap};
+use conclave_tree::Forest;
+use serde::{Deserialize, Serialize};
+
+use self::bookmark::Bookmark;
+use self::step::Findings;
+
+/// So much of the problems is kept, for two passes, in one block.
+const PROBLEMS_KEPT: usize = 4;
+const PROBLEM_BYTES_MAX: usize = 360;
+
+/// A step that fails this often is reported, and passed over.
+const ATTEMPTS: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// From the start of one pass to the start of the next. `None` leaves only those asked for.
+    pub interval: Option<Duration>,
+    /// How long a cluster that has never been scrubbed runs first.
+    pub first_after: Duration,
+    /// The rate of a pass that nobody asked for, in bytes of files. All their copies are read.
+    pub bytes_per_second: u64,
+    /// How much of a pass a new control node may have to repeat.
+    pub save_period: Duration,
+    pub retry_pause: Duration,
+}
+
+impl Default for Settings {
+    /// A small database is scrubbed daily. One of 12 TB is scrubbed all the time, once in 8 days.
+    fn default() -> Self {
+        Self {
+            interval: Some(Duration::from_hours(24)),
+            first_after: Duration::from_hours(1),
+            bytes_per_second: 16 << 20,
+            save_period: Duration::from_secs(5),
+            retry_pause: Duration::from_secs(2),
+        }
+    }
+}
+
+/// What the scrub is doing, and has done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    pub running: Option<Pass>,
+    /// The last that finished.
+    pub last: Option<Pass>,
+    /// Blocks that all passes together have repaired.
+    pub repaired_total: u64,
+}
+
+/// One reading of everything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    pub number: u64,
+    /// In milliseconds since 1970.
+    pub began_unix_ms: u64,
+    pub ended_unix_ms: Option<u64>,
+    /// The rate that it was asked to run at, if it was asked for.
+    pub requested_bytes_per_second: Option<u64>,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+    /// These count blocks, or extents of plain files.
+    pub repaired: u64,
+    pub unrepairable: u64,
+    /// The first of those that are unrepairable.
+    pub problems: Vec<String>,
+    /// Whether some disk was not online, so that its copies were left out.
+    pub missed_copies: bool,
+    /// Files go in the order of their names, after the metadata. This is how far it has come.
+    pub file: String,
+    pub offset: u64,
+}
+
+/// What `conclave scrub` asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Look,
+    /// Begins a pass, or only sets its rate if one that was asked for is running.
+    Run {
+        bytes_per_second: u64,
+    },
+    /// Lets the running pass go on at the background rate.
+    SlowDown,
+}
+
+impl Scrub {
+    /// The problems that nothing has been seen to cure.
+    pub fn unrepairable(&self) -> u64 {
+        self.running.iter().chain(&self.last).map(|pass| pass.unrepairable).max().unwrap_or(0)
+    }
+
+    fn begin(&mut self, now: SystemTime, requested_bytes_per_second: Option<u64>) {
+        let number = self.running.as_ref().or(self.last.as_ref()).map_or(0, |it| it.number) + 1;
+        let began_unix_ms = unix_ms(now);
+        self.running =
+            Some(Pass { number, began_unix_ms, requested_bytes_per_second, ..Pass::default() });
+    }
+}
+
+impl Pass {
+    fn note(&mut self, findings: Findings) {
+        self.repaired += findings.repaired;
+        self.unrepairable += findings.unrepairable;
+        for mut problem in findings.problems.into_iter().take(PROBLEMS_KEPT - self.problems.len()) {
+            problem.truncate(problem.floor_char_boundary(PROBLEM_BYTES_MAX));
+            self.problems.push(problem);
+        }
+    }
+
+    /// Moves on to the first of `files` that has something left, and returns it.
+    fn advance<'a>(&mut self, files: &'a [Arc<FileMap>]) -> Option<&'a FileMap> {
+        let is_left =
+            |file: &FileMap| (&file.name, file.size) > (&self.file, self.offset) && file.size > 0;
+        let index = files.partition_point(|file| file.name < self.file);
+        let index = index + files[index..].iter().take_while(|file| !is_left(file)).count();
+        if let Some(file) = files.get(index).filter(|file| file.name != self.file) {
+            (self.file, self.offset) = (file.name.clone(), 0);
+        }
+        self.total_bytes = files.iter().map(|file| file.size).sum();
+        let before: u64 = files[..index].iter().map(|file| file.size).sum();
+        self.done_bytes = self.total_bytes.min(before + self.offset);
+        files.get(index).map(Arc::as_ref)
+    }
+}
+
+fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// One member's handle to the scrub, which it runs if it is or becomes the control node.
+#[derive(Clone)]
+pub struct Scrubber {
+    runtime: Runtime,
+    /// `None` until this member has taken the scrub over.
+    state: Watched<Option<Scrub>>,
+}
+
+impl Scrubber {
+    pub(crate) fn start(group: &DiskGroup, forest: &Forest, settings: Settings) -> Self {
+        let (pages, state) = (forest.pages().clone(), Watched::default());
+        let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
+        let (group, forest) = (group.clone(), forest.clone());
+        let scrubber = Self { runtime: runtime.clone(), state: state.clone() };
+        let worker = Worker { runtime, membership, group, pages, forest, settings, state };
+        scrubber.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                () = worker.membership.evicted() => {}
+                _ = worker.run() => {}
+            }
+        });
+        scrubber
+    }
+
+    /// Returns `None` unless this member runs the scrub.
+    pub fn order(&self, order: Order) -> Option<Scrub> {
+        self.state.update(|state| {
+            let scrub = state.as_mut()?;
+            let requested = scrub.running.as_mut().map(|pass| &mut pass.requested_bytes_per_second);
+            match (order, requested) {
+                (Order::Look, _) | (Order::SlowDown, None) => {}
+                (Order::SlowDown, Some(rate)) => *rate = None,
+                (Order::Run { bytes_per_second }, Some(Some(rate))) => *rate = bytes_per_second,
+                (Order::Run { bytes_per_second }, _) => {
+                    scrub.begin(self.runtime.wall_clock(), Some(bytes_per_second));
+                }
+            }
+            Some(scrub.clone())
+        })
+    }
+}
+
+struct Worker {
+    runtime: Runtime,
+    membership: Membership,
+    group: DiskGroup,
+    pages: Pages,
+    forest: Forest,
+    settings: Settings,
+    state: Watched<Option<Scrub>>,
+}
+
+impl Worker {
+    async fn run(&self) -> Result<(), conclave_cluster::Evicted> {
+        let mut view = self.membership.view();
+        while view.control != self.membership.me() {
+            view = self.membership.view_after(view.epoch).await?;
+        }
+        let (mut bookmark, scrub) = Bookmark::load(&self.group).await;
+        if scrub.running.is_some() {
+            self.runtime.probe("scrub: a new control node went on with a pass");
+        }
+        self.state.set(Some(scrub));
+        loop {
+            self.await_pass().await;
+            while let Some(pass) = self.scrub().running {
+                bookmark.save(&self.scrub()).await;
+                self.go_on_for_a_while(pass.number).await;
+            }
+            bookmark.save(&self.scrub()).await;
+        }
+    }
+
+    fn scrub(&self) -> Scrub {
+        self.state.get().expect("it was loaded first")
+    }
+
+    /// Returns once a pass is running: one that was asked for, or that has become due.
+    async fn await_pass(&self) {
+        let running = self.state.wait_for(|state| state.as_ref()?.running.as_ref().map(drop));
+        let Some(interval) = self.settings.interval else { return running.await };
+        // A wall clock that has gone back delays a pass by one interval at the most.
+        let age =
+            |pass: Pass| unix_ms(self.runtime.wall_clock()).saturating_sub(pass.began_unix_ms);
+        let rest = match self.scrub().last.map(age) {
+            Some(age) => interval.saturating_sub(Duration::from_millis(age)),
+            None => self.settings.first_after.min(interval),
+        };
+        if self.runtime.timeout(rest, running).await.is_err() {
+            let now = self.runtime.wall_clock();
+            let is_idle = |scrub: &&mut Scrub| scrub.running.is_none();
+            self.state.update(|state| state.as_mut().filter(is_idle).map(|it| it.begin(now, None)));
+        }
+    }
+
+    /// The list of files can be megabytes long, so one serves for many steps.
+    async fn go_on_for_a_while(&self, number: u64) {
+        let until = self.runtime.now() + self.settings.save_period;
+        let Ok(files) = self.group.list().await else {
+            return self.runtime.sleep(self.settings.retry_pause).await;
+        };
+        while let Some(pass) = self.scrub().running.filter(|pass| pass.number == number) {
+            self.step(pass, &files).await;
+            if self.runtime.now() >= until {
+                return;
+            }
+        }
+    }
+
+    /// Checks one extent, and rests for as long as the rate demands.
+    async fn step(&self, mut pass: Pass, files: &[Arc<FileMap>]) {
+        let started = self.runtime.now();
+        let is_new = pass.file.is_empty();
+        let mut findings = match is_new {
+            true => self.persist("the metadata", || self.scrub_metadata()).await,
+            false => Findings::default(),
+        };
+        let file = pass.advance(files);
+        if let Some(file) = file {
+            let bytes = pass.offset..file.size.min(pass.offset + self.group.extent_size());
+            let what = format!("{:?} at offset {}", file.name, bytes.start);
+            findings.add(self.persist(&what, || self.scrub_part(file, bytes.clone())).await);
+            pass.offset = bytes.end;
+        }
+        let view = self.membership.view();
+        pass.missed_copies |= view.disks.values().any(|disk| disk.state != DiskState::Online);
+        let (bytes, number) = (findings.bytes_read, pass.number);
+        self.finish_step(pass, findings, file.is_none());
+        self.rest(started, bytes, number).await;
+    }
+
+    async fn persist<F>(&self, what: &str, attempt: impl Fn() -> F) -> Findings
+    where
+        F: Future<Output = anyhow::Result<Findings>>,
+    {
+        let mut attempts = 1..ATTEMPTS;
+        loop {
+            match attempt().await {
+                Ok(findings) => return findings,
+                Err(_) if attempts.next().is_some() => {
+                    self.runtime.sleep(self.settings.retry_pause).await
+                }
+                Err(error) => {
+                    return Findings::problem(format!("{what} cannot be checked: {error}"));
+                }
+            }
+        }
+    }
+
+    fn finish_step(&self, mut pass: Pass, findings: Findings, is_last: bool) {
+        let repaired = findings.repaired;
+        if repaired > 0 {
+            tracing::warn!(file = pass.file, repaired, "the scrub repaired damaged copies");
+        }
+        for problem in &findings.problems {
+            tracing::error!(problem, "the scrub found what it cannot repair");
+        }
+        pass.note(findings);
+        self.state.update(|state| {
+            let scrub = state.as_mut().expect("it was loaded first");
+            scrub.repaired_total += repaired;
+            // An order may have begun another pass during the step, or changed the rate.
+            let Some(running) = scrub.running.take_if(|it| it.number == pass.number) else {
+                return;
+            };
+            pass.requested_bytes_per_second = running.requested_bytes_per_second;
+            if is_last {
+                let Pass { number, total_bytes, repaired, unrepairable, .. } = pass;
+                tracing::info!(number, total_bytes, repaired, unrepairable, "finished a scrub");
+                scrub.last =
+                    Some(Pass { ended_unix_ms: Some(unix_ms(self.runtime.wall_clock())), ..pass });
+            } else {
+                scrub.running = Some(pass);
+            }
+        });
+    }
+
+    /// An order ends the rest, so that a low rate can be raised at once.
+    async fn rest(&self, started: Instant, bytes: u64, number: u64) {
+        let order = |state: &Option<Scrub>| {
+            let pass = state.as_ref()?.running.as_ref().filter(|pass| pass.number == number)?;
+            Some(pass.requested_bytes_per_second)
+        };
+        let Some(requested) = self.state.read(order) else { return };
+        let rate = requested.unwrap_or(self.settings.bytes_per_second).max(1);
+        let until = started + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        let changed = self.state.wait_for(|state| (order(state) != Some(requested)).then_some(()));
+        self.runtime.timeout_at(until, changed).await.ok();
+    }
+}

@@ -1,0 +1,216 @@
+//! The scrub, on whole instances in the simulator.
+
+use std::time::Duration;
+
+use conclave_disk::RESERVED_BYTES;
+use conclave_instance::Settings;
+use conclave_instance::admin::Session;
+use conclave_instance::scrub::{Order, Pass, Scrub};
+use conclave_instance::testing::{PATIENCE, SimulatedCluster};
+use conclave_pages::DATA_FILE;
+use conclave_simulator::{Drive, Process, World, simulate};
+use conclave_tree::TreeId;
+use conclave_types::BLOCK_SIZE;
+
+const SECOND: Duration = Duration::from_secs(1);
+const FAST: Order = Order::Run { bytes_per_second: 1 << 30 };
+
+/// A cluster with some rows on disk, some more only in a log, and a plain file.
+async fn start(world: &World, copies: u8, change: impl FnOnce(&mut Settings)) -> SimulatedCluster {
+    let mut settings = Settings::varied(world, 512);
+    settings.pages.redo.capacity_bytes = 512 << 10;
+    settings.pages.redo_target_bytes = Some(1 << 30);
+    settings.pages.checkpoint_interval = 1000 * SECOND;
+    settings.storage.extent_size = 16 << 10;
+    settings.scrub.save_period = SECOND / 4;
+    change(&mut settings);
+    let cluster = SimulatedCluster::start(world, 3, 4, settings).await;
+    let stack = cluster.stack(2).unwrap();
+    let fill = stack.runtime.clone().spawn_owned(async move {
+        for row in 0..60_u8 {
+            let written =
+                stack.forest.write(TreeId::ROOT, &[(&[255, row], Some(&[row; 900]))]).await;
+            stack.pages.durable(written.unwrap()).await.unwrap();
+            if row == 40 {
+                stack.pages.checkpoint().await.unwrap();
+            }
+        }
+    });
+    fill.await.unwrap();
+    let mut session = attach(&cluster).await;
+    session.create("plain".into(), 1 << 20, copies).await.unwrap();
+    session.open("plain".into()).await.unwrap();
+    session.write(0, vec![7; 100_000].into()).await.unwrap();
+    cluster
+}
+
+async fn revive(cluster: &SimulatedCluster) {
+    cluster.world.sleep(SECOND / 10).await;
+    cluster.world.heal_and_demand(PATIENCE, cluster.whole()).await;
+}
+
+async fn attach(cluster: &SimulatedCluster) -> Session {
+    Session::attach(&cluster.world.runtime(), &cluster.deployment, None).await.unwrap()
+}
+
+async fn order(cluster: &SimulatedCluster, order: Order) -> Scrub {
+    let ask = || (1..=3).find_map(|id| cluster.stack(id)?.scrubber.order(order));
+    cluster
+        .world
+        .until(PATIENCE, || {
+            (1..=3).any(|id| {
+                cluster.stack(id).is_some_and(|stack| stack.scrubber.order(Order::Look).is_some())
+            })
+        })
+        .await;
+    ask().unwrap()
+}
+
+async fn until(cluster: &SimulatedCluster, condition: impl Fn(&Scrub) -> bool) -> Scrub {
+    let look = async {
+        loop {
+            let scrub = order(cluster, Order::Look).await;
+            if condition(&scrub) {
+                return scrub;
+            }
+            cluster.world.sleep(SECOND / 50).await;
+        }
+    };
+    cluster.world.within(10 * PATIENCE, look).await
+}
+
+async fn scrub(cluster: &SimulatedCluster) -> Pass {
+    order(cluster, FAST).await;
+    until(cluster, |scrub| scrub.running.is_none()).await.last.unwrap()
+}
+
+/// Where the copies of a block of a file are.
+async fn copies_of(cluster: &SimulatedCluster, name: &str, block: u64) -> Vec<(Drive, u64)> {
+    let (files, offset) = (attach(cluster).await.list().await.unwrap(), block * BLOCK_SIZE as u64);
+    let size = cluster.stack(1).unwrap().group.extent_size();
+    let file = files.iter().find(|file| file.name == name).unwrap();
+    let mirrors = file.extents().nth((offset / size) as usize).unwrap();
+    let within = RESERVED_BYTES + offset % size;
+    mirrors
+        .iter()
+        .map(|it| (cluster.drive(it.disk.0), within + u64::from(it.extent) * size))
+        .collect()
+}
+
+#[test]
+fn after_a_scrub_any_disk_can_stand_in_for_one_that_had_rotted_all_over() {
+    let coverage = simulate(0..16, |world| async move {
+        let cluster = start(&world, 3, |_| {}).await;
+        let rotten = 1 + world.seed() as u16 % 4;
+        let drive = cluster.drive(rotten);
+        for offset in drive.used_blocks().into_iter().filter(|&offset| offset >= RESERVED_BYTES) {
+            match world.random_in(0..3) {
+                0 => drive.corrupt(offset),
+                1 => drive.poke(offset, &[0; BLOCK_SIZE]),
+                _ => {}
+            }
+        }
+        let pass = scrub(&cluster).await;
+        assert!(pass.repaired > 0 && pass.unrepairable == 0 && !pass.missed_copies, "{pass:?}");
+        assert_eq!(pass.done_bytes, pass.total_bytes);
+        assert_eq!(scrub(&cluster).await.repaired, 0);
+
+        cluster.nodes().iter().for_each(Process::kill);
+        let other = 1 + (rotten + world.seed() as u16 / 4 % 3) % 4;
+        cluster.disk(other).kill();
+        cluster.drive(other).wipe();
+        revive(&cluster).await;
+        let report = attach(&cluster).await.check(false).await.unwrap();
+        assert!(report.problems.is_empty() && report.entries >= 60, "{report:?}");
+    });
+    coverage.assert_reached(&["redo: damaged copies are mended"]);
+}
+
+#[test]
+fn redo_that_no_copy_has_is_made_needless() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        let last = (cluster.stack(2).unwrap().pages.durable_position().0 - 1) / BLOCK_SIZE as u64;
+        for (drive, offset) in copies_of(&cluster, "db/redo-2", 2 + (last - 1) % 126).await {
+            drive.corrupt(offset);
+        }
+        assert!(!attach(&cluster).await.check(false).await.unwrap().sound);
+        assert_eq!(scrub(&cluster).await.unrepairable, 0);
+        cluster.nodes().iter().for_each(Process::kill);
+        revive(&cluster).await;
+        assert!(attach(&cluster).await.check(false).await.unwrap().entries >= 60);
+    });
+}
+
+#[test]
+fn what_nothing_can_repair_is_reported_and_never_guessed() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        // A leaf that is in no cache.
+        cluster.nodes().iter().for_each(Process::kill);
+        revive(&cluster).await;
+        cluster.stack(1).unwrap().pages.checkpoint().await.unwrap();
+        cluster.nodes().iter().for_each(Process::kill);
+        revive(&cluster).await;
+        for page in 256.. {
+            let copies = copies_of(&cluster, DATA_FILE, page).await;
+            if copies[0].0.peek(copies[0].1, BLOCK_SIZE).windows(900).any(|it| it == [9; 900]) {
+                for (drive, offset) in copies {
+                    match world.seed() % 2 {
+                        0 => drive.corrupt(offset),
+                        _ => drive.poke(offset, &[0; BLOCK_SIZE]),
+                    }
+                }
+                break;
+            }
+        }
+        let plain = copies_of(&cluster, "plain", 3).await;
+        plain[0].0.corrupt(plain[0].1);
+
+        let pass = scrub(&cluster).await;
+        assert_eq!((pass.unrepairable, pass.problems.len()), (2, 2), "{pass:?}");
+        assert!(plain[1].0.peek(plain[1].1, BLOCK_SIZE) == vec![7; BLOCK_SIZE]);
+        assert_eq!(cluster.status().await.scrub.unwrap().unrepairable(), 2);
+    });
+}
+
+#[test]
+fn a_pass_keeps_to_its_rate_and_goes_on_after_deaths_and_restarts() {
+    const RATE: u64 = 64 << 10;
+    let coverage = simulate(0..6, |world| async move {
+        let cluster = start(&world, 2, |settings| {
+            settings.scrub.first_after = 10 * SECOND;
+            settings.scrub.bytes_per_second = RATE;
+        })
+        .await;
+        let is_at = |offset| {
+            move |scrub: &Scrub| scrub.running.as_ref().is_some_and(|pass| pass.offset >= offset)
+        };
+        until(&cluster, is_at(0)).await;
+        let began = world.elapsed();
+        for offset in [4 * RATE, 8 * RATE] {
+            until(&cluster, is_at(offset)).await;
+            assert!(world.elapsed() - began >= (offset / RATE - 1) as u32 * SECOND);
+            match world.chance(0.5) {
+                true => cluster.node(cluster.status().await.control.unwrap().0).kill(),
+                false => {
+                    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power)
+                }
+            }
+            revive(&cluster).await;
+            let pass = order(&cluster, Order::Look).await.running.unwrap();
+            assert!(pass.number == 1 && pass.offset + RATE >= offset, "{pass:?}");
+        }
+        let last = until(&cluster, |scrub| scrub.running.is_none()).await.last.unwrap();
+        assert_eq!((last.number, last.unrepairable), (1, 0));
+
+        // The next is not due for a day, whatever restarts.
+        world.sleep(SECOND).await;
+        cluster.nodes().iter().for_each(Process::kill);
+        revive(&cluster).await;
+        world.sleep(20 * SECOND).await;
+        let scrub = order(&cluster, Order::Look).await;
+        assert_eq!((scrub.running, scrub.last), (None, Some(last)));
+    });
+    coverage.assert_reached(&["scrub: a new control node went on with a pass"]);
+}
