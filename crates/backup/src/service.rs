@@ -145,6 +145,7 @@ impl Service {
         match call {
             Call::Durable => return Some(logs.span()),
             Call::Hold(limit) => {
+                runtime.probe("backup: commits are held");
                 let (hold, expiry) = (self.pages.hold_log(), runtime.sleep(limit.min(HOLD_MAX)));
                 let holding = runtime.spawn_owned(async move {
                     expiry.await;
@@ -184,6 +185,7 @@ impl Service {
         let still = self.still_logs(&view, hold_limit).await;
         let taken = self.pages.runtime().wall_clock();
         let durable = self.call_all(&view, Call::Release).await;
+        self.pages.runtime().probe("backup: commits were released");
         let Some(live) = still.filter(|_| durable.len() == view.members.len()) else {
             self.pages.runtime().probe("backup: the logs did not stand still");
             return Err(Refusal::ForNow("its logs did not all stand still".into()));

@@ -29,6 +29,17 @@ pub async fn format(runtime: &Runtime, config: &Config) -> Result<Membership, Er
 pub async fn resume_format(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
     let vote_disks = config.disks.values().filter(|disk| disk.vote).count();
     check_vote_count(vote_disks).map_err(ProposeError::from)?;
+    let base = unfinished_record(runtime, config).await?;
+    let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
+    match runtime.timeout(PATIENCE, joining).await {
+        Ok(membership) => membership,
+        // The ballot may have carried the last step of an earlier attempt, which no disk showed yet.
+        Err(_) => unfinished_record(runtime, config).await.and(Err(Error::NotAdmitted)),
+    }
+}
+
+/// The latest record on the disks, unless they are formatted.
+async fn unfinished_record(runtime: &Runtime, config: &Config) -> Result<Record, Error> {
     let surveys = survey_every_disk(runtime, config).await?;
     let mut base = Record::genesis(blank_disks(config, &surveys));
     for (&disk, survey) in &surveys {
@@ -39,8 +50,7 @@ pub async fn resume_format(runtime: &Runtime, config: &Config) -> Result<Members
         }
         base = std::cmp::max_by_key(base, record, Record::epoch);
     }
-    let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
-    runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)?
+    Ok(base)
 }
 
 impl Membership {

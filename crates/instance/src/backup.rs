@@ -83,7 +83,8 @@ pub async fn restore(
             |error| match error.downcast_ref() {
                 Some(conclave_cluster::Error::AlreadyFormatted(_)) => anyhow!(
                     "{error}, and a restore never overwrites one; make a new cluster with \
-                     `conclave init`, and restore into it in place of `conclave format`"
+                     `conclave init`, and restore into it in place of `conclave format`. (If an \
+                     earlier restore was interrupted at 100%, it is complete.)"
                 ),
                 _ => error,
             },

@@ -54,10 +54,19 @@ impl SimulatedCluster {
 
     /// As [`SimulatedCluster::start`], with the disk size and the failure groups of `layout`.
     pub async fn start_with(world: &World, layout: Layout, settings: Settings) -> Self {
+        let cluster = Self::blank(world, layout, settings);
+        let formatted =
+            async { crate::format(&world.runtime(), &cluster.deployment, &cluster.settings).await };
+        world.within(PATIENCE, formatted).await.expect("blank disks");
+        cluster.start_instances().await;
+        cluster
+    }
+
+    /// Starts only the disks, and leaves them blank.
+    pub fn blank(world: &World, layout: Layout, settings: Settings) -> Self {
         conclave_cluster::testing::install_checkers(world);
         conclave_storage::testing::install_checkers(world);
         conclave_pages::testing::install_checkers(world);
-        let instances = layout.instances;
         let layout = Layout { tls: Some(false), ..layout };
         let mut config = layout.plan(ClusterId(1)).expect("a valid shape");
         for disk in &mut config.disks {
@@ -81,11 +90,6 @@ impl SimulatedCluster {
         };
 
         cluster.deployment.config.disks.iter().for_each(|disk| cluster.start_disk(disk));
-        let formatted =
-            async { crate::format(&world.runtime(), &cluster.deployment, &cluster.settings).await };
-        world.within(PATIENCE, formatted).await.expect("blank disks");
-        (1..=instances).for_each(|id| cluster.start_instance(NodeId(id)));
-        world.within(PATIENCE, cluster.whole()).await;
         cluster
     }
 
@@ -93,6 +97,12 @@ impl SimulatedCluster {
     pub fn add_disk_server(&self, disk: &DiskConfig) {
         self.added_disks.lock().push(disk.id.0);
         self.start_disk(disk);
+    }
+
+    /// Waits until they all serve.
+    pub async fn start_instances(&self) {
+        self.deployment.config.instances.iter().for_each(|it| self.start_instance(it.id));
+        self.world.within(PATIENCE, self.whole()).await;
     }
 
     fn start_disk(&self, disk: &DiskConfig) {

@@ -41,6 +41,7 @@ const MOMENTS: &[&str] = &[
     "placement: ",
     "forward: ",
     "bulk load",
+    "backup: commits",
     "instance: step",
     "pages: a draining",
     "scrub: ",

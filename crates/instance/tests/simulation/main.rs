@@ -7,6 +7,7 @@
 //! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
 //! watches every disk write, lock and extent.
 
+mod backups;
 mod bounds;
 mod client;
 mod connection;

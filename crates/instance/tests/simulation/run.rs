@@ -14,6 +14,7 @@ use conclave_simulator::World;
 use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 
+use crate::backups::{Chronicle, keep_backing_up};
 use crate::faults::Faults;
 use crate::ledger::Ledger;
 use crate::pegs::Board;
@@ -29,14 +30,21 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub async fn scenario(world: World) {
     let shape = Shape::draw(&world);
+    scenario_of(world, shape).await;
+}
+
+pub async fn scenario_of(world: World, shape: Shape) {
     tracing::info!("{shape:?}");
+    let chronicle = shape.backs_up.then(|| Chronicle::begin(&world));
     let cluster =
         SimulatedCluster::start_with(&world, shape.layout.clone(), shape.settings.clone()).await;
     let run = Run::new(cluster, shape);
     let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
     let shelves = world.within(PATIENCE, Shelf::put_up(&run)).await;
     let board = world.within(PATIENCE, Board::set_up(&run)).await;
-    let clients = start_clients(&ledger, &shelves, &board);
+    let mut clients = start_clients(&ledger, &shelves, &board);
+    clients
+        .extend(chronicle.map(|it| run.runtime.spawn_owned(keep_backing_up(ledger.clone(), it))));
 
     let faults = Faults::new(&ledger);
     faults.strike().await;
@@ -117,7 +125,7 @@ struct Pace {
 }
 
 impl Run {
-    fn new(cluster: SimulatedCluster, shape: Shape) -> Self {
+    pub fn new(cluster: SimulatedCluster, shape: Shape) -> Self {
         let (world, runtime) = (cluster.world.clone(), cluster.world.runtime());
         let (shape, pace) = (Arc::new(shape), Watched::new(Pace::default()));
         let is_reshaping = Watched::new(world.seed() % 3 == 1);
@@ -196,7 +204,7 @@ impl Run {
     }
 
     /// Runs `conclave check` until it gets to the end, and demands that all is sound.
-    async fn check(&self, repair: bool) {
+    pub async fn check(&self, repair: bool) {
         loop {
             match self.try_to_check(repair).await {
                 Some(report) => return assert!(report.sound, "the check found {report:?}"),

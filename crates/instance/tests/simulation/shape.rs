@@ -27,6 +27,7 @@ pub struct Shape {
     pub players: i64,
     /// The longest break between two changes of the ledger's schema.
     pub schema_pause: Duration,
+    pub backs_up: bool,
 }
 
 impl Shape {
@@ -57,6 +58,7 @@ impl Shape {
             report_pause: millis(world, &[1000, 4000, 4000]),
             players: *world.choose(&[0, 0, 2, 4]),
             schema_pause: Duration::from_secs(*world.choose(&[3, 10, 1000])),
+            backs_up: world.seed() % 5 == 4,
         }
     }
 }

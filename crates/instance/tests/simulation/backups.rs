@@ -1,0 +1,344 @@
+//! Backups that are taken beside the load and the faults, interrupted, and restored elsewhere.
+//!
+//! There are two oracles. Every backup's pages must have the versions that all pages had at one
+//! instant. And some backups are restored, in a world of their own and under its faults; what SQL
+//! finds there enters the ledger's history as a report that lasted as long as the backup did.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Request, Settings, Store};
+use conclave_instance::backup::{self, Cluster};
+use conclave_instance::testing::SimulatedCluster;
+use conclave_pages::{Event, LogPosition, Observation, PageId, Version};
+use conclave_runtime::{Bug, Watched};
+use conclave_simulator::{Probe, Simulation, World, catch_bug, simulate};
+use conclave_types::Member;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use crate::client::{Client, Outcome};
+use crate::connection::Statement;
+use crate::drains;
+use crate::history::Sighting;
+use crate::ledger::{Ledger, UNUSED_ACCOUNTS};
+use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, scenario_of};
+use crate::shape::Shape;
+
+/// A restore costs as much as a small run.
+const RESTORES_MAX: usize = 2;
+
+/// Every change of every page, in the order in which they were made.
+#[derive(Clone, Default)]
+pub struct Chronicle(Arc<Mutex<Entries>>);
+
+#[derive(Default)]
+struct Entries {
+    changes: Vec<(Member, LogPosition, PageId, Version)>,
+    /// Where each log was last cut, which for a retired one is its end.
+    cuts: BTreeMap<Member, LogPosition>,
+}
+
+impl Chronicle {
+    pub fn begin(world: &World) -> Self {
+        let chronicle = Self::default();
+        let entries = chronicle.0.clone();
+        world.observe(move |_, Observation { member, event }| match *event {
+            Event::Changed { page, version, position } => {
+                entries.lock().changes.push((*member, position, page, version));
+            }
+            Event::Cut { log, end } => {
+                let cuts = &mut entries.lock().cuts;
+                cuts.insert(log, end.max(cuts.get(&log).copied().unwrap_or_default()));
+            }
+            _ => {}
+        });
+        chronicle
+    }
+
+    fn len(&self) -> usize {
+        self.0.lock().changes.len()
+    }
+
+    /// Demands that the changes up to some point after `earliest` lead to just these versions,
+    /// leaving out those that died with their instance.
+    async fn verify(&self, run: &Run, versions: &BTreeMap<PageId, Version>, earliest: usize) {
+        let lives = loop {
+            let logs = run.any_stack().await.pages.logs().clone();
+            if let Ok(Ok(lives)) = run.runtime.timeout(SECOND, logs.lives()).await {
+                break lives;
+            }
+            run.sleep_up_to(100 * MILLISECOND).await;
+        };
+        let Entries { changes, cuts } = &*self.0.lock();
+        let mut ends = cuts.clone();
+        ends.extend(lives.iter().map(|it| (it.member, it.end.unwrap_or(LogPosition(u64::MAX)))));
+        let (mut reached, mut first_left_out) = (BTreeMap::new(), None);
+        for (index, change @ &(member, position, page, version)) in changes.iter().enumerate() {
+            if ends.get(&member).is_none_or(|&end| position > end) {
+                continue;
+            }
+            if versions.get(&page).is_some_and(|&held| version <= held) {
+                assert_eq!(first_left_out, None, "a backup is of no instant: it has {change:?}");
+                reached.insert(page, version);
+            } else {
+                assert!(index >= earliest, "a backup lacks {change:?}, from before it began");
+                first_left_out.get_or_insert(change);
+            }
+        }
+        assert_eq!(&reached, versions, "a backup has versions that never were");
+    }
+}
+
+/// Takes one backup after another until the run stops.
+pub async fn keep_backing_up(ledger: Ledger, chronicle: Chronicle) {
+    let (run, mut restores) = (&ledger.run, 0);
+    while run.think(2 * SECOND).await {
+        let (files, settings) = (Arc::new(MemoryStore::default()), draw_settings(&run.world));
+        let (earliest, operation, manifest) = loop {
+            let began = (chronicle.len(), ledger.history.lock().begin(None));
+            match attempt(run, &files, &settings).await {
+                Some(manifest) => break (began.0, began.1, manifest),
+                // Its manifest was written, but nobody knows after which run's start.
+                None if files.files.lock().contains_key("manifest") => files.files.lock().clear(),
+                None => {
+                    let refusal = Manifest::open(&*files).await.expect_err("it is unfinished");
+                    assert!(matches!(
+                        refusal,
+                        Error::Unfinished | Error::Absent | Error::Damaged(_)
+                    ));
+                }
+            }
+            let longest = *run.world.choose(&[10 * MILLISECOND, 3 * SECOND]);
+            run.sleep_up_to(longest).await;
+        };
+        let store: Arc<dyn Store> = files;
+        let versions = versions_in(&store, &manifest, &settings).await;
+        if restores < RESTORES_MAX && run.world.chance(0.5) {
+            restores += 1;
+            let saw = restore_elsewhere(run.runtime.random(), store);
+            ledger.history.lock().end(operation, Outcome::Committed, saw);
+        }
+        chronicle.verify(run, &versions, earliest).await;
+    }
+}
+
+fn draw_settings(world: &World) -> Settings {
+    Settings {
+        bytes_per_second: *world.choose(&[1, 4, 256]) << 20,
+        batch_pages: *world.choose(&[7, 64, 256]),
+        chunk_bytes: *world.choose(&[4, 64, 1024]) << 10,
+        requests: *world.choose(&[1, 4]),
+        part_bytes: *world.choose(&[8, 256, 1 << 17]) << 10,
+        read_ahead_bytes: *world.choose(&[0, 1 << 20]),
+        writes: *world.choose(&[1, 32]),
+        poll_period: *world.choose(&[20, 200, 1000]) * MILLISECOND,
+        save_period: *world.choose(&[1, 300, 10_000]) * MILLISECOND,
+        hold_limit: *world.choose(&[1, 20]) * MILLISECOND,
+        patience: *world.choose(&[2, 120]) * SECOND,
+        ..Settings::default()
+    }
+}
+
+/// One run of the command, which may be killed.
+async fn attempt(run: &Run, files: &Arc<MemoryStore>, settings: &Settings) -> Option<Manifest> {
+    let (scope, world) = (run.runtime.scope(), &run.world);
+    let runtime = scope.runtime();
+    let work = async {
+        let cluster = Cluster::reach(&runtime, &run.cluster.deployment, None).await.ok()?;
+        let store = Arc::new(SlowStore { run: run.clone(), files: files.clone() });
+        let progress = Watched::<Progress>::default();
+        let (rusher, watched) = (run.clone(), progress.clone());
+        // An instant is hardest to catch in a rush.
+        let rush = settings.poll_period.min(200 * MILLISECOND) + 50 * MILLISECOND;
+        runtime.spawn(async move {
+            watched.wait_until(|it| it.total_pages > 0 && it.done_pages == it.total_pages).await;
+            if rusher.world.chance(0.5) {
+                rusher.rush(rush);
+            }
+        });
+        match conclave_backup::take(&runtime, Arc::new(cluster), store, settings, &progress).await {
+            Err(Error::Overtaken | Error::Unavailable(_)) => None,
+            manifest => Some(manifest.expect("a backup failed for good")),
+        }
+    };
+    let short = world.random_duration(Duration::ZERO..2 * SECOND);
+    let lifetime = if world.chance(0.4) { short } else { Duration::MAX };
+    run.runtime.timeout(lifetime, work).await.ok().flatten()
+}
+
+/// Its writes take a while.
+struct SlowStore {
+    run: Run,
+    files: Arc<MemoryStore>,
+}
+
+impl Store for SlowStore {
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.files.list()
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        let written = async move {
+            self.run.sleep_up_to(10 * MILLISECOND).await;
+            self.files.put(name, contents).await
+        };
+        written.boxed()
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        self.files.read(name, range)
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.files.remove(name)
+    }
+}
+
+async fn versions_in(
+    store: &Arc<dyn Store>,
+    manifest: &Manifest,
+    settings: &Settings,
+) -> BTreeMap<PageId, Version> {
+    assert_eq!(&Manifest::open(&**store).await.expect("a finished backup"), manifest);
+    let rebuild = Rebuild::start(store, manifest, PageId(0), settings).await;
+    let pages = rebuild.expect("a sound backup").next_pages(u64::MAX).await;
+    pages.expect("a sound backup").iter().map(|it| (it.page(), it.version())).collect()
+}
+
+/// No time passes in the caller's world meanwhile. Returns what the accounts were found at.
+fn restore_elsewhere(seed: u64, store: Arc<dyn Store>) -> Vec<Sighting> {
+    let simulate = || {
+        let simulation = Simulation::new(seed);
+        let _log = simulation.print_log();
+        simulation.block_on(restore_and_look(simulation.world(), store))
+    };
+    let thread = std::thread::Builder::new().stack_size(64 << 20);
+    std::thread::scope(|scope| thread.spawn_scoped(scope, simulate).expect("a thread").join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+async fn restore_and_look(world: World, store: Arc<dyn Store>) -> Vec<Sighting> {
+    let mut shape = Shape::draw(&world);
+    shape.settings.backup = draw_settings(&world);
+    let cluster = SimulatedCluster::blank(&world, shape.layout.clone(), shape.settings.clone());
+    let run = Run::new(cluster, shape);
+    world.within(4 * PATIENCE, restore_with_interruptions(&run, store)).await;
+    run.cluster.start_instances().await;
+
+    let statements = [
+        "SELECT id, entries, balance FROM accounts WHERE id < $1 ORDER BY id",
+        "SELECT account, count(*), 1000 + sum(amount) FROM entries WHERE bank < $1 GROUP BY 1 ORDER BY 1",
+        "SELECT 2 * count(*) FROM transfers WHERE bank < $1",
+    ];
+    let statements = statements.map(|text| Statement::new(text, &[UNUSED_ACCOUNTS]));
+    let mut client = Client::new(&run, None, &[]).patient();
+    let results = world.within(PATIENCE, client.insist(&statements)).await;
+    let [accounts, by_entries, postings] = results.try_into().expect("three results");
+    assert!(accounts.iter().filter(|row| row[1] > 0).eq(&by_entries), "restored tables disagree");
+    assert_eq!(postings, [[accounts.iter().map(|row| row[1]).sum::<i64>()]]);
+
+    // This would wait for ever if a table still counted as held by a member of the old cluster.
+    let writes = "UPDATE accounts SET balance = balance WHERE id = 1;
+        INSERT INTO transfers (bank, reference, payer, payee, amount) VALUES (-7777, 1, 1, 2, 1);
+        INSERT INTO entries VALUES (1, -1, -7777, 1, 1, 1)";
+    world.within(PATIENCE, client.insist(&[writes.to_owned().into()])).await;
+    world.within(PATIENCE, run.check(false)).await;
+    let sighting =
+        |row: &Vec<i64>| Sighting::Account { account: row[0], entries: row[1], balance: row[2] };
+    accounts.iter().map(sighting).collect()
+}
+
+async fn restore_with_interruptions(run: &Run, store: Arc<dyn Store>) {
+    let Run { world, runtime, cluster, shape, .. } = run;
+    let mut was_at_last_step = false;
+    for interruptions_left in (0..=run.below(4)).rev() {
+        let (progress, tenths) = (Watched::<Progress>::default(), world.random_in(0..11));
+        let has_done = |tenths: u64| {
+            move |it: &Progress| it.total_pages > 0 && 10 * it.done_pages >= tenths * it.total_pages
+        };
+        let interruption = async {
+            if world.chance(0.2) {
+                return run.sleep_up_to(SECOND).await;
+            }
+            progress.wait_until(has_done(tenths)).await;
+            run.sleep_up_to(30 * MILLISECOND).await;
+        };
+        let (deployment, store) = (&cluster.deployment, store.clone());
+        tokio::select! {
+            biased;
+            () = interruption, if interruptions_left > 0 => {}
+            outcome = backup::restore(runtime, deployment, &shape.settings, store, &progress) => {
+                let Err(error) = outcome else { return };
+                let is_complete = was_at_last_step && error.to_string().contains("never overwrites");
+                return assert!(is_complete, "a restore failed: {error}");
+            }
+        }
+        was_at_last_step |= progress.read(has_done(10));
+        for disk in cluster.disks().iter().filter(|_| world.chance(0.3)) {
+            disk.cut_power();
+            disk.revive();
+        }
+        run.sleep_up_to(SECOND).await;
+        assert!(was_at_last_step || !cluster.status().await.formatted, "a part could be served");
+    }
+}
+
+async fn scenario(world: World) {
+    let shape = Shape { backs_up: true, ..Shape::draw(&world) };
+    scenario_of(world, shape).await;
+}
+
+#[test]
+fn backups_are_instants_of_history_and_can_be_restored() {
+    simulate(0..24, scenario).assert_reached(&[
+        "backup: it went on from an earlier run",
+        "backup: a request was repeated",
+    ]);
+}
+
+#[test]
+fn ending_the_logs_at_different_times_is_caught() {
+    let failure = catch_bug(Bug::BackupEndsRaggedly, 0..400, scenario);
+    let symptoms = ["of no instant", "before it began", "is missing", "no serial order"];
+    assert!(symptoms.iter().any(|it| failure.contains(it)), "{failure}");
+}
+
+#[test]
+fn following_the_logs_from_too_late_is_caught() {
+    let failure = catch_bug(Bug::BackupStartsLate, 0..400, scenario);
+    let symptoms = ["of no instant", "before it began", "is missing", "cannot open"];
+    assert!(symptoms.iter().any(|it| failure.contains(it)), "{failure}");
+}
+
+#[test]
+fn commits_go_on_when_whoever_held_them_for_a_backup_stops() {
+    simulate(0..8, async |world: World| {
+        let cluster = drains::start(&world, 3).await;
+        let (asker, held) = (cluster.node(1), Watched::new(false));
+        let (other, is_held) = (cluster.stack(2).unwrap(), held.clone());
+        world.observe(move |origin, Probe(name)| {
+            if *name == "backup: commits are held" && &*origin.process.name() == "node2" {
+                asker.pause();
+                is_held.set(true);
+            }
+        });
+        let stack = cluster.stack(1).unwrap();
+        stack.runtime.clone().spawn(async move {
+            loop {
+                drop(stack.backups.answer(Request::Survey { hold_limit: Some(PATIENCE) }).await);
+            }
+        });
+        // In some runs no hold is ever asked for.
+        if world.runtime().timeout(SECOND, held.wait_until(|&held| held)).await.is_ok() {
+            assert!(other.pages.try_reserve(100).is_none());
+            drop(world.within(600 * MILLISECOND, other.pages.reserve(100)).await.unwrap());
+        }
+    })
+    .assert_reached(&["backup: commits are held"]);
+}
