@@ -13,6 +13,9 @@ use futures::future::BoxFuture;
 
 use crate::Store;
 
+/// One large flush would hold up whatever shares the device, such as a log.
+const FLUSH_BYTES: usize = 4 << 20;
+
 /// It uses the machine directly, so it is not for simulations.
 pub struct Folder {
     path: PathBuf,
@@ -80,7 +83,10 @@ impl Store for Folder {
             let mut options = OpenOptions::new();
             let mut file =
                 options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(&contents)?;
+            for piece in contents.chunks(FLUSH_BYTES) {
+                file.write_all(piece)?;
+                file.sync_data()?;
+            }
             file.sync_all()?;
             fs::rename(draft, path)?;
             File::open(path.parent().expect("a file in a directory"))?.sync_all()

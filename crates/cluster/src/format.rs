@@ -29,17 +29,6 @@ pub async fn format(runtime: &Runtime, config: &Config) -> Result<Membership, Er
 pub async fn resume_format(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
     let vote_disks = config.disks.values().filter(|disk| disk.vote).count();
     check_vote_count(vote_disks).map_err(ProposeError::from)?;
-    let base = unfinished_record(runtime, config).await?;
-    let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
-    match runtime.timeout(PATIENCE, joining).await {
-        Ok(membership) => membership,
-        // The ballot may have carried the last step of an earlier attempt, which no disk showed yet.
-        Err(_) => unfinished_record(runtime, config).await.and(Err(Error::NotAdmitted)),
-    }
-}
-
-/// The latest record on the disks, unless they are formatted.
-async fn unfinished_record(runtime: &Runtime, config: &Config) -> Result<Record, Error> {
     let surveys = survey_every_disk(runtime, config).await?;
     let mut base = Record::genesis(blank_disks(config, &surveys));
     for (&disk, survey) in &surveys {
@@ -50,7 +39,16 @@ async fn unfinished_record(runtime: &Runtime, config: &Config) -> Result<Record,
         }
         base = std::cmp::max_by_key(base, record, Record::epoch);
     }
-    Ok(base)
+    let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
+    let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
+    // The ballot may have carried an earlier attempt's last step, which no disk had shown.
+    let (record, _) = membership.agent().know(|it| it.evidence()).expect("a member has a record");
+    if record.formatted {
+        runtime.probe("cluster: a formatter completed the last step of another");
+        let disk = record.view.vote_disks().next().expect("some disks vote");
+        return Err(Error::AlreadyFormatted(disk));
+    }
+    Ok(membership)
 }
 
 impl Membership {

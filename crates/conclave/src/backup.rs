@@ -35,7 +35,7 @@ pub struct Arguments {
     /// The most to read of the database's pages each second. Redo is read as fast as it is written.
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(Settings::default().bytes_per_second))]
     rate: ByteSize,
-    /// The instance that reads for the backup, for as long as it serves. The default is any.
+    /// The instance that reads for the backup, for as long as it serves. The default is not the hub.
     #[arg(long, value_name = "ID")]
     instance: Option<u16>,
 }

@@ -11,11 +11,14 @@ use conclave_runtime::{Runtime, Scope, Watched};
 use conclave_storage::DiskGroup;
 use conclave_types::NodeId;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_ok};
 use parking_lot::Mutex;
 
-use crate::admin::Session;
+use crate::admin::{Session, ask_for_report};
+use crate::config::InstanceConfig;
 use crate::{Deployment, Settings};
+
+const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A running cluster, as the source of a backup.
 pub struct Cluster {
@@ -26,26 +29,37 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Reaches `instance`, or else any that serves. Later it moves on from one that fails.
+    /// Reaches `instance`, or else one that serves. Later it moves on from one that fails.
     pub async fn reach(
         runtime: &Runtime,
         deployment: &Deployment,
         instance: Option<NodeId>,
     ) -> Result<Self> {
-        let idle = Mutex::new(vec![Session::attach(runtime, deployment, instance).await?]);
-        Ok(Self { runtime: runtime.clone(), deployment: deployment.clone(), instance, idle })
+        Session::attach(runtime, deployment, instance).await?;
+        let (runtime, deployment) = (runtime.clone(), deployment.clone());
+        Ok(Self { runtime, deployment, instance, idle: Mutex::default() })
     }
 
     async fn session(&self) -> Result<Session, crate::admin::Error> {
         if let Some(session) = self.idle.lock().pop() {
             return Ok(session);
         }
-        match Session::attach(&self.runtime, &self.deployment, self.instance).await {
-            Err(_) if self.instance.is_some() => {
-                Session::attach(&self.runtime, &self.deployment, None).await
-            }
-            session => session,
-        }
+        let chosen = self.choose().await;
+        Session::attach(&self.runtime, &self.deployment, chosen).await
+    }
+
+    /// The one that was asked for, or else any but the hub, whose processors are the scarce ones.
+    async fn choose(&self) -> Option<NodeId> {
+        let is_fit = async |instance: &InstanceConfig| {
+            let report = ask_for_report(&self.runtime, &self.deployment, instance);
+            let report = self.runtime.timeout(REPORT_PATIENCE, report).await;
+            let report = report.ok().and_then(Result::ok).filter(|it| it.serving).ok_or(())?;
+            let is_hub = report.activity.is_some_and(|it| it.transactions.hub == report.member);
+            let is_wanted = self.instance.map_or(!is_hub, |wanted| wanted == instance.id);
+            is_wanted.then_some(instance.id).ok_or(())
+        };
+        let answers = self.deployment.config.instances.iter().map(|it| Box::pin(is_fit(it)));
+        select_ok(answers).await.ok().map(|(id, _)| id)
     }
 }
 

@@ -166,8 +166,13 @@ impl Court<'_> {
             report.disk(disk).prompt || !self.evidence.disks.sighting(disk).contact.prompt
         };
         let votes = self.base.view.vote_disks().filter(|&disk| report.disk(disk).prompt);
+        // A finished format may be decided but on no disk, and then only a formatter can learn of it.
+        let is_its_time = match member.node {
+            FORMATTER => self.base.view.control.node == FORMATTER,
+            _ => self.base.formatted,
+        };
         member == self.base.next_life(member.node)
-            && (member.node == FORMATTER) != self.base.formatted
+            && is_its_time
             && !report.leaving
             && node.contact.prompt
             && votes.count() >= self.base.view.vote_majority()

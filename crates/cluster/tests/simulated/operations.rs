@@ -40,6 +40,34 @@ fn an_unfinished_format_admits_nobody_and_starts_over_but_a_finished_one_is_refu
 }
 
 #[test]
+fn a_format_whose_last_step_was_decided_but_reached_no_disk_can_be_completed() {
+    simulate(SEEDS, |world| async move {
+        let shape = Shape::new(1, 3);
+        (1..=3).for_each(|disk| shape.start_disk(&world, disk));
+        let (formatter, config) = (world.process("formatter"), shape.config());
+        let (runtime, its_config, its_world) = (formatter.boot(), config.clone(), world.clone());
+        runtime.clone().spawn(async move {
+            let membership = format(&runtime, &its_config).await.unwrap();
+            its_world.observe(|origin, conclave_simulator::Probe(name)| {
+                if *name == "cluster: step decided" && &*origin.process.name() == "formatter" {
+                    origin.process.pause();
+                }
+            });
+            drop(membership.finish_format().await);
+        });
+        world.until(seconds(5), || !formatter.is_running()).await;
+        world.processes().iter().filter(|it| &*it.name() != "test").for_each(|it| it.cut_power());
+        world.heal();
+
+        let outcome = format(&world.runtime(), &config).await;
+        assert!(matches!(outcome, Err(Error::AlreadyFormatted(_))), "{:?}", outcome.err());
+        let node = world.process("node1").boot();
+        world.within(seconds(10), join(&node, &config, NodeId(1))).await.unwrap();
+    })
+    .assert_reached(&["cluster: a formatter completed the last step of another"]);
+}
+
+#[test]
 fn a_node_that_is_not_configured_or_is_running_already_is_refused() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, Shape::new(2, 4)).await;

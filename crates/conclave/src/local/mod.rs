@@ -8,6 +8,7 @@ use std::process::{Child, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use conclave_cluster::Error::AlreadyFormatted;
 use conclave_instance::config::{Config, Layout};
 use conclave_instance::status::{InstanceState, Status};
 use conclave_instance::{Deployment, Directory, Settings};
@@ -162,8 +163,14 @@ impl Launcher<'_> {
                 }
                 if !status.formatted {
                     let settings = Settings::of(config, &config.instances[0]);
-                    conclave_instance::format(self.runtime, self.deployment, &settings).await?;
-                    eprintln!("Formatted {} blank disks.", disks.len());
+                    match conclave_instance::format(self.runtime, self.deployment, &settings).await
+                    {
+                        Ok(()) => eprintln!("Formatted {} blank disks.", disks.len()),
+                        // A format or a restore was interrupted in its very last step.
+                        Err(error) if matches!(error.downcast_ref(), Some(AlreadyFormatted(_))) => {
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
                 let down = instances
                     .iter()

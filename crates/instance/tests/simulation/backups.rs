@@ -230,6 +230,7 @@ async fn restore_and_look(world: World, store: Arc<dyn Store>) -> Vec<Sighting> 
     let run = Run::new(cluster, shape);
     world.within(4 * PATIENCE, restore_with_interruptions(&run, store)).await;
     run.cluster.start_instances().await;
+    world.heal();
 
     let statements = [
         "SELECT id, entries, balance FROM accounts WHERE id < $1 ORDER BY id",
