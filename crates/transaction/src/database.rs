@@ -124,6 +124,7 @@ impl Database {
             settings,
         }));
         runtime.spawn(database.clone().reclaim_trees());
+        runtime.spawn(database.clone().spill_old_rows());
         runtime.spawn(database.clone().send_owed_replies());
         database
     }

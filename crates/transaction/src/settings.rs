@@ -6,8 +6,11 @@ use std::time::Duration;
 pub struct Settings {
     /// For the reads and writes of all large transactions together.
     pub transaction_memory_bytes: usize,
-    /// For the old rows that open snapshots need. Beyond it the oldest snapshot is given up.
+    /// For the old rows that open snapshots need. From half of it on they are spilled to the disks,
+    /// and beyond it the oldest snapshot is given up.
     pub snapshot_memory_bytes: usize,
+    /// The most that one instance spills.
+    pub snapshot_spill_bytes: u64,
     /// How much a bulk load sorts at a time.
     pub sort_memory_bytes: usize,
     /// The most sorted runs that a bulk load merges at once. With more, it writes its rows again.
@@ -41,6 +44,7 @@ impl Default for Settings {
         Self {
             transaction_memory_bytes: 128 << 20,
             snapshot_memory_bytes: 128 << 20,
+            snapshot_spill_bytes: 8 << 30,
             sort_memory_bytes: 16 << 20,
             merge_fan_in: 512,
             long_read_leaves: 32,

@@ -11,19 +11,28 @@ use conclave_pages::Pages;
 use conclave_runtime::{Runtime, Watched};
 use conclave_tree::{Leaf, TreeId};
 use conclave_types::{Epoch, codec};
+use futures::future::{Either, Ready, ready};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 
 use super::old_rows::OldRows;
+use super::spill::Spill;
 use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
-use crate::Settings;
+use crate::{Database, Settings};
 
 const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
+
+/// The least that is read back of a spill, and so what one entry in memory stands for.
+const SPILL_BLOCK_BYTES: usize = 16 << 10;
+const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Keeping {
     runtime: Runtime,
     membership: Membership,
     pages: Pages,
     memory_bytes: usize,
+    spill_bytes: u64,
+    spill_is_due: Notify,
     /// Commits from this stamp on keep old rows. A copy of what `state` implies, read without a lock.
     keep_from: AtomicU64,
     /// Answers from this stamp on are held back. Likewise.
@@ -63,6 +72,9 @@ impl Keeper<'_> {
             return;
         }
         self.state.old_rows.keep(self.stamp, tree, key, || leaf.get(key));
+        if self.keeping.should_spill(&self.state.old_rows) {
+            self.keeping.spill_is_due.notify_one();
+        }
         while self.state.old_rows.memory_bytes() > self.keeping.memory_bytes {
             self.keeping.runtime.probe("snapshot: given up for lack of memory");
             let oldest = self.state.open.values().map(|open| open.first_era).min();
@@ -84,6 +96,8 @@ impl Keeping {
             membership: membership.clone(),
             pages: pages.clone(),
             memory_bytes: settings.snapshot_memory_bytes,
+            spill_bytes: settings.snapshot_spill_bytes,
+            spill_is_due: Notify::new(),
             keep_from: AtomicU64::new(NEVER.start().0),
             hold_from: AtomicU64::new(NEVER.start().0),
             releases: Watched::new(()),
@@ -92,9 +106,11 @@ impl Keeping {
         let weak = Arc::downgrade(&keeping);
         membership.mesh().serve_calls(Channel::Transaction, move |_, message| {
             let (id, request) = codec::decode(&message).expect("a member sends only requests");
-            let reply =
-                weak.upgrade().map_or(Reply::GivenUp, |keeping| keeping.answer(id, request));
-            std::future::ready(codec::encode(&reply))
+            let reply = match weak.upgrade() {
+                Some(keeping) => keeping.answer(id, request),
+                None => Either::Left(ready(Reply::GivenUp)),
+            };
+            async { codec::encode(&reply.await) }
         });
         runtime.spawn(keeping.clone().follow_membership());
         keeping
@@ -121,17 +137,22 @@ impl Keeping {
         }
     }
 
-    fn answer(self: Arc<Self>, id: SnapshotId, request: Request) -> Reply {
+    /// Takes effect at once. Only reading what was spilled is left to the future.
+    fn answer(
+        self: Arc<Self>,
+        id: SnapshotId,
+        request: Request,
+    ) -> Either<Ready<Reply>, impl Future<Output = Reply> + use<>> {
         let mut state = self.state.lock();
         // A new member keeps no old rows, and can change no page until this one has heard of it.
         let members_since = self.membership.view().members_since;
         let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since)
             && !self.membership.is_evicted();
-        match request {
-            Request::Prepare { members_since: theirs, coverage, patience } => {
-                if theirs != members_since {
-                    return Reply::GivenUp;
-                }
+        let reply = match request {
+            Request::Prepare { members_since: theirs, .. } if theirs != members_since => {
+                Reply::GivenUp
+            }
+            Request::Prepare { coverage, patience, .. } => {
                 let era = self.prepare(&mut state, id, members_since, coverage);
                 self.runtime.spawn(self.clone().lose_patience(id, patience));
                 Reply::Prepared(era)
@@ -152,9 +173,44 @@ impl Keeping {
                 Reply::Done
             }
             Request::OldRows { cut, tree, range } => {
-                let (rows, more) = state.old_rows.since(cut, tree, &range);
-                Reply::OldRows { rows, more }
+                let (recent, settled) = state.old_rows.since(cut, tree, &range);
+                return Either::Right(async move {
+                    let page = settled.complete(recent, (cut, tree, &range)).await;
+                    page.map_or(Reply::GivenUp, Reply::OldRows)
+                });
             }
+        };
+        Either::Left(ready(reply))
+    }
+
+    /// The other half of the memory takes what comes while a spill is written.
+    fn should_spill(&self, old_rows: &OldRows) -> bool {
+        old_rows.recent_bytes() > self.memory_bytes / 2
+    }
+
+    pub async fn keep_spilling(&self, database: &Database) {
+        let block_bytes = SPILL_BLOCK_BYTES.min(self.memory_bytes / 16);
+        while !self.membership.is_evicted() {
+            let frozen = {
+                let old_rows = &mut self.state.lock().old_rows;
+                let has_room = old_rows.spilled_bytes() < self.spill_bytes;
+                old_rows.freeze(has_room && self.should_spill(old_rows))
+            };
+            let Some(frozen) = frozen else {
+                self.spill_is_due.notified().await;
+                continue;
+            };
+            match Spill::write(database, &frozen, block_bytes).await {
+                Ok(spill) => {
+                    self.runtime.probe("snapshot: old rows were spilled");
+                    self.state.lock().old_rows.replace_frozen(spill);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "old rows cannot be spilled, so a long read may fail");
+                    self.runtime.sleep(SPILL_RETRY_PAUSE).await;
+                }
+            }
+            self.runtime.aside(async move { drop(frozen) }).await;
         }
     }
 
@@ -205,8 +261,7 @@ impl Keeping {
         self.keep_from.store(keep_from.start().0, Ordering::SeqCst);
         self.hold_from.store(hold_from.start().0, Ordering::SeqCst);
         self.releases.set(());
-        let unneeded = state.old_rows.take_before(keep_from);
-        if !unneeded.is_empty() {
+        if let Some(unneeded) = state.old_rows.take_before(keep_from) {
             self.runtime.spawn(async move { drop(unneeded) });
         }
     }

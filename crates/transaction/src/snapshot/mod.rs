@@ -16,12 +16,14 @@
 //! above every reported era. And no answer from beyond the cut leaves until every member is beyond
 //! it, so nothing that follows such an answer can fall before the cut.
 //!
-//! Old rows live in memory only. A member that runs out of room for them, or of patience with the
-//! held answers, or sees the membership change, gives the snapshot up, and says so when next asked.
+//! Old rows live in memory, and when there are many, in trees of their own (`spill`). A member that
+//! runs out of room for them, or of patience with the held answers, or sees the membership change,
+//! gives the snapshot up, and says so when next asked.
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod keeping;
 mod old_rows;
+mod spill;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,9 +40,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::keeping::{Keeper, Keeping};
-use self::old_rows::OldRow;
+use self::old_rows::{OldRow, Page};
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
-use crate::{Error, KeyBuffer, Result, Settings};
+use crate::{Database, Error, KeyBuffer, Result, Settings};
 
 /// More than there are connections.
 const MAX_WAITING_READERS: usize = 1 << 16;
@@ -122,11 +124,7 @@ enum Reply {
     GivenUp,
     Done,
     Prepared(Era),
-    /// In ascending order. If `more`, the range goes on after the last of them.
-    OldRows {
-        rows: Vec<OldRow>,
-        more: bool,
-    },
+    OldRows(Page),
 }
 
 type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
@@ -173,6 +171,12 @@ impl Snapshots {
         if self.keeping.holds_back(stamp) {
             Box::pin(self.keeping.wait_for_release(stamp)).await;
         }
+    }
+}
+
+impl Database {
+    pub(crate) async fn spill_old_rows(self) {
+        self.0.snapshots.keeping.keep_spilling(&self).await;
     }
 }
 
@@ -317,7 +321,7 @@ impl Snapshot {
         let mut all: Vec<OldRow> = Vec::new();
         loop {
             let request = Request::OldRows { cut: self.cut, tree, range: range.clone() };
-            let Reply::OldRows { rows, more } = self.ask(member, &request).await? else {
+            let Reply::OldRows(Page { rows, more }) = self.ask(member, &request).await? else {
                 panic!("OldRows got another's reply")
             };
             all.extend(rows);

@@ -2,18 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use conclave_tree::TreeId;
 use conclave_types::codec;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::spill::Spill;
 use super::{Era, Stamp};
-use crate::KeyBuffer;
-use crate::rows::KeyRange;
+use crate::rows::{KeyRange, key_after};
+use crate::{KeyBuffer, Result};
 
-/// The most rows in one reply. Commits wait while they are gathered.
+/// The most recent rows in one reply. Commits wait while they are gathered.
 const PAGE_ROWS: usize = 2048;
+/// The most rows in any reply, so that it fits a message.
+const MERGED_PAGE_ROWS: usize = 8192;
+const SPILLS_AT_ONCE: usize = 8;
 
 /// Old values lie in chunks, as growing one buffer would keep commits waiting while it is copied.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -31,7 +37,7 @@ pub(super) struct OldRow {
 }
 
 /// Half the size of a `KeyBuffer`, and there may be millions.
-type Key = SmallVec<[u8; 16]>;
+pub(super) type Key = SmallVec<[u8; 16]>;
 
 /// Where in `OfOneEra::chunks` a stamp and a value are encoded.
 #[derive(Clone, Copy)]
@@ -42,7 +48,7 @@ struct Place {
 
 /// A cut falls between eras, so only the first change to a row in each era matters.
 #[derive(Default)]
-pub(super) struct OfOneEra {
+struct OfOneEra {
     trees: BTreeMap<TreeId, BTreeMap<Key, Place>>,
     chunks: Vec<Vec<u8>>,
     bytes: usize,
@@ -74,23 +80,142 @@ impl OfOneEra {
         bytes
     }
 
-    fn row(&self, key: &[u8], place: Place) -> OldRow {
-        let encoded = &self.chunks[place.chunk as usize][place.offset as usize..];
-        let ((replaced_at, value), _): ((_, Option<&[u8]>), _) =
-            codec::decode_prefix(encoded).expect("it was encoded here");
+    fn change(&self, place: Place) -> Change<'_> {
+        Change(&self.chunks[place.chunk as usize][place.offset as usize..])
+    }
+}
+
+/// Begins with the encoding of a stamp and an old value.
+#[derive(Clone, Copy)]
+pub(super) struct Change<'a>(&'a [u8]);
+
+impl<'a> Change<'a> {
+    fn decode(self) -> ((Stamp, Option<&'a [u8]>), &'a [u8]) {
+        codec::decode_prefix(self.0).expect("it was encoded here")
+    }
+
+    pub fn encoded(self) -> &'a [u8] {
+        &self.0[..self.0.len() - self.decode().1.len()]
+    }
+
+    fn row(self, key: &[u8]) -> OldRow {
+        let ((replaced_at, value), _) = self.decode();
         OldRow { key: key.into(), replaced_at, value: value.map(Value::from_slice) }
+    }
+}
+
+/// The earliest old value of each of the first keys of a range, in ascending order.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Page {
+    pub rows: Vec<OldRow>,
+    /// Whether the range may have others after the last of them.
+    pub more: bool,
+}
+
+impl Page {
+    /// What both say of the same range, as far as both go.
+    fn merge(self, other: Self) -> Self {
+        let ends = [&self, &other].map(|page| page.rows.last().filter(|_| page.more));
+        let end = ends.into_iter().flatten().map(|row| row.key.clone()).min();
+        let mut rows = self.rows;
+        rows.extend(other.rows);
+        rows.retain(|row| end.as_ref().is_none_or(|end| row.key <= *end));
+        rows.sort_by(|a, b| (&a.key, a.replaced_at).cmp(&(&b.key, b.replaced_at)));
+        rows.dedup_by(|later, earlier| later.key == earlier.key);
+        let more = end.is_some() || rows.len() > MERGED_PAGE_ROWS;
+        rows.truncate(MERGED_PAGE_ROWS);
+        Self { rows, more }
+    }
+}
+
+/// Old rows in memory.
+#[derive(Default)]
+pub(super) struct Eras {
+    eras: BTreeMap<Era, OfOneEra>,
+    bytes: usize,
+}
+
+impl Eras {
+    pub fn last(&self) -> Era {
+        self.eras.last_key_value().map(|(&era, _)| era).unwrap_or_default()
+    }
+
+    /// All rows, by tree, key and era.
+    pub fn sorted(&self) -> Vec<(TreeId, &Key, Change<'_>)> {
+        let mut all = Vec::new();
+        for era in self.eras.values() {
+            for (&tree, rows) in &era.trees {
+                all.extend(rows.iter().map(|(key, &place)| (tree, key, era.change(place))));
+            }
+        }
+        all.sort_by_key(|&(tree, key, _)| (tree, key));
+        all
+    }
+
+    /// The first rows of `range` that were replaced from `cut` on.
+    fn since(&self, cut: Era, tree: TreeId, range: &KeyRange) -> Page {
+        let mut earliest = BTreeMap::new();
+        for (_, era) in self.eras.range(cut..) {
+            let Some(rows) = era.trees.get(&tree).filter(|_| !range.is_empty()) else { continue };
+            for (key, &place) in rows.range::<[u8], _>(range.bounds()).take(PAGE_ROWS) {
+                earliest.entry(key).or_insert(era.change(place));
+            }
+        }
+        let more = earliest.len() >= PAGE_ROWS;
+        let rows = earliest.into_iter().take(PAGE_ROWS).map(|(key, change)| change.row(key));
+        Page { rows: rows.collect(), more }
+    }
+}
+
+/// Old rows that no longer change, and so can be read without a lock. Cheap to clone.
+#[derive(Clone, Default)]
+pub(super) struct Settled {
+    /// On their way into a spill.
+    frozen: Option<Arc<Eras>>,
+    spills: Vec<Arc<Spill>>,
+}
+
+impl Settled {
+    /// Adds to `recent` what these hold for the same question.
+    pub async fn complete(
+        &self,
+        recent: Page,
+        (cut, tree, range): (Era, TreeId, &KeyRange),
+    ) -> Result<Page> {
+        let frozen = self.frozen.iter().map(|eras| eras.since(cut, tree, range));
+        let mut page = frozen.fold(recent, Page::merge);
+        let spills = Vec::from_iter(self.spills.iter().filter(|spill| spill.last_era >= cut));
+        for spills in spills.chunks(SPILLS_AT_ONCE) {
+            // Nothing beyond the end of the page so far can be added to it.
+            let last = page.rows.last().filter(|_| page.more);
+            let high = last.map_or_else(|| range.high.clone(), |row| key_after(&row.key));
+            let range = KeyRange { low: range.low.clone(), high };
+            let pages = try_join_all(spills.iter().map(|it| it.since(cut, tree, &range))).await?;
+            page = pages.into_iter().fold(page, Page::merge);
+        }
+        Ok(page)
     }
 }
 
 #[derive(Default)]
 pub(super) struct OldRows {
-    eras: BTreeMap<Era, OfOneEra>,
-    bytes: usize,
+    recent: Eras,
+    settled: Settled,
+    /// The memory that `settled` takes.
+    settled_bytes: usize,
 }
 
 impl OldRows {
     pub fn memory_bytes(&self) -> usize {
-        self.bytes
+        self.recent.bytes + self.settled_bytes
+    }
+
+    pub fn recent_bytes(&self) -> usize {
+        self.recent.bytes
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.settled.spills.iter().map(|spill| spill.stored_bytes).sum()
     }
 
     pub fn keep<'a>(
@@ -100,28 +225,48 @@ impl OldRows {
         key: &[u8],
         value: impl FnOnce() -> Option<&'a [u8]>,
     ) {
-        self.bytes += self.eras.entry(stamp.era()).or_default().keep(stamp, tree, key, value);
+        let era = self.recent.eras.entry(stamp.era()).or_default();
+        self.recent.bytes += era.keep(stamp, tree, key, value);
     }
 
-    /// The first rows of `range` that were replaced from `cut` on, and whether there may be more.
-    pub fn since(&self, cut: Era, tree: TreeId, range: &KeyRange) -> (Vec<OldRow>, bool) {
-        let mut earliest = BTreeMap::new();
-        for (_, era) in self.eras.range(cut..) {
-            let Some(rows) = era.trees.get(&tree).filter(|_| !range.is_empty()) else { continue };
-            for (key, &place) in rows.range::<[u8], _>(range.bounds()).take(PAGE_ROWS) {
-                earliest.entry(key).or_insert((era, place));
-            }
+    /// The first recent rows of `range` that were replaced from `cut` on, and all older ones.
+    pub fn since(&self, cut: Era, tree: TreeId, range: &KeyRange) -> (Page, Settled) {
+        (self.recent.since(cut, tree, range), self.settled.clone())
+    }
+
+    /// The rows that are to be spilled next: any that are waiting, or else the recent ones if `is_due`.
+    pub fn freeze(&mut self, is_due: bool) -> Option<Arc<Eras>> {
+        if is_due && self.settled.frozen.is_none() {
+            self.settled.frozen = Some(Arc::new(std::mem::take(&mut self.recent)));
+            self.count_settled();
         }
-        let more = earliest.len() >= PAGE_ROWS;
-        let rows = earliest.into_iter().take(PAGE_ROWS).map(|(key, (era, at))| era.row(key, at));
-        (rows.collect(), more)
+        self.settled.frozen.clone()
     }
 
-    /// Takes out the eras before `first_needed`, for the caller to free where nobody waits for it.
-    pub fn take_before(&mut self, first_needed: Era) -> BTreeMap<Era, OfOneEra> {
-        let needed = self.eras.split_off(&first_needed);
-        let unneeded = std::mem::replace(&mut self.eras, needed);
-        self.bytes -= unneeded.values().map(|era| era.bytes).sum::<usize>();
-        unneeded
+    /// Puts `spill` in the place of the rows that were frozen, if they are still needed.
+    pub fn replace_frozen(&mut self, spill: Spill) {
+        if self.settled.frozen.take().is_some() {
+            self.settled.spills.push(Arc::new(spill));
+            self.count_settled();
+        }
+    }
+
+    /// Takes out what only eras before `first_needed` have, to be freed where nobody waits for it.
+    pub fn take_before(&mut self, first_needed: Era) -> Option<impl Send + use<>> {
+        let needed = self.recent.eras.split_off(&first_needed);
+        let eras = std::mem::replace(&mut self.recent.eras, needed);
+        self.recent.bytes -= eras.values().map(|era| era.bytes).sum::<usize>();
+        let frozen = self.settled.frozen.take_if(|eras| eras.last() < first_needed);
+        let spills = self.settled.spills.extract_if(.., |spill| spill.last_era < first_needed);
+        let spills = Vec::from_iter(spills);
+        self.count_settled();
+        (!eras.is_empty() || frozen.is_some() || !spills.is_empty())
+            .then_some((eras, frozen, spills))
+    }
+
+    fn count_settled(&mut self) {
+        let Settled { frozen, spills } = &self.settled;
+        let sizes = spills.iter().map(|spill| spill.memory_bytes);
+        self.settled_bytes = sizes.chain(frozen.iter().map(|eras| eras.bytes)).sum();
     }
 }

@@ -3,6 +3,7 @@
 mod fairness;
 mod ledger;
 mod rows;
+mod snapshots;
 mod trees;
 
 use conclave_simulator::World;

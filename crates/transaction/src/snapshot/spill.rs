@@ -1,0 +1,129 @@
+//! Old rows that have been moved out of memory, into a tree that nothing else refers to.
+//!
+//! The tree is only a place for bytes: blocks of rows in order, each cut into pieces that fit a
+//! leaf. Like any fresh tree it is reclaimed when it is dropped, or when this instance dies.
+
+use std::ops::Range;
+
+use conclave_tree::{Builder, Direction, Forest, MAX_ENTRY_SIZE, TreeId};
+use conclave_types::codec;
+
+use super::old_rows::{Eras, Key, OldRow, Page};
+use super::{Era, Stamp};
+use crate::rows::KeyRange;
+use crate::{Database, Error, FreshTree, Result};
+
+const PIECE_BYTES: usize = MAX_ENTRY_SIZE - size_of::<u64>();
+const BLOCKS_AT_ONCE: usize = 16;
+const LEAVES_AT_ONCE: usize = 128;
+
+/// All the old rows of some keys of one tree.
+struct Block {
+    tree: TreeId,
+    first: Key,
+    last: Key,
+    bytes: usize,
+}
+
+pub(super) struct Spill {
+    forest: Forest,
+    place: FreshTree,
+    blocks: Vec<Block>,
+    pub last_era: Era,
+    pub stored_bytes: u64,
+    pub memory_bytes: usize,
+}
+
+fn key_of(block: usize, piece: usize) -> [u8; 8] {
+    ((block as u64) << 32 | piece as u64).to_be_bytes()
+}
+
+impl Spill {
+    pub async fn write(database: &Database, eras: &Eras, block_bytes: usize) -> Result<Self> {
+        let (forest, place) = (database.0.forest.clone(), database.create_tree().await?);
+        let mut builder = forest.builder(place.id());
+        let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
+        let rows = database.0.runtime.aside(async { eras.sorted() }).await;
+        for rows in rows.chunk_by(|one, other| one.0 == other.0) {
+            let mut first = 0;
+            for (index, &(tree, key, change)) in rows.iter().enumerate() {
+                codec::encode_into(&key[..], &mut bytes);
+                bytes.extend_from_slice(change.encoded());
+                let is_full = |next: &(_, &Key, _)| bytes.len() >= block_bytes && next.1 != key;
+                if rows.get(index + 1).is_none_or(is_full) {
+                    store(&mut builder, blocks.len(), &bytes).await?;
+                    let (first_key, last) = (rows[first].1.clone(), key.clone());
+                    blocks.push(Block { tree, first: first_key, last, bytes: bytes.len() });
+                    bytes.clear();
+                    first = index + 1;
+                }
+            }
+        }
+        builder.finish().await?;
+        let size = |block: &Block| size_of::<Block>() + block.first.len() + block.last.len();
+        Ok(Self {
+            forest,
+            place,
+            last_era: eras.last(),
+            stored_bytes: blocks.iter().map(|block| block.bytes as u64).sum(),
+            memory_bytes: blocks.iter().map(size).sum(),
+            blocks,
+        })
+    }
+
+    /// The first rows of `range` that were replaced from `cut` on.
+    pub async fn since(&self, cut: Era, tree: TreeId, range: &KeyRange) -> Result<Page> {
+        let (low, high) = ((tree, &range.low[..]), (tree, &range.high[..]));
+        let mut next = self.blocks.partition_point(|block| (block.tree, &block.last[..]) < low);
+        let end = self.blocks.partition_point(|block| (block.tree, &block.first[..]) < high);
+        let mut rows: Vec<OldRow> = Vec::new();
+        while rows.is_empty() && next < end {
+            let blocks = next..end.min(next + BLOCKS_AT_ONCE);
+            next = blocks.end;
+            let mut rest = &self.read(blocks).await?[..];
+            while !rest.is_empty() {
+                let (key, replaced_at, value): (&[u8], Stamp, Option<&[u8]>);
+                ((key, replaced_at, value), rest) =
+                    codec::decode_prefix(rest).expect("it was encoded here");
+                let is_wanted = (low..high).contains(&(tree, key)) && replaced_at.era() >= cut;
+                if is_wanted && rows.last().is_none_or(|earlier| earlier.key[..] != *key) {
+                    rows.push(OldRow {
+                        key: key.into(),
+                        replaced_at,
+                        value: value.map(Into::into),
+                    });
+                }
+            }
+        }
+        Ok(Page { rows, more: next < end })
+    }
+
+    async fn read(&self, blocks: Range<usize>) -> Result<Vec<u8>> {
+        let expected = self.blocks[blocks.clone()].iter().map(|block| block.bytes).sum();
+        let (mut from, to) = (key_of(blocks.start, 0).to_vec(), key_of(blocks.end, 0));
+        let (tree, mut bytes) = (self.place.id(), Vec::with_capacity(expected));
+        while from[..] < to[..] {
+            let copies = self.forest.borrow_leaves(
+                tree,
+                &from,
+                Some(&to),
+                Direction::Forward,
+                LEAVES_AT_ONCE,
+            );
+            for copy in copies.await? {
+                let leaf = copy.leaf();
+                leaf.range(&from, Some(&to)).for_each(|(_, piece)| bytes.extend_from_slice(piece));
+                from = leaf.high().unwrap_or(&to).min(&to).to_vec();
+            }
+        }
+        // Once this instance has been evicted, the others take the tree apart.
+        if bytes.len() == expected { Ok(bytes) } else { Err(Error::Conflict) }
+    }
+}
+
+async fn store(builder: &mut Builder, block: usize, bytes: &[u8]) -> Result<()> {
+    for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+        builder.push(&key_of(block, number), piece).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! Snapshots that outlast more changes than fit in memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
+use conclave_transaction::{
+    Cursor, Database, Direction, Error, Intent, Settings, Transaction, TreeId, testing,
+};
+
+use crate::{Row, committed, create_tree, drain};
+
+type Model = BTreeMap<(TreeId, Vec<u8>), Vec<u8>>;
+
+const MEMORY_BYTES: usize = 64 << 10;
+
+struct Rig {
+    world: World,
+    databases: Vec<Database>,
+    trees: [TreeId; 2],
+    model: Model,
+}
+
+impl Rig {
+    async fn start(world: &World, snapshot_spill_bytes: u64) -> (Self, impl Sized) {
+        let settings = Settings {
+            snapshot_memory_bytes: MEMORY_BYTES,
+            snapshot_spill_bytes,
+            ..Settings::small()
+        };
+        let cluster = testing::start(world, 2, settings, |_, database| async { database }).await;
+        let databases = vec![cluster.next_life(1).await.layers, cluster.next_life(2).await.layers];
+        let trees = [create_tree(&databases[0]).await, create_tree(&databases[1]).await];
+        (Self { world: world.clone(), databases, trees, model: Model::new() }, cluster)
+    }
+
+    /// Changes about a thousand rows, no faster than they can be spilled.
+    async fn churn(&mut self) {
+        let world = &self.world;
+        for _ in 0..100 {
+            let change = |_| {
+                let key = world.random_in(0..*world.choose(&[5, 600])) as u16;
+                let length = *world.choose(&[0, 8, 8, 8, 100, 100, 100, 1900]);
+                let value = vec![world.random_in(0..100) as u8; length];
+                ((*world.choose(&self.trees), key.to_be_bytes().to_vec()), value)
+            };
+            let changes = Model::from_iter((0..12).map(change));
+            let mut transaction = world.choose(&self.databases).begin();
+            committed!(transaction, {
+                for ((tree, key), value) in &changes {
+                    match value.is_empty() {
+                        true => transaction.delete(*tree, key)?,
+                        false => transaction.put(*tree, key, value)?,
+                    }
+                }
+            })
+            .unwrap();
+            self.model.extend(changes);
+            self.model.retain(|_, value| !value.is_empty());
+            world.sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn snapshot(&self) -> (Transaction, Model) {
+        let mut transaction = self.world.choose(&self.databases).begin();
+        transaction.use_snapshot().await.unwrap();
+        (transaction, self.model.clone())
+    }
+
+    async fn read(&self, (transaction, model): &mut (Transaction, Model)) -> Result<(), Error> {
+        for tree in self.trees {
+            let rows = model.iter().filter(|((it, _), _)| *it == tree);
+            let mut expected: Vec<Row> =
+                rows.map(|(it, value)| (it.1.clone(), value.clone())).collect();
+            let direction = *self.world.choose(&[Direction::Forward, Direction::Backward]);
+            if direction == Direction::Backward {
+                expected.reverse();
+            }
+            let cursor = Cursor::prefix(tree, &[], direction, Intent::Read);
+            assert!(drain(transaction, cursor, 100).await? == expected, "a snapshot has changed");
+            for key in (0..600_u16).step_by(37).map(|key| key.to_be_bytes().to_vec()) {
+                let value = transaction.get(tree, &key, Intent::Read).await?.map(|it| it.to_vec());
+                assert_eq!(value.as_ref(), model.get(&(tree, key)));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn old_rows_are_spilled_read_back_and_reclaimed() {
+    simulate(0..8, |world| async move {
+        let (mut rig, _cluster) = Rig::start(&world, u64::MAX).await;
+        let mut snapshots = Vec::new();
+        for _ in 0..6 {
+            rig.churn().await;
+            snapshots.push(rig.snapshot().await);
+            for snapshot in &mut snapshots {
+                rig.read(snapshot).await.unwrap();
+            }
+            if snapshots.len() == 4 {
+                snapshots.remove(world.random_in(0..4) as usize);
+            }
+        }
+        drop(snapshots);
+        let spills = world.probe_count("snapshot: old rows were spilled");
+        assert!(spills > 10, "only {spills} spills");
+        let are_reclaimed = || world.probe_count("transaction: a tree was reclaimed") >= spills;
+        world.until(Duration::from_secs(60), are_reclaimed).await;
+    });
+}
+
+#[test]
+fn a_snapshot_is_given_up_when_no_more_may_be_spilled() {
+    simulate(0..2, |world| async move {
+        let (mut rig, _cluster) = Rig::start(&world, 1).await;
+        rig.churn().await;
+        let mut snapshot = rig.snapshot().await;
+        while world.probe_count("snapshot: given up for lack of memory") == 0 {
+            rig.churn().await;
+        }
+        assert_eq!(rig.read(&mut snapshot).await, Err(Error::Conflict));
+    });
+}
