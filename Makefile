@@ -54,6 +54,7 @@ compiler:
 	@scripts/require.sh build-essential cc --version
 
 # PostgreSQL's own clients drive the tests, and its server is the judge of their answers.
+# Prometheus's own tool judges the metrics and the alerts.
 test-tools:
 	@scripts/require.sh postgresql-client psql --version
 	@scripts/require.sh postgresql pgbench --version
@@ -63,3 +64,4 @@ test-tools:
 	@scripts/require.sh libpostgresql-jdbc-java test -e /usr/share/java/postgresql.jar
 	@scripts/require.sh npm npm --version
 	@test -e target/node/node_modules/pg || npm install --silent --prefix target/node pg@8
+	@scripts/promtool.sh target/tools

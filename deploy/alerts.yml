@@ -1,0 +1,121 @@
+# What to do about each alert is in docs/operations.md.
+groups:
+  - name: conclave
+    rules:
+      - alert: ConclaveNotServing
+        expr: max by (job) (conclave_instance_ready or 0 * up{job=~"conclave.*"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No instance takes work."}
+
+      - alert: ConclaveProcessDown
+        expr: up{job=~"conclave.*"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: ConclaveInstanceNotReady
+        expr: conclave_instance_ready == 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} runs, but takes no work."}
+
+      - alert: ConclaveInstanceEvicted
+        expr: time() - max by (job) (conclave_cluster_last_eviction_timestamp_seconds) < 900
+        labels: {severity: ticket}
+        annotations: {summary: "An instance was evicted in the last 15 minutes."}
+
+      - alert: ConclaveRecoveryStuck
+        expr: max by (job) (conclave_instance_recovering) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A recovery has gone on for a minute."}
+
+      - alert: ConclaveHeartbeatSlow
+        expr: quantile_over_time(0.9, conclave_heartbeat_seconds[5m]) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Heartbeats of {{ $labels.instance }} take over 100 ms."}
+
+      - alert: ConclaveLatencyHigh
+        expr: >
+          sum by (job) (rate(conclave_request_duration_seconds_bucket{le="0.025"}[5m]))
+            / sum by (job) (rate(conclave_request_duration_seconds_count[5m])) < 0.99
+          and sum by (job) (rate(conclave_request_duration_seconds_count[5m])) > 10
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The 99th percentile of latency is over 25 ms."}
+
+      - alert: ConclaveRequestsFailing
+        expr: sum by (job, kind) (rate(conclave_errors_total{kind=~"unavailable|unknown|resources"}[2m])) > 1
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "Clients keep getting errors of the kind {{ $labels.kind }}."}
+
+      - alert: ConclaveInternalErrors
+        expr: increase(conclave_errors_total{kind="internal"}[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has met damaged data, or a bug."}
+
+      - alert: ConclaveConnectionsNearLimit
+        expr: conclave_connections / conclave_connections_limit > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is near its limit of connections."}
+
+      - alert: ConclaveRedoNearlyFull
+        expr: conclave_redo_used_bytes / conclave_redo_capacity_bytes > 0.9
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "The redo log of {{ $labels.instance }} is nearly full."}
+
+      - alert: ConclaveDiskOffline
+        expr: max by (job, disk) (conclave_cluster_disk_state{state="offline"}) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Disk {{ $labels.disk }} is offline, so some data has one copy."}
+
+      - alert: ConclaveResyncStuck
+        expr: >
+          max by (job, disk) (conclave_cluster_disk_state{state="resyncing"}) == 1
+          unless max by (job, disk) (changes(conclave_cluster_disk_resync_remaining_bytes[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Disk {{ $labels.disk }} is resyncing, and gets no further."}
+
+      - alert: ConclaveNoSpareVote
+        expr: min by (job) (conclave_cluster_spare_votes) < 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The loss of one more vote disk would stop the cluster."}
+
+      - alert: ConclaveDeviceErrors
+        expr: increase(conclave_disk_device_errors_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The device of {{ $labels.instance }} has failed."}
+
+      - alert: ConclaveDeviceSlow
+        expr: >
+          rate(conclave_disk_device_seconds_total[5m])
+            / (rate(conclave_disk_reads_total[5m]) + rate(conclave_disk_writes_total[5m]) > 1) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The device of {{ $labels.instance }} takes over 20 ms for each operation."}
+
+      - alert: ConclaveSpaceLow
+        expr: max by (job) (conclave_cluster_disk_used_bytes / conclave_cluster_disk_capacity_bytes) > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A disk is over 85% full."}
+
+      - alert: ConclaveDamageRepaired
+        expr: >
+          sum by (job) (increase(conclave_pages_repaired_total[1h])) > 0
+          or sum by (job) (increase(conclave_scrub_repaired_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A damaged copy was found, and repaired from its mirror."}
+
+      - alert: ConclaveDataDamaged
+        expr: max by (job) (conclave_scrub_unrepairable) > 0
+        labels: {severity: page}
+        annotations: {summary: "Some data has no sound copy."}
