@@ -64,4 +64,5 @@ test-tools:
 	@scripts/require.sh libpostgresql-jdbc-java test -e /usr/share/java/postgresql.jar
 	@scripts/require.sh npm npm --version
 	@test -e target/node/node_modules/pg || npm install --silent --prefix target/node pg@8
+	@scripts/require.sh systemd systemd-analyze --version
 	@scripts/promtool.sh target/tools

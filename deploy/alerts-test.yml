@@ -3,7 +3,8 @@
 rule_files: [alerts.yml]
 
 tests:
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'up{job="conclave",instance="db1"}', values: 1x40}
       - {series: 'conclave_instance_ready{job="conclave",instance="db1"}', values: 1x19 0x20}
     alert_rule_test:
@@ -14,7 +15,8 @@ tests:
           - exp_labels: {job: conclave, severity: page}
             exp_annotations: {summary: "No instance takes work."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'up{job="conclave",instance="db1"}', values: 1x19 0x20}
     alert_rule_test:
       - {alertname: ConclaveProcessDown, eval_time: 19m}
@@ -24,7 +26,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: page}
             exp_annotations: {summary: "db1 does not answer."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_instance_ready{job="conclave",instance="db1"}', values: 1x19 0x20}
     alert_rule_test:
       - {alertname: ConclaveInstanceNotReady, eval_time: 19m}
@@ -34,7 +37,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: page}
             exp_annotations: {summary: "db1 runs, but takes no work."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_cluster_last_eviction_timestamp_seconds{job="conclave",instance="db1"}', values: -9000x19 1200x20}
     alert_rule_test:
       - {alertname: ConclaveInstanceEvicted, eval_time: 19m}
@@ -44,7 +48,8 @@ tests:
           - exp_labels: {job: conclave, severity: ticket}
             exp_annotations: {summary: "An instance was evicted in the last 15 minutes."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_instance_recovering{job="conclave",instance="db1"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: ConclaveRecoveryStuck, eval_time: 19m}
@@ -54,7 +59,8 @@ tests:
           - exp_labels: {job: conclave, severity: page}
             exp_annotations: {summary: "A recovery has gone on for a minute."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_heartbeat_seconds{job="conclave",instance="db1"}', values: 0.001x19 0.4x20}
     alert_rule_test:
       - {alertname: ConclaveHeartbeatSlow, eval_time: 19m}
@@ -64,7 +70,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: ticket}
             exp_annotations: {summary: "Heartbeats of db1 take over 100 ms."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_request_duration_seconds_count{job="conclave",instance="db1"}', values: 0+6000x40}
       - {series: 'conclave_request_duration_seconds_bucket{job="conclave",instance="db1",le="0.025"}', values: 0+5990x19 119600+5800x20}
     alert_rule_test:
@@ -75,7 +82,8 @@ tests:
           - exp_labels: {job: conclave, severity: page}
             exp_annotations: {summary: "The 99th percentile of latency is over 25 ms."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_errors_total{job="conclave",instance="db1",kind="unavailable"}', values: 0x19 0+600x20}
       - {series: 'conclave_errors_total{job="conclave",instance="db1",kind="client"}', values: 0+600x40}
     alert_rule_test:
@@ -86,7 +94,8 @@ tests:
           - exp_labels: {job: conclave, kind: unavailable, severity: page}
             exp_annotations: {summary: "Clients keep getting errors of the kind unavailable."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_errors_total{job="conclave",instance="db1",kind="internal"}', values: 0x29 1x10}
     alert_rule_test:
       - {alertname: ConclaveInternalErrors, eval_time: 19m}
@@ -96,7 +105,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, kind: internal, severity: page}
             exp_annotations: {summary: "db1 has met damaged data, or a bug."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_connections{job="conclave",instance="db1"}', values: 400x19 9000x20}
       - {series: 'conclave_connections_limit{job="conclave",instance="db1"}', values: 10000x40}
     alert_rule_test:
@@ -107,7 +117,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: ticket}
             exp_annotations: {summary: "db1 is near its limit of connections."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_redo_used_bytes{job="conclave",instance="db1"}', values: 50x19 95x20}
       - {series: 'conclave_redo_capacity_bytes{job="conclave",instance="db1"}', values: 100x40}
     alert_rule_test:
@@ -118,7 +129,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: page}
             exp_annotations: {summary: "The redo log of db1 is nearly full."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_cluster_disk_state{job="conclave",instance="db1",disk="4",state="offline"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: ConclaveDiskOffline, eval_time: 19m}
@@ -128,7 +140,8 @@ tests:
           - exp_labels: {job: conclave, disk: "4", severity: page}
             exp_annotations: {summary: "Disk 4 is offline, so some data has one copy."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_cluster_disk_state{job="conclave",instance="db1",disk="4",state="resyncing"}', values: 1x40}
       - {series: 'conclave_cluster_disk_resync_remaining_bytes{job="conclave",instance="db1",disk="4"}', values: 900-10x19 700x20}
     alert_rule_test:
@@ -139,7 +152,8 @@ tests:
           - exp_labels: {job: conclave, disk: "4", severity: ticket}
             exp_annotations: {summary: "Disk 4 is resyncing, and gets no further."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_cluster_spare_votes{job="conclave",instance="db1"}', values: 1x19 0x20}
     alert_rule_test:
       - {alertname: ConclaveNoSpareVote, eval_time: 19m}
@@ -149,7 +163,8 @@ tests:
           - exp_labels: {job: conclave, severity: page}
             exp_annotations: {summary: "The loss of one more vote disk would stop the cluster."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_disk_device_errors_total{job="conclave",instance="db1"}', values: 0x19 2x20}
     alert_rule_test:
       - {alertname: ConclaveDeviceErrors, eval_time: 19m}
@@ -159,7 +174,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: ticket}
             exp_annotations: {summary: "The device of db1 has failed."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_disk_device_seconds_total{job="conclave",instance="db1"}', values: 0+1x19 20+100x20}
       - {series: 'conclave_disk_reads_total{job="conclave",instance="db1"}', values: 0+400x40}
       - {series: 'conclave_disk_writes_total{job="conclave",instance="db1"}', values: 0+600x40}
@@ -171,7 +187,8 @@ tests:
           - exp_labels: {job: conclave, instance: db1, severity: ticket}
             exp_annotations: {summary: "The device of db1 takes over 20 ms for each operation."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_cluster_disk_used_bytes{job="conclave",instance="db1",disk="4"}', values: 80x19 86x20}
       - {series: 'conclave_cluster_disk_capacity_bytes{job="conclave",instance="db1",disk="4"}', values: 100x40}
     alert_rule_test:
@@ -182,9 +199,10 @@ tests:
           - exp_labels: {job: conclave, severity: ticket}
             exp_annotations: {summary: "A disk is over 85% full."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'conclave_pages_repaired_total{job="conclave",instance="db1"}', values: 0x40}
-      - {series: 'conclave_scrub_repaired_total{job="conclave",instance="db1"}', values: 0x19 1x20}
+      - {series: 'conclave_cluster_scrub_repairs_total{job="conclave",instance="db1"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: ConclaveDamageRepaired, eval_time: 19m}
       - alertname: ConclaveDamageRepaired
@@ -193,8 +211,20 @@ tests:
           - exp_labels: {job: conclave, severity: ticket}
             exp_annotations: {summary: "A damaged copy was found, and repaired from its mirror."}
 
-  - input_series:
-      - {series: 'conclave_scrub_unrepairable{job="conclave",instance="db1"}', values: 0x19 1x20}
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_last_scrub_timestamp_seconds{job="conclave",instance="db1"}', values: -1813200x40}
+    alert_rule_test:
+      - {alertname: ConclaveScrubOverdue, eval_time: 19m}
+      - alertname: ConclaveScrubOverdue
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "No scrub has finished for three weeks."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_scrub_unrepairable_blocks{job="conclave",instance="db1"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: ConclaveDataDamaged, eval_time: 19m}
       - alertname: ConclaveDataDamaged

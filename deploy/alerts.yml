@@ -111,11 +111,16 @@ groups:
       - alert: ConclaveDamageRepaired
         expr: >
           sum by (job) (increase(conclave_pages_repaired_total[1h])) > 0
-          or sum by (job) (increase(conclave_scrub_repaired_total[1h])) > 0
+          or sum by (job) (increase(conclave_cluster_scrub_repairs_total[1h])) > 0
         labels: {severity: ticket}
         annotations: {summary: "A damaged copy was found, and repaired from its mirror."}
 
+      - alert: ConclaveScrubOverdue
+        expr: time() - max by (job) (conclave_cluster_last_scrub_timestamp_seconds) > 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "No scrub has finished for three weeks."}
+
       - alert: ConclaveDataDamaged
-        expr: max by (job) (conclave_scrub_unrepairable) > 0
+        expr: max by (job) (conclave_cluster_scrub_unrepairable_blocks) > 0
         labels: {severity: page}
         annotations: {summary: "Some data has no sound copy."}

@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 use conclave_types::{DiskId, Epoch, Member};
 use serde::{Deserialize, Serialize};
 
+use crate::record::FORMATTER;
+
 /// How many epochs the record remembers.
 pub const HISTORY_LENGTH: usize = 32;
 
@@ -93,6 +95,9 @@ impl fmt::Display for Event {
         match self {
             Self::ColdStart => write!(formatter, "cold start"),
             Self::Admitted(member) => write!(formatter, "instance {member} joined"),
+            Self::Evicted { member, .. } if member.node == FORMATTER => {
+                write!(formatter, "the format ended")
+            }
             Self::Evicted { member, reason, .. } => write!(formatter, "instance {member} {reason}"),
             Self::Disk(disk, event) => write!(formatter, "disk {disk} {event}"),
             Self::VoteDisksChanged => write!(formatter, "the vote disks changed"),

@@ -240,6 +240,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_record_of_an_unknown_format_is_refused() {
+        let mut bytes = crate::fixture::first_record(2, 3, &[&[1, 2]]).encode().to_vec();
+        bytes[0] = 99;
+        assert!(matches!(Record::decode(&bytes), Err(Error::UnknownFormat(99))));
+    }
+
+    #[test]
     fn fuzz_records() {
         let sound = crate::fixture::first_record(2, 3, &[&[1, 2]]).encode();
         conclave_simulator::fuzz("epoch records", &[&sound], |input| {

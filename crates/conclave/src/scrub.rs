@@ -115,18 +115,17 @@ impl Control<'_> {
 
 /// What `status` has to say.
 pub fn advice(scrub: &Scrub) -> Vec<String> {
-    let mut lines =
-        Vec::from_iter(scrub.running.iter().map(|pass| format!("- {}", progress(pass))));
+    let mut lines = Vec::from_iter(scrub.running.iter().map(progress));
     let passes = || scrub.running.iter().chain(&scrub.last);
     if let Some(problem) = passes().flat_map(|pass| &pass.problems).next() {
         lines.push(format!(
-            "- The scrub cannot repair everything ({} in all): {problem}. Run `conclave check`, and see \
+            "The scrub cannot repair everything ({} in all): {problem}. Run `conclave check`, and see \
              \"Scrubbing\" in the guide for operators.",
             scrub.unrepairable()
         ));
     } else if let Some(last) = scrub.last.as_ref().filter(|pass| pass.repaired > 0) {
         lines.push(format!(
-            "- The last scrub repaired {} damaged copies. If it goes on, a disk is failing.",
+            "The last scrub repaired {} damaged copies. If it goes on, a disk is failing.",
             last.repaired
         ));
     }

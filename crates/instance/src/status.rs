@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use conclave_cluster::{EpochSummary, Event, NodeState, Observation};
+use conclave_cluster::{EpochSummary, Event, NodeState, Observation, Reason};
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
@@ -100,6 +100,8 @@ pub struct DiskStatus {
     pub capacity_bytes: u64,
     pub used_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
+    /// For how long its device has had work and finished none.
+    pub stalled_ms: f64,
     /// Since its server started.
     pub counters: conclave_disk::Counters,
 }
@@ -118,6 +120,8 @@ pub struct EpochStatus {
     /// When it was proposed, in milliseconds since 1970.
     pub unix_ms: u64,
     pub events: Vec<String>,
+    /// Whether a member was put out that had not asked to leave.
+    pub evicts: bool,
     /// The longest that a member evicted in this epoch had been unheard, or cut off.
     pub detection_ms: Option<f64>,
     pub fencing_ms: Option<f64>,
@@ -238,7 +242,10 @@ fn instance_status(
         member,
         pid: None,
         sql: instance.sql.clone(),
-        heartbeat_ms: node.heartbeat_latency.map(milliseconds),
+        heartbeat_ms: node
+            .heartbeat_latency
+            .filter(|_| state != InstanceState::Evicted)
+            .map(milliseconds),
         activity: report.and_then(|report| report.as_ref()?.activity.clone()),
     }
 }
@@ -268,21 +275,24 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
             .map_or(recorded.map_or(0, |it| it.capacity), |header| header.capacity),
         used_bytes: usage.map(|usage| usage.used_bytes),
         resync: usage.and_then(|usage| usage.resync),
+        stalled_ms: answer.map_or(0.0, |header| milliseconds(header.stalled_for)),
         counters: answer.map(|header| header.counters).unwrap_or_default(),
     }
 }
 
 fn epoch_status(summary: &EpochSummary) -> EpochStatus {
     let detection = |event: &Event| match event {
-        Event::Evicted { detection, .. } => Some(*detection),
+        Event::Evicted { reason, detection, .. } if *reason != Reason::Left => Some(*detection),
         _ => None,
     };
+    let detection = summary.events.iter().filter_map(detection).max();
     let since_1970 = summary.proposed_at().duration_since(SystemTime::UNIX_EPOCH);
     EpochStatus {
         epoch: summary.epoch,
         unix_ms: since_1970.unwrap_or_default().as_millis() as u64,
         events: summary.events.iter().map(Event::to_string).collect(),
-        detection_ms: summary.events.iter().filter_map(detection).max().map(milliseconds),
+        evicts: detection.is_some(),
+        detection_ms: detection.map(milliseconds),
         fencing_ms: summary.timing.fencing.map(milliseconds),
         recovery_ms: summary.timing.recovery.map(milliseconds),
     }

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::holder::Loaded;
 use crate::lost::LostRedo;
-use crate::page::{self, BLANK, Block, PageCopy, PageId, Version};
+use crate::page::{self, BLANK, Block, FORMAT, PageCopy, PageId, Version};
 use crate::{Error, Event, Instance};
 
 /// The most pages in one read.
@@ -86,6 +86,17 @@ impl Instance {
             Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
             Err(error) => return self.fail(page, job, None, error.into()).await,
         };
+        if let Some(format) = copies.current.iter().find_map(|it| page::unknown_format(page, it)) {
+            let error = Error::Storage(format!(
+                "page {page} has format {format}, and this program knows only format {FORMAT}"
+            ));
+            // A rebuild that fails condemns its page, so the process stops instead.
+            return if matches!(job, Job::Rebuild(_)) {
+                Err(error)
+            } else {
+                self.fail(page, job, None, error).await
+            };
+        }
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
         let Some((version, body)) = Block::best(&blocks) else {
             if !copies.complete && matches!(job, Job::Rebuild(_)) {

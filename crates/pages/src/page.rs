@@ -23,7 +23,7 @@ number_type! {
     Version(u64)
 }
 
-const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 1;
 const FORMAT_CONDEMNED: u32 = 0;
 
 /// Bytes of each block that hold its checksum, format, identity and version.
@@ -125,6 +125,14 @@ pub(crate) fn append_block(blocks: &mut Vec<u8>, page: PageId, version: Version,
     blocks.extend(page.0.to_le_bytes());
     blocks.extend(version.0.to_le_bytes());
     blocks.extend(body);
+}
+
+/// The format of a block that is sound, but not in this program's. It must not pass for damage,
+/// which is overwritten.
+pub(crate) fn unknown_format(page: PageId, block: &[u8]) -> Option<u32> {
+    let format = u32::from_le_bytes(block[4..8].try_into().expect("four bytes"));
+    let is_foreign = ![FORMAT, FORMAT_CONDEMNED].contains(&format) && label_of(block).0 == page;
+    (is_foreign && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()).then_some(format)
 }
 
 /// What a block says that it is.

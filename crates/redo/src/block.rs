@@ -20,7 +20,8 @@ use serde::de::DeserializeOwned;
 
 use crate::LogPosition;
 
-const VERSION: u8 = 3;
+/// It covers the records too, so it rises when the layers above change theirs.
+pub(crate) const VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 const COMMON_BYTES: usize = 8;
 pub(crate) const HEADER_BYTES: usize = 32;
@@ -129,6 +130,13 @@ pub(crate) fn is_filler(block: &[u8], node: NodeId) -> bool {
 
 pub(crate) fn decode<T: DeserializeOwned>(kind: Kind, node: NodeId, block: &[u8]) -> Option<T> {
     Some(codec::decode_prefix(contents(block, kind, node)?).ok()?.0)
+}
+
+/// The format of a block that is sound, but not in this program's.
+pub(crate) fn unknown_format(block: &[u8], kind: Kind) -> Option<u8> {
+    let (checksum, rest) = block.split_at(CHECKSUM_BYTES);
+    let is_foreign = rest[0] == kind as u8 && rest[1] != VERSION;
+    (is_foreign && checksum == crc32c::crc32c(rest).to_le_bytes()).then_some(rest[1])
 }
 
 fn stamp(block: &mut [u8], kind: Kind, node: NodeId) {

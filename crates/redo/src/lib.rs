@@ -88,6 +88,11 @@ pub enum Error {
     Cut,
     #[error("the redo log of node {node} is damaged: {detail}")]
     Corrupt { node: NodeId, detail: String },
+    #[error(
+        "the redo log of node {node} has format {format}, and this program knows only format {}",
+        block::VERSION
+    )]
+    UnknownFormat { node: NodeId, format: u8 },
     #[error(transparent)]
     Storage(conclave_storage::Error),
 }

@@ -114,6 +114,10 @@ impl Ring {
     pub(crate) async fn read_register<R: Register>(&self) -> Result<(R, bool), Error> {
         let copies =
             self.file.read_copies(R::PLACE * BLOCK_BYTES, BLOCK_SIZE, Priority::Redo).await?;
+        let foreign = copies.current.iter().find_map(|copy| block::unknown_format(copy, R::KIND));
+        if let Some(format) = foreign {
+            return Err(Error::UnknownFormat { node: self.node, format });
+        }
         let values =
             copies.current.iter().filter_map(|copy| block::decode::<R>(R::KIND, self.node, copy));
         let never_written = || copies.current.iter().all(|copy| copy.iter().all(|&byte| byte == 0));

@@ -158,6 +158,9 @@ impl Forest {
         let space = self.borrow_page(SPACE_PAGE).await?;
         match codec::decode_prefix::<(u8, u32)>(space.body()) {
             Ok(((kind, FORMAT), _)) if kind == Kind::Space as u8 => Ok(()),
+            Ok(((kind, format), _)) if kind == Kind::Space as u8 => Err(Error::Damaged(format!(
+                "the trees have format {format}, and this program knows only format {FORMAT}"
+            ))),
             _ => Err(Error::Damaged(format!("the trees are not in format {FORMAT}"))),
         }
     }

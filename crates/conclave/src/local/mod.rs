@@ -57,7 +57,7 @@ pub async fn up(
     };
     if started.is_err() {
         if let Ok(status) = launcher.status().await {
-            eprint!("{}", status::describe(&status));
+            eprint!("{}", status::describe(&status, runtime.wall_clock()));
         }
         launcher.stop_children().await;
         return started;

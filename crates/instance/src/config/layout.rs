@@ -72,7 +72,7 @@ impl Layout {
             instances,
             disks,
         };
-        config.validate().map_err(|(_, message)| message)?;
+        config.validate().map_err(|(_, (_, message))| message)?;
         Ok(config)
     }
 

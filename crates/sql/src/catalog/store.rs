@@ -24,9 +24,11 @@ pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVe
         Some([FORMAT, version @ ..]) if version.len() == size_of::<u64>() => {
             Ok(SchemaVersion(u64::from_le_bytes(version.try_into().expect("8 bytes"))))
         }
-        Some(_) => {
-            fail!(DATA_CORRUPTED, "the catalog is in a format that this version cannot read")
-        }
+        Some([format, ..]) if *format != FORMAT => fail!(
+            DATA_CORRUPTED,
+            "the catalog has format {format}, and this program knows only format {FORMAT}"
+        ),
+        Some(_) => fail!(DATA_CORRUPTED, "the catalog's version is damaged"),
     }
 }
 

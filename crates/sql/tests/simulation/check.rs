@@ -35,3 +35,22 @@ fn a_row_that_is_changed_without_its_index_is_found() {
         assert!(problems[1].contains("index t_n_key does not match"), "{problems:?}");
     });
 }
+
+#[test]
+fn a_catalog_of_an_unknown_format_is_refused() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database: conclave_transaction::Database| {
+            (Engine::start(runtime, database.clone(), Settings::default()), database)
+        };
+        let cluster = testing::start(&world, 1, Default::default(), open).await;
+        let (engine, database) = cluster.next_life(1).await.layers;
+        let mut transaction = database.begin();
+        transaction.put(TreeId::ROOT, &[0], &[99; 9]).unwrap();
+        transaction.commit().await.unwrap();
+
+        let error = engine.check().await.unwrap_err();
+        assert!(error.message.starts_with("the catalog has format 99"), "{error}");
+        let mut connection = Connection::new(engine, "conclave", true);
+        assert_eq!(connection.refusal("CREATE TABLE t (id int)").await, "XX001");
+    });
+}

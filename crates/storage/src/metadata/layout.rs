@@ -169,6 +169,12 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_root_of_an_unknown_format_is_refused() {
+        let Err(error) = Root::decode(&codec::encode(&(99_u32, "anything"))) else { panic!() };
+        assert!(error.to_string().contains("format 99, and this program knows only"), "{error}");
+    }
+
     proptest! {
         #[test]
         fn every_disk_gets_a_partner_in_another_failure_group(

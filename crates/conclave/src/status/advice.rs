@@ -1,0 +1,172 @@
+//! Whether all is well and, if not, what to do.
+
+use std::time::{Duration, SystemTime};
+
+use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
+
+use super::{age, since};
+
+const SLOW_HEARTBEAT_MS: f64 = 250.0;
+const STUCK_DEVICE_MS: f64 = 1000.0;
+const FULL_DISK: f64 = 0.85;
+const FULL_LOG: f64 = 0.9;
+
+/// An eviction is pointed out for this long, even if the instance is back.
+const RECENT: Duration = Duration::from_secs(3600);
+
+/// One line for a glance.
+pub fn headline(status: &Status) -> String {
+    if status.disks.iter().all(|disk| disk.unreachable.is_some()) {
+        return "No disk server answers. Start them: `conclave up`, or `conclave disk ID`.".into();
+    }
+    if !status.formatted {
+        return "The disks that answer are not formatted. Start all, then `conclave format`."
+            .into();
+    }
+    let (instances, disks) = (status.instances.len(), status.disks.len());
+    let serving = count_in(status, InstanceState::Serving);
+    let online = status.disks.iter().filter(|disk| disk.state == DiskState::Online).count();
+    let health = match serving {
+        _ if serving == 0 || !status.vote_majority => "Not serving",
+        _ if status.scrub.as_ref().is_some_and(|scrub| scrub.unrepairable() > 0) => "Damaged",
+        _ if serving < instances || online < disks => "Degraded",
+        _ if lasting_troubles(status).is_empty() => "All is well",
+        _ => "Needs attention",
+    };
+    format!(
+        "{health}: {serving} of {instances} instances serve, and {online} of {disks} disks are online (epoch {}).",
+        status.epoch
+    )
+}
+
+/// The most urgent first.
+pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
+    if !status.formatted {
+        return Vec::new();
+    }
+    let mut lines = Vec::from_iter(about_votes(status));
+    lines.extend(status.instances.iter().filter_map(|it| about_instance(status, it)));
+    lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
+    lines.extend(lasting_troubles(status));
+    lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
+    lines.extend(about_evictions(status, now));
+    lines.extend(status.rebalancing.iter().map(crate::disks::describe));
+    if status.disks_have_changed && status.rebalancing.is_none() {
+        lines.push(
+            "This host's cluster.toml lists the disks as they were: `conclave disks sync`.".into(),
+        );
+    }
+    lines
+}
+
+fn count_in(status: &Status, state: InstanceState) -> usize {
+    status.instances.iter().filter(|it| it.state == state).count()
+}
+
+fn about_votes(status: &Status) -> Option<String> {
+    let voters = || status.disks.iter().filter(|disk| disk.vote);
+    let present = voters().filter(|disk| disk.unreachable.is_none()).count();
+    let is_starting = count_in(status, InstanceState::Serving) == 0
+        && count_in(status, InstanceState::Joining) > 0;
+    let line = if !status.vote_majority {
+        "Most vote disks do not answer. The cluster waits until they do."
+    } else if is_starting && status.disks.iter().any(|disk| disk.unreachable.is_some()) {
+        "A cold start may be waiting for the missing disks. If they are gone for good, and no disk \
+         was put back from a copy, start one instance with --give-up-missing-disks."
+    } else if present == voters().count() / 2 + 1 {
+        "The loss of one more vote disk would stop the cluster."
+    } else {
+        return None;
+    };
+    Some(line.into())
+}
+
+fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> {
+    let (id, pages) = (instance.id, instance.activity.as_ref().map(|activity| activity.pages));
+    let heartbeat = instance.heartbeat_ms.unwrap_or_default();
+    let trouble = match (instance.state, pages) {
+        (InstanceState::Down, _) => {
+            format!("is down: {}.", how_to_start(status, "instance", id.0, &instance.sql.host))
+        }
+        (InstanceState::Evicted, _) => {
+            "is paused or cut off. It rejoins by itself once that ends.".into()
+        }
+        (InstanceState::Draining, _) => {
+            "is handing its work to the others, and will then stop.".into()
+        }
+        (InstanceState::Joining, _) if !status.vote_majority => return None,
+        (InstanceState::Joining, _) => {
+            "is joining. If that lasts, its log says what it waits for.".into()
+        }
+        (_, None) => {
+            "does not answer this host. If it is paused, it is about to be evicted.".into()
+        }
+        (_, Some(pages)) if pages.is_recovering => {
+            "is recovering pages. Some requests wait meanwhile.".into()
+        }
+        (_, Some(pages)) if pages.redo_bytes as f64 > FULL_LOG * pages.redo_capacity as f64 => {
+            "has a redo log that is nearly full. Look for a slow disk in `conclave top`.".into()
+        }
+        _ if heartbeat > SLOW_HEARTBEAT_MS => format!(
+            "takes {heartbeat:.0} ms over a heartbeat. Look at its processors and its network."
+        ),
+        _ => return None,
+    };
+    Some(format!("Instance {id} {trouble}"))
+}
+
+fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
+    let id = disk.id;
+    let trouble = match (&disk.unreachable, disk.state) {
+        (Some(why), _) => format!(
+            "does not answer ({why}). If it is down: {}. If it is broken: `conclave disks replace {id} --with ID`.",
+            how_to_start(status, "disk", id.0, &disk.address.host)
+        ),
+        _ if disk.stalled_ms > STUCK_DEVICE_MS => {
+            format!("has a device that has finished nothing for {:.0} s.", disk.stalled_ms / 1000.0)
+        }
+        (None, DiskState::Resyncing) => "is catching up with its mirrors. Do not stop those meanwhile.".into(),
+        (None, DiskState::Offline) if count_in(status, InstanceState::Serving) > 0 => {
+            "answers this host, but is not in use. If that lasts, see its log, and whether every instance reaches it.".into()
+        }
+        _ => return None,
+    };
+    Some(format!("Disk {id} {trouble}"))
+}
+
+/// Those that do not pass by themselves, although everything serves.
+fn lasting_troubles(status: &Status) -> Vec<String> {
+    let failing = status.disks.iter().filter(|disk| disk.counters.device_errors > 0).map(|disk| {
+        let (id, errors) = (disk.id, disk.counters.device_errors);
+        format!("Disk {id}'s device has failed {errors} times. See its log, and replace it.")
+    });
+    let fullness = |disk: &DiskStatus| {
+        Some((disk.used_bytes? as f64 / disk.capacity_bytes.max(1) as f64, disk.id))
+    };
+    let answering = status.disks.iter().filter(|disk| disk.unreachable.is_none());
+    let fullest = answering.filter_map(fullness).max_by(|a, b| a.0.total_cmp(&b.0));
+    let full = fullest.filter(|&(part, _)| part > FULL_DISK).map(|(part, id)| {
+        format!("Disk {id} is {:.0}% full. Make room with `conclave disks add`.", 100.0 * part)
+    });
+    failing.chain(full).collect()
+}
+
+fn about_evictions(status: &Status, now: SystemTime) -> Option<String> {
+    let evictions = status.history.iter().filter(|epoch| epoch.evicts);
+    let ages: Vec<_> = evictions.map(|epoch| since(epoch, now)).filter(|&it| it < RECENT).collect();
+    let last = age(*ages.last()?);
+    Some(match ages.len() {
+        1 => format!("There was an eviction {last} ago. The reason is below."),
+        count => format!(
+            "There were {count} evictions within the hour, the last {last} ago. The reasons are below."
+        ),
+    })
+}
+
+fn how_to_start(status: &Status, kind: &str, id: u16, host: &str) -> String {
+    // Only the disks that `up` has started have a path.
+    match status.disks.iter().any(|disk| disk.path.is_some()) {
+        true => "run `conclave up`".into(),
+        false => format!("on {host}, start conclave-{kind}@{id}, or run `conclave {kind} {id}`"),
+    }
+}

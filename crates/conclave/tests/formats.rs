@@ -1,0 +1,105 @@
+//! Disks that hold a format from the future are refused, with the reason, and left as they are.
+//! The epoch record, the storage metadata and the catalog have such tests in their own crates.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use conclave_testbed::{Options, Process, Testbed};
+use conclave_types::BLOCK_SIZE;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+const FUTURE: u8 = 99;
+
+/// A block of one of the disks.
+struct Block {
+    path: PathBuf,
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+impl Block {
+    fn write(&self, bytes: &[u8]) {
+        let file = File::options().write(true).open(&self.path).unwrap();
+        file.write_all_at(bytes, self.offset).unwrap();
+        file.sync_all().unwrap();
+    }
+
+    fn read(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.bytes.len()];
+        File::open(&self.path).unwrap().read_exact_at(&mut bytes, self.offset).unwrap();
+        bytes
+    }
+}
+
+/// The blocks that begin with a checksum of the rest, and are `wanted`.
+fn find(cluster: &Testbed, wanted: impl Fn(&[u8]) -> bool) -> Vec<Block> {
+    let mut found = Vec::new();
+    for path in (1..=3).map(|disk| cluster.disk_path(disk)) {
+        for (number, bytes) in std::fs::read(&path).unwrap().chunks(BLOCK_SIZE).enumerate() {
+            if wanted(bytes) && bytes[..4] == crc32c::crc32c(&bytes[4..]).to_le_bytes() {
+                let offset = (number * BLOCK_SIZE) as u64;
+                found.push(Block { path: path.clone(), offset, bytes: bytes.to_vec() });
+            }
+        }
+    }
+    assert!(found.len() >= 2, "every block has a mirror");
+    found
+}
+
+/// Puts a future version at `place` in each of the blocks, and then puts them back.
+fn assert_instance_refuses(cluster: &Testbed, blocks: &[Block], place: usize, complaint: &str) {
+    let forged = |block: &Block| {
+        let mut bytes = block.bytes.clone();
+        bytes[place] = FUTURE;
+        let checksum = crc32c::crc32c(&bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    };
+    blocks.iter().for_each(|block| block.write(&forged(block)));
+    assert_refused(cluster, ["instance", "1"], complaint);
+    for block in blocks {
+        assert!(block.read() == forged(block), "a block of an unknown format was overwritten");
+        block.write(&block.bytes);
+    }
+}
+
+fn assert_refused(cluster: &Testbed, command: [&str; 2], complaint: &str) {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut child = cluster.command(command).stderr(log.reopen().unwrap()).spawn().unwrap();
+    let mut child = scopeguard::guard(&mut child, |child| drop(child.kill()));
+    let status = cluster.await_until("it gives up", || child.try_wait().unwrap());
+    let log = std::fs::read_to_string(log.path()).unwrap();
+    assert!(status.code() == Some(1) && log.contains(complaint), "{status}: {log}");
+}
+
+#[test]
+fn unknown_formats_are_refused() {
+    let (disk_size, redo) = (128 << 20, 4 << 20);
+    let options = Options { instances: 1, disks: 3, disk_size, redo, ..Options::default() };
+    let cluster = Testbed::start(PROGRAM, options);
+    let psql = |text| cluster.client("psql", 1).args(["-Atc", text]).output().unwrap().stdout;
+    psql("CREATE TABLE t (n int); INSERT INTO t VALUES (42)");
+    assert!(cluster.terminate(Process::Instance(1)).success());
+
+    let directories = find(&cluster, |block| block[4] == b'D');
+    assert_instance_refuses(&cluster, &directories, 5, "redo log of node 1 has format 99");
+    let first_pages = find(&cluster, |block| block[5..16] == [0; 11] && block[4] != 0);
+    assert_instance_refuses(&cluster, &first_pages, 4, "page 0 has format 99");
+    assert_instance_refuses(&cluster, &first_pages, 25, "the trees have format 99");
+
+    cluster.kill(Process::Disk(1));
+    let mut header = Block { path: cluster.disk_path(1), offset: 0, bytes: vec![0; 256 << 10] };
+    header.bytes = header.read();
+    let mut forged = header.bytes.clone();
+    forged[12] = FUTURE;
+    let length = u32::from_le_bytes(forged[24..28].try_into().unwrap()) as usize;
+    let checksum = crc32c::crc32c(&forged[12..28 + length]);
+    forged[8..12].copy_from_slice(&checksum.to_le_bytes());
+    header.write(&forged);
+    assert_refused(&cluster, ["disk", "1"], "format version 99");
+    header.write(&header.bytes);
+
+    cluster.restart_everything();
+    assert_eq!(psql("SELECT n FROM t"), b"42\n");
+}

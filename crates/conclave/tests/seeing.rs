@@ -1,0 +1,179 @@
+//! What an operator can see of a cluster under load and faults, and the files in `deploy/`.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use conclave_instance::status::DiskState;
+use conclave_testbed::{Options, Process, Testbed};
+use conclave_types::{DiskId, NodeId};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
+
+/// The status and the body, unless the process is not listening.
+fn get(cluster: &Testbed, process: Process, path: &str) -> Option<(u16, String)> {
+    let config = &cluster.deployment().config;
+    let address = match process {
+        Process::Instance(id) => &config.instance(NodeId(id))?.monitor,
+        Process::Disk(id) => &config.disk(DiskId(id))?.monitor,
+    };
+    let (mut stream, mut answer) =
+        (TcpStream::connect(address.as_ref()?.to_string()).ok()?, String::new());
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: conclave\r\n\r\n").as_bytes()).ok()?;
+    stream.read_to_string(&mut answer).ok()?;
+    let (head, body) = answer.split_once("\r\n\r\n")?;
+    Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
+}
+
+fn await_readiness(cluster: &Testbed, process: Process, status: u16, reasons: &[&str]) {
+    cluster.await_until(&format!("{process} is one of {reasons:?}"), || {
+        get(cluster, process, "/ready")
+            .filter(|it| it.0 == status && reasons.contains(&it.1.trim()))
+    });
+}
+
+fn promtool(arguments: &str, input: &str) {
+    let mut command = Command::new(Path::new(ROOT).join("target/tools/promtool"));
+    command.args(arguments.split(' ')).current_dir(Path::new(ROOT).join("deploy"));
+    let mut child = command.stdin(Stdio::piped()).spawn().expect("run `make test-tools`");
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    assert!(child.wait().unwrap().success(), "promtool {arguments}\n{input}");
+}
+
+fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
+    let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    words.filter(|word| word.starts_with(prefix) && word.len() > prefix.len()).collect()
+}
+
+#[test]
+fn every_alert_is_valid_tested_and_explained() {
+    promtool("check config prometheus.yml", "");
+    promtool("test rules alerts-test.yml", "");
+    let alerts = words(ALERTS, "Conclave");
+    assert_eq!(words(include_str!("../../../deploy/alerts-test.yml"), "Conclave"), alerts);
+    assert_eq!(words(include_str!("../../../docs/operations.md"), "Conclave"), alerts);
+}
+
+#[test]
+fn the_units_are_valid_and_the_completions_know_the_commands() {
+    let directory = tempfile::tempdir().unwrap();
+    for kind in ["disk", "instance"] {
+        let unit =
+            std::fs::read_to_string(format!("{ROOT}/deploy/conclave-{kind}@.service")).unwrap();
+        let path = directory.path().join(format!("conclave-{kind}@.service"));
+        std::fs::write(&path, unit.replace("/usr/local/bin/conclave", PROGRAM)).unwrap();
+        let output = Command::new("systemd-analyze").arg("verify").arg(&path).output();
+        let output = output.expect("run `make test-tools`");
+        let complaints = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !complaints.contains("conclave-"), "{complaints}");
+    }
+    let script = format!(
+        "source <('{PROGRAM}' completions bash); COMP_WORDS=(conclave top --int); COMP_CWORD=2; \
+         _conclave conclave --int top; echo $COMPREPLY"
+    );
+    assert_eq!(
+        Command::new("bash").args(["-c", &script]).output().unwrap().stdout,
+        b"--interval\n"
+    );
+}
+
+#[test]
+fn readiness_follows_an_instance_through_its_life() {
+    let cluster = Testbed::new(PROGRAM, Options { cuttable: true, disks: 3, ..Options::default() });
+    let (first, disk) = (Process::Instance(1), Process::Disk(1));
+    [cluster.disks(), vec![first]].concat().into_iter().for_each(|it| cluster.launch(it));
+    await_readiness(&cluster, disk, 503, &["blank"]);
+    await_readiness(&cluster, first, 503, &["joining"]);
+    cluster.kill(first);
+    cluster.succeed(["format"]);
+    cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
+    cluster.await_all_serving();
+    [first, disk].into_iter().for_each(|it| await_readiness(&cluster, it, 200, &["ready"]));
+
+    cluster.isolate(first);
+    await_readiness(&cluster, first, 503, &["cut off"]);
+    cluster.await_serving(&[2, 3]);
+    assert_eq!(get(&cluster, first, "/ready").unwrap().0, 503);
+    cluster.heal();
+    await_readiness(&cluster, first, 200, &["ready"]);
+
+    // An open transaction keeps the drain going.
+    let mut psql = cluster.client("psql", 1);
+    let mut psql = psql.arg("-At").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    psql.stdin.as_mut().unwrap().write_all(b"BEGIN;\n").unwrap();
+    psql.stdout.as_mut().unwrap().read_exact(&mut [0; 6]).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.terminate(first));
+        await_readiness(&cluster, first, 503, &["draining"]);
+        psql.wait().unwrap();
+    });
+}
+
+#[test]
+fn top_the_metrics_and_status_show_the_load_and_the_faults() {
+    let cluster =
+        Testbed::start(PROGRAM, Options { tls: true, redo: 8 << 20, ..Options::default() });
+    let psql =
+        |text| assert!(cluster.client("psql", 1).args(["-qc", text]).status().unwrap().success());
+    psql(
+        "CREATE TABLE purses (owner text PRIMARY KEY, n int); INSERT INTO purses VALUES ('mallory', 0)",
+    );
+    let script = cluster.directory().join("script.sql");
+    std::fs::write(&script, "UPDATE purses SET n = n + 1 WHERE owner = 'mallory'").unwrap();
+    let mut pgbench = cluster.client("pgbench", 1);
+    pgbench.args(["--no-vacuum", "--client=4", "--time=600", "--rate=300", "--file"]).arg(&script);
+    let _load = scopeguard::guard(pgbench.spawn().unwrap(), |mut it| drop((it.kill(), it.wait())));
+
+    let frame = cluster.await_until("top shows the load", || {
+        let frame: Value =
+            serde_json::from_str(&cluster.succeed(["top", "--once", "--json"])).unwrap();
+        (frame["total"]["commits"].as_f64() > Some(20.0)).then_some(frame)
+    });
+    assert_eq!(frame["keys"][0]["relation"], "purses", "{frame}");
+    assert_eq!(frame["keys"][0]["key"], "(owner)=(mallory)");
+    assert!(frame["total"]["p99_ms"].as_f64() > Some(0.0));
+    let waits = frame["waits"].as_array().unwrap();
+    assert!(
+        waits.iter().any(|it| it["wait"] == "redo_flush" && it["fraction"].as_f64() > Some(0.0))
+    );
+    assert!(
+        frame["disks"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["work"]["queue"].as_f64() > Some(0.0))
+    );
+
+    cluster.succeed(["scrub"]);
+    cluster.pause(Process::Instance(2));
+    cluster.kill(Process::Disk(6));
+    cluster.await_status("both faults have been dealt with", |status| {
+        status.history.iter().any(|epoch| epoch.evicts && epoch.recovery_ms.is_some())
+            && status.disks[5].state == DiskState::Offline
+    });
+    let text = cluster.succeed(["status"]);
+    for expected in
+        ["Degraded", "Instance 2 is paused", "Disk 6 does not answer", "was evicted: silent"]
+    {
+        assert!(text.contains(expected), "{text}");
+    }
+    let text = cluster.succeed(["top", "--once"]);
+    assert!(text.starts_with("Degraded") && text.contains("evicted"), "{text}");
+
+    let scrapes = cluster.await_until("every metric of an alert is there", || {
+        let processes = [Process::Instance(1), Process::Instance(3), Process::Disk(1)];
+        let scrapes = processes.map(|it| get(&cluster, it, "/metrics").unwrap().1);
+        let lines = scrapes.iter().flat_map(|scrape| scrape.lines());
+        let shown: BTreeSet<_> = lines.filter_map(|line| line.split([' ', '{']).next()).collect();
+        words(ALERTS, "conclave_").is_subset(&shown).then(|| scrapes.clone())
+    });
+    scrapes.iter().for_each(|scrape| promtool("check metrics", scrape));
+    let all = scrapes.concat();
+    assert!(all.contains("conclave_cluster_disk_state{disk=\"6\",state=\"offline\"} 1"));
+    assert!(!all.contains("mallory") && !all.contains("purses"));
+}
