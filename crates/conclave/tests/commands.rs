@@ -67,9 +67,10 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
     assert_eq!(String::from_utf8(run("env --instance 2").stdout).unwrap(), expected);
 
     let config = directory.join("cluster.toml");
-    fs::write(&config, fs::read_to_string(&config).unwrap().replace("tls = true", "tls = 1"))
-        .unwrap();
-    assert_fails(run("instance 1"), 1, "cluster.toml: line 7");
+    let text = fs::read_to_string(&config).unwrap();
+    let line = 1 + text.lines().position(|line| line == "tls = true").unwrap();
+    fs::write(&config, text.replace("tls = true", "tls = 1")).unwrap();
+    assert_fails(run("instance 1"), 1, &format!("cluster.toml: line {line}:"));
 }
 
 #[test]
