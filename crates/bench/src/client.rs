@@ -55,9 +55,9 @@ impl Failure {
 }
 
 /// A statement whose parameters are all integers, and whose results come in binary.
-pub struct Statement {
+pub struct Statement<'a> {
     pub name: &'static str,
-    pub sql: &'static str,
+    pub sql: &'a str,
     pub parameters: &'static [Integer],
 }
 

@@ -14,6 +14,7 @@
 mod chart;
 mod client;
 mod desk;
+mod history;
 mod hosts;
 mod load;
 mod options;
@@ -77,6 +78,7 @@ fn write_file(path: &Path, text: &str) -> Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
+#[derive(Clone)]
 struct Bench {
     runtime: Runtime,
     options: Options,
@@ -84,7 +86,7 @@ struct Bench {
     workload: Workload,
     history: u64,
     /// Of every run so far.
-    journals: Vec<Journal>,
+    journals: Arc<Vec<Journal>>,
 }
 
 impl Bench {
@@ -92,7 +94,8 @@ impl Bench {
         let Options { case, form, full_mix, connections, history, .. } = options;
         let workload = Workload::new(case, options.accounts.unwrap_or(case.accounts()));
         let (instances, dialer) = (target.hosts.len(), Arc::new(Dialer::new(target)?));
-        let mut bench = Self { runtime, options, dialer, workload, history, journals: Vec::new() };
+        let mut bench =
+            Self { runtime, options, dialer, workload, history, journals: Arc::default() };
         let (mut load_seconds, mut run, mut search, mut books) = (None, None, Vec::new(), None);
         if bench.options.steps.contains(&Step::Load) {
             let start = bench.runtime.now();
@@ -163,6 +166,16 @@ impl Bench {
             }
             self.runtime.sleep(Duration::from_millis(200)).await;
         }
+    }
+
+    /// Starts `work` on a thread of its own.
+    fn on_thread<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: impl FnOnce(Self) -> F,
+    ) -> impl Future<Output = Result<T>> {
+        let runtime = self.runtime.dedicated("ledger");
+        let task = runtime.spawn_owned(work(Self { runtime: runtime.clone(), ..self.clone() }));
+        async { task.await? }
     }
 
     /// Runs `work`, showing now and then how many `rows` it has got through.

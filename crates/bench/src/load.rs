@@ -1,12 +1,12 @@
 //! Makes the ledger, with any amount of history.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail};
 
 use crate::client::Connection;
-use crate::workload::{OPENING_BALANCE, Serial, Workload};
 use crate::{Bench, Case};
 
 const SCHEMA: &str = include_str!("../../../workload/schema.sql");
@@ -92,38 +92,11 @@ impl Bench {
     }
 
     async fn copy_ledger(&self, first: &mut Connection) -> Result<()> {
-        let (workload, history) = (self.workload, self.history);
-        let mut second = self.connect(1).await?;
-        let rows = AtomicU64::new(0);
-        let books = async {
-            let accounts = copy_entries(first, workload, history, &rows).await?;
-            copy_accounts(first, &accounts, &rows).await
-        };
-        let transfers = copy_transfers(&mut second, workload, history, &rows);
-        let total = u64::from(workload.accounts) + 3 * history;
-        let copying = async { tokio::try_join!(books, transfers) };
-        self.with_progress("loading", &rows, Some(total), copying).await?;
-        Ok(())
+        let rows = Arc::default();
+        let total = u64::from(self.workload.accounts) + 3 * self.history;
+        let copying = async { copy_accounts(first, &self.load_history(&rows).await?, &rows).await };
+        self.with_progress("loading", &rows, Some(total), copying).await
     }
-}
-
-/// Returns each account's balance and number of entries.
-async fn copy_entries(
-    connection: &mut Connection,
-    workload: Workload,
-    history: u64,
-    rows: &AtomicU64,
-) -> Result<Vec<(i64, i64)>> {
-    let mut accounts = vec![(OPENING_BALANCE, 0); workload.accounts as usize];
-    let transfers = (0..history).map(|sequence| workload.transfer(Serial::of_history(sequence)));
-    let postings = transfers.flat_map(|transfer| transfer.postings().map(|each| (transfer, each)));
-    copy(connection, "entries", postings, rows, |(transfer, (account, gain)), text| {
-        let (balance, entries) = &mut accounts[account as usize - 1];
-        (*balance, *entries) = (*balance + gain, *entries + 1);
-        put(text, &[account, *entries, transfer.bank, transfer.reference, gain, *balance]);
-    })
-    .await?;
-    Ok(accounts)
 }
 
 async fn copy_accounts(
@@ -139,21 +112,8 @@ async fn copy_accounts(
     .await
 }
 
-async fn copy_transfers(
-    connection: &mut Connection,
-    workload: Workload,
-    history: u64,
-    rows: &AtomicU64,
-) -> Result<()> {
-    copy(connection, "transfers", 0..history, rows, |sequence, text| {
-        put(text, &workload.transfer(Serial::of_history(sequence)).columns());
-        text.extend(b"2026-01-01 00:00:00+00\t");
-    })
-    .await
-}
-
 /// Copies a row for each item. `write` ends every column with a tab, the last one too.
-async fn copy<T>(
+pub(crate) async fn copy<T>(
     connection: &mut Connection,
     table: &str,
     items: impl Iterator<Item = T>,
@@ -179,7 +139,7 @@ async fn copy<T>(
     connection.copy_in(table, fill).await.with_context(|| format!("cannot load {table}"))
 }
 
-fn put(text: &mut Vec<u8>, numbers: &[i64]) {
+pub(crate) fn put(text: &mut Vec<u8>, numbers: &[i64]) {
     for &number in numbers {
         text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
         text.push(b'\t');

@@ -95,7 +95,7 @@ impl Bench {
             let mut desk = worker.desk.lock();
             desk.abandon(self.runtime.now());
             tally.add(&desk.tally);
-            self.journals.push(desk.journal.clone());
+            Arc::make_mut(&mut self.journals).push(desk.journal.clone());
         }
         Ok(Run::new(rate, measured, self.options.p99, &tally, timeline))
     }

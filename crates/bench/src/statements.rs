@@ -128,7 +128,7 @@ impl Connection {
 
     async fn step(
         &mut self,
-        statement: &Statement,
+        statement: &Statement<'_>,
         values: &[i64],
     ) -> Result<Option<[i64; 2]>, Failure> {
         let mut returned = None;

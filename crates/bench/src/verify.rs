@@ -1,21 +1,31 @@
 //! Reads the whole ledger in one snapshot, and checks the books.
 //!
 //! The server is asked only for its rows in key order, so that no bug in its sums can hide another.
+//! A long history is read in parts, each on a snapshot of its own, so nobody may write meanwhile.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Bench;
 use crate::client::{Connection, Failure, Statement};
 use crate::desk::{Answer, Fate, Journal};
-use crate::workload::{OPENING_BALANCE, Serial, Workload, mix};
+use crate::workload::{BANKS, OPENING_BALANCE, Serial, Workload, mix};
 
 const MAX_PROBLEMS: usize = 10;
+
+/// A ledger is read in one part for each this much history, up to a few for each instance.
+const PART_HISTORY: u64 = 5_000_000;
+const PARTS_PER_INSTANCE: u64 = 4;
+
+const PROGRESS_ROWS: u64 = 1000;
 
 /// A failure of an instance ends the snapshot, and then the books are read again.
 const ATTEMPTS: usize = 10;
@@ -31,15 +41,52 @@ pub(crate) struct Books {
     pub problems: Vec<String>,
 }
 
+/// Of the accounts and of the banks, this one of so many equal parts.
+#[derive(Clone, Copy)]
+struct Part {
+    number: i64,
+    count: i64,
+}
+
+impl Part {
+    /// Where the part begins and ends among `all`.
+    fn of(self, all: Range<i64>) -> Range<i64> {
+        let edge = |number| all.start + (all.end - all.start) * number / self.count;
+        edge(self.number)..edge(self.number + 1)
+    }
+
+    /// The outer parts are open, so that no row is in none.
+    fn condition(self, column: &str, all: Range<i64>) -> String {
+        let Range { start, end } = self.of(all);
+        match (self.number == 0, self.number + 1 == self.count) {
+            (true, true) => String::new(),
+            (true, false) => format!("WHERE {column} < {end}"),
+            (false, true) => format!("WHERE {column} >= {start}"),
+            (false, false) => format!("WHERE {column} >= {start} AND {column} < {end}"),
+        }
+    }
+}
+
 impl Bench {
     pub(crate) async fn verify(&self) -> Result<Books> {
+        let hosts = self.dialer.target.hosts.len() as u64;
+        let count = (self.history / PART_HISTORY).clamp(1, PARTS_PER_INSTANCE * hosts) as i64;
+        let rows = Arc::new(AtomicU64::new(0));
+        let read = |number| {
+            let (part, rows) = (Part { number, count }, rows.clone());
+            self.on_thread(move |bench| async move { bench.read_part(part, &rows).await })
+        };
+        let reading = try_join_all((0..count).map(read));
+        let parts = self.with_progress("verifying", &rows, None, reading).await?;
+        Ok(conclude(parts, self.workload, self.history, &self.journals))
+    }
+
+    async fn read_part(&self, part: Part, rows: &AtomicU64) -> Result<Findings> {
         for attempt in 1.. {
-            let mut audit = Audit::new(self.workload, self.history, &self.journals);
-            let (connection, rows) = (self.connect(attempt).await?, AtomicU64::new(0));
-            let mut reader =
-                Reader { connection, rows: &rows, sorts: self.options.ledger.is_some() };
-            let reading = reader.read_books(&mut audit);
-            let Err(failure) = self.with_progress("verifying", &rows, None, reading).await else {
+            let mut audit = Audit::new(self.workload, self.history, &self.journals, part);
+            let connection = self.connect(attempt + part.number as usize).await?;
+            let mut reader = Reader { connection, rows, sorts: self.options.ledger.is_some() };
+            let Err(failure) = reader.read_books(&mut audit).await else {
                 return Ok(audit.finish());
             };
             let reason = failure.to_string();
@@ -66,21 +113,29 @@ struct Reader<'a> {
 impl Reader<'_> {
     async fn read_books(&mut self, audit: &mut Audit<'_>) -> Result<(), Failure> {
         self.connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", |_| ()).await?;
-        let sql = "SELECT id, balance, entries FROM accounts ORDER BY id";
-        self.scan(sql, audit, Audit::account).await?;
-        let sql = "SELECT account, number, bank, reference, amount, balance FROM entries \
-                   ORDER BY account, number";
-        self.scan(sql, audit, Audit::entry).await?;
-        let sql = "SELECT bank, reference, payer, payee, amount FROM transfers \
-                   ORDER BY bank, reference";
-        self.scan(sql, audit, Audit::transfer).await?;
+        let (part, ids) = (audit.part, account_ids(audit.workload));
+        let within = part.condition("id", ids.clone());
+        let sql = format!("SELECT id, balance, entries FROM accounts {within} ORDER BY id");
+        self.scan(&sql, audit, Audit::account).await?;
+        let within = part.condition("account", ids);
+        let sql = format!(
+            "SELECT account, number, bank, reference, amount, balance FROM entries {within} \
+             ORDER BY account, number"
+        );
+        self.scan(&sql, audit, Audit::entry).await?;
+        let within = part.condition("bank", 0..BANKS);
+        let sql = format!(
+            "SELECT bank, reference, payer, payee, amount FROM transfers {within} \
+             ORDER BY bank, reference"
+        );
+        self.scan(&sql, audit, Audit::transfer).await?;
         self.connection.run("COMMIT", |_| ()).await
     }
 
     /// `sql` orders by its first columns.
     async fn scan<'a, const COLUMNS: usize>(
         &mut self,
-        sql: &'static str,
+        sql: &str,
         audit: &mut Audit<'a>,
         check: impl Fn(&mut Audit<'a>, [i64; COLUMNS]),
     ) -> Result<(), Failure> {
@@ -89,8 +144,12 @@ impl Reader<'_> {
         let (statement, mut unsorted) = (Statement { name: "", sql, parameters: &[] }, Vec::new());
         self.connection.prepare(&statement);
         self.connection.execute(&statement, &[]);
+        let mut count = 0;
         let reading = self.connection.sync(|row| {
-            self.rows.fetch_add(1, Relaxed);
+            count += 1;
+            if count % PROGRESS_ROWS == 0 {
+                self.rows.fetch_add(PROGRESS_ROWS, Relaxed);
+            }
             match row.integers() {
                 Some(columns) if self.sorts => unsorted.push(columns),
                 Some(columns) => check(audit, columns),
@@ -104,57 +163,73 @@ impl Reader<'_> {
     }
 }
 
-/// Takes all accounts, then all entries, then all transfers, each in key order.
+fn account_ids(workload: Workload) -> Range<i64> {
+    1..i64::from(workload.accounts) + 1
+}
+
+/// What one part of the ledger holds.
+#[derive(Default)]
+struct Findings {
+    books: Books,
+    money: i128,
+    acknowledged_found: u64,
+    /// The sum of a hash of every entry, less that of the two entries that each transfer should
+    /// have. If they differ at all, the parts' add up to zero with a chance of 2^-64.
+    unmatched: u64,
+}
+
+impl Books {
+    fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) {
+        if !holds && self.problems.len() < MAX_PROBLEMS {
+            self.problems.push(otherwise());
+        }
+    }
+}
+
+/// Takes a part's accounts, then its entries, then its transfers, each in key order.
 struct Audit<'a> {
     workload: Workload,
     history: u64,
     journals: BTreeMap<(u64, u8), &'a Journal>,
-    books: Books,
-    money: i128,
+    part: Part,
+    first_account: i64,
+    found: Findings,
     /// Each account's balance and count of entries: as stated, and as its entries so far give them.
     accounts: Vec<[(i64, i64); 2]>,
     last_transfer: Option<(i64, i64)>,
-    acknowledged_found: u64,
-    /// The sum of a hash of every entry, less that of the two entries that each transfer should
-    /// have. If they differ at all, it is zero with a chance of 2^-64.
-    unmatched: u64,
 }
 
 impl<'a> Audit<'a> {
-    fn new(workload: Workload, history: u64, journals: &'a [Journal]) -> Self {
-        let fates = journals.iter().flat_map(|journal| &journal.fates);
-        let acknowledged = history + fates.filter(|&&fate| fate == Fate::Settled).count() as u64;
+    fn new(workload: Workload, history: u64, journals: &'a [Journal], part: Part) -> Self {
         Self {
             workload,
             history,
             journals: journals.iter().map(|each| ((each.series, each.worker), each)).collect(),
-            books: Books { acknowledged, ..Books::default() },
-            money: 0,
+            part,
+            first_account: part.of(account_ids(workload)).start,
+            found: Findings::default(),
             accounts: Vec::new(),
             last_transfer: None,
-            acknowledged_found: 0,
-            unmatched: 0,
         }
     }
 
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) {
-        if !holds && self.books.problems.len() < MAX_PROBLEMS {
-            self.books.problems.push(otherwise());
-        }
+        self.found.books.require(holds, otherwise);
     }
 
     fn account(&mut self, [id, balance, entries]: [i64; 3]) {
         self.accounts.push([(balance, entries), (OPENING_BALANCE, 0)]);
-        self.money += i128::from(balance);
-        let expected = self.accounts.len() as i64;
+        self.found.money += i128::from(balance);
+        let expected = self.first_account + self.accounts.len() as i64 - 1;
         self.require(id == expected, || format!("account {id} stands where {expected} should"));
         self.require(balance >= 0, || format!("account {id} is overdrawn"));
     }
 
     fn entry(&mut self, [account, number, bank, reference, amount, balance]: [i64; 6]) {
-        self.books.entries += 1;
-        self.unmatched = self.unmatched.wrapping_add(hash([bank, reference, account, amount]));
-        let index = usize::try_from(account.wrapping_sub(1)).ok();
+        self.found.books.entries += 1;
+        self.found.unmatched =
+            self.found.unmatched.wrapping_add(hash([bank, reference, account, amount]));
+        let index = usize::try_from(account.wrapping_sub(self.first_account)).ok();
         let Some([_, derived]) = index.and_then(|index| self.accounts.get_mut(index)) else {
             return self.require(false, || format!("account {account} has entries but no row"));
         };
@@ -169,20 +244,21 @@ impl<'a> Audit<'a> {
 
     fn transfer(&mut self, columns: [i64; 5]) {
         let [bank, reference, payer, payee, amount] = columns;
-        self.books.transfers += 1;
+        self.found.books.transfers += 1;
         let is_new = self.last_transfer.replace((bank, reference)) < Some((bank, reference));
         self.require(is_new, || {
             format!("transfer {bank}/{reference} is there twice, or out of order")
         });
         for (account, gain) in [(payer, amount.wrapping_neg()), (payee, amount)] {
-            self.unmatched = self.unmatched.wrapping_sub(hash([bank, reference, account, gain]));
+            self.found.unmatched =
+                self.found.unmatched.wrapping_sub(hash([bank, reference, account, gain]));
         }
 
         let serial = Serial::of_reference(reference);
         let Some(fate) = self.fate_of(serial) else { return };
         let sent = self.workload.transfer(serial);
         if (sent.bank, sent.reference) == (bank, reference) {
-            self.acknowledged_found += u64::from(fate == Fate::Settled);
+            self.found.acknowledged_found += u64::from(fate == Fate::Settled);
             self.require(fate != Fate::Refused, || format!("refused {sent:?} is there"));
             self.require(columns == sent.columns(), || format!("{sent:?} became {columns:?}"));
         }
@@ -196,30 +272,45 @@ impl<'a> Audit<'a> {
         journal.fates.get(serial.sequence as usize).copied()
     }
 
-    fn finish(mut self) -> Books {
-        let (accounts, expected) = (std::mem::take(&mut self.accounts), self.workload.accounts);
-        let Books { transfers, entries, acknowledged, .. } = self.books;
-        let count = accounts.len() as u64;
-        self.require(count == u64::from(expected), || {
-            format!("{count} accounts of {expected} are there")
-        });
-        let surplus = self.money - i128::from(expected) * i128::from(OPENING_BALANCE);
-        self.require(surplus == 0, || format!("the balances are out by {surplus} cents"));
-        let lost = acknowledged.abs_diff(self.acknowledged_found);
-        self.require(lost == 0, || format!("{lost} acknowledged transfers are not there once"));
-        self.require(entries == 2 * transfers, || {
-            format!("{transfers} transfers have {entries} entries")
-        });
-        self.require(self.unmatched == 0, || "the entries are not those of the transfers".into());
-        for (id, [stated, derived]) in (1..).zip(accounts) {
-            self.require(stated == derived, || {
+    fn finish(mut self) -> Findings {
+        self.found.books.accounts = self.accounts.len() as u64;
+        for (id, [stated, derived]) in (self.first_account..).zip(self.accounts) {
+            self.found.books.require(stated == derived, || {
                 format!(
                     "account {id} states (balance, entries) {stated:?}, but they are {derived:?}"
                 )
             });
         }
-        Books { verified: self.books.problems.is_empty(), accounts: count, ..self.books }
+        self.found
     }
+}
+
+/// Checks what only all parts together can show.
+fn conclude(parts: Vec<Findings>, workload: Workload, history: u64, journals: &[Journal]) -> Books {
+    let sum = |of: fn(&Findings) -> u64| parts.iter().map(of).fold(0, u64::wrapping_add);
+    let fates = journals.iter().flat_map(|journal| &journal.fates);
+    let acknowledged = history + fates.filter(|&&fate| fate == Fate::Settled).count() as u64;
+    let (accounts, expected) = (sum(|part| part.books.accounts), workload.accounts);
+    let (transfers, entries) = (sum(|part| part.books.transfers), sum(|part| part.books.entries));
+    let mut books = Books { accounts, transfers, entries, acknowledged, ..Books::default() };
+    books.require(accounts == u64::from(expected), || {
+        format!("{accounts} accounts of {expected} are there")
+    });
+    let money: i128 = parts.iter().map(|part| part.money).sum();
+    let surplus = money - i128::from(expected) * i128::from(OPENING_BALANCE);
+    books.require(surplus == 0, || format!("the balances are out by {surplus} cents"));
+    let lost = acknowledged.abs_diff(sum(|part| part.acknowledged_found));
+    books.require(lost == 0, || format!("{lost} acknowledged transfers are not there once"));
+    books.require(entries == 2 * transfers, || {
+        format!("{transfers} transfers have {entries} entries")
+    });
+    books.require(sum(|part| part.unmatched) == 0, || {
+        "the entries are not those of the transfers".into()
+    });
+    for problem in parts.into_iter().flat_map(|part| part.books.problems) {
+        books.require(false, || problem);
+    }
+    Books { verified: books.problems.is_empty(), ..books }
 }
 
 fn hash(numbers: [i64; 4]) -> u64 {
@@ -264,11 +355,12 @@ mod tests {
     fn problems(spoil: fn(&mut Ledger)) -> String {
         let mut ledger = ledger();
         spoil(&mut ledger);
-        let mut audit = Audit::new(workload(), 0, std::slice::from_ref(&ledger.journal));
+        let journals = std::slice::from_ref(&ledger.journal);
+        let mut audit = Audit::new(workload(), 0, journals, Part { number: 0, count: 1 });
         ledger.accounts.iter().for_each(|&row| audit.account(row));
         ledger.entries.iter().for_each(|&row| audit.entry(row));
         ledger.transfers.iter().for_each(|&row| audit.transfer(row));
-        audit.finish().problems.join("; ")
+        conclude(vec![audit.finish()], workload(), 0, journals).problems.join("; ")
     }
 
     #[test]

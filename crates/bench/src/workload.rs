@@ -16,10 +16,10 @@ pub(crate) const OPENING_BALANCE: i64 = 1_000_000_000_000;
 pub(crate) const OVERDRAFT: i64 = 1000 * OPENING_BALANCE;
 
 const LARGEST_AMOUNT: i64 = 100_000;
-const BANKS: i64 = 3000;
+pub(crate) const BANKS: i64 = 3000;
 const SKEW: f64 = 1.001;
 
-const SEQUENCE_BITS: u32 = 34;
+pub(crate) const SEQUENCE_BITS: u32 = 34;
 const WORKER_BITS: u32 = 8;
 const REFERENCE_BITS: u32 = 62;
 
