@@ -57,6 +57,7 @@ impl Settings {
         if let Some(gathering) = tuning.gathering {
             settings.transaction.gathering = gathering;
         }
+        settings.transaction.leasing = tuning.leasing;
         settings
     }
 }

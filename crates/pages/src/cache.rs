@@ -12,8 +12,14 @@ use crate::checkpoint::Round;
 use crate::page::{BLANK, Body, Mode, PageId, Version};
 
 const TABLE_SHARDS: usize = 256;
+/// The credit of a page that the evictor has yet to pass. Its first use earns it none.
+const UNSEEN: u8 = u8::MAX;
+/// The credit of a page that is used again.
+const FULL_CREDIT: u8 = 3;
 const NO_PAGE: u64 = u64::MAX;
 const NEVER: u64 = u64::MAX;
+/// In place of a write's round. A lease keeps a page from being written or dropped as a write does.
+const LEASED: u64 = NEVER - 1;
 
 /// How often a thread that waits for a latch looks whether the frame still holds its page. If not,
 /// it would be waiting out of page order, and could be part of a deadlock.
@@ -37,6 +43,8 @@ pub(crate) struct Frame {
     /// What latches may do. Changes only under the exclusive latch.
     access: AtomicU8,
     referenced: AtomicBool,
+    /// For how many more turns of the evictor's hand the page may go unused, or else `UNSEEN`.
+    credit: AtomicU8,
     /// Changes since the page was last written, or its image was logged. Under the exclusive latch.
     changes_unsaved: AtomicU16,
     /// The earliest round in which a change was made that no write has picked up. Changes only
@@ -73,6 +81,7 @@ impl Frame {
             page: AtomicU64::new(NO_PAGE),
             access: AtomicU8::new(0),
             referenced: AtomicBool::new(false),
+            credit: AtomicU8::new(UNSEEN),
             changes_unsaved: AtomicU16::new(0),
             dirty_since: AtomicU64::new(NEVER),
             writing_since: AtomicU64::new(NEVER),
@@ -102,9 +111,20 @@ impl Frame {
         self.referenced.load(Relaxed)
     }
 
-    /// Whether the page was used since the last call.
-    pub fn take_referenced(&self) -> bool {
-        self.is_referenced() && self.referenced.swap(false, Relaxed)
+    /// Notes that the page was in use before it came here.
+    pub fn give_credit(&self) {
+        self.credit.store(FULL_CREDIT, Relaxed);
+    }
+
+    /// Notes that the evictor's hand has come by, and returns whether the page should stay.
+    pub fn is_spared(&self) -> bool {
+        let was_used = self.is_referenced() && self.referenced.swap(false, Relaxed);
+        let credit = match (self.credit.load(Relaxed), was_used) {
+            (UNSEEN, _) => Some(0),
+            (_, true) => Some(FULL_CREDIT),
+            (credit, false) => credit.checked_sub(1),
+        };
+        credit.inspect(|&credit| self.credit.store(credit, Relaxed)).is_some()
     }
 
     pub fn dirty_since(&self) -> Option<Round> {
@@ -160,6 +180,15 @@ impl Frame {
         true
     }
 
+    pub fn begin_lease(&self, _latched: &mut Contents) {
+        self.writing_since.store(LEASED, SeqCst);
+    }
+
+    pub fn is_leased(&self) -> bool {
+        self.writing_since.load(Relaxed) == LEASED
+    }
+
+    /// Ends a write, or a lease.
     pub fn end_write(&self) {
         self.writing_since.store(NEVER, SeqCst);
     }
@@ -273,6 +302,7 @@ impl Cache {
         assert_eq!(self.table_of(page).lock().remove(&page), Some(id));
         frame.page.store(NO_PAGE, Release);
         frame.referenced.store(false, Relaxed);
+        frame.credit.store(UNSEEN, Relaxed);
         frame.forget_changes();
         self.free.lock().push(id);
     }

@@ -1,7 +1,9 @@
 //! Keeping some frames free, so that a miss never waits for a write.
 //!
 //! A clock hand passes over the frames. A page that has not been used since the hand last came by is
-//! dropped if it is clean, and otherwise written and then dropped.
+//! dropped if it is clean, and otherwise written and then dropped. One that has been used more than
+//! once is spared a few more times, so that a stream of cold leaves does not flush out busy rows and
+//! inner nodes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,6 +21,9 @@ use crate::{Error, Instance};
 const RESERVE_FRAMES_MAX: usize = 8192;
 /// Frames that the hand passes before other tasks get a turn.
 const STEP_FRAMES: usize = 4096;
+/// By then every unused page has run out of credit.
+const FRUITLESS_TURNS: usize = 5;
+
 /// The pause after whole turns of the hand have found nothing to drop.
 const FRUITLESS_PAUSE: Duration = Duration::from_millis(1);
 
@@ -39,11 +44,16 @@ impl Instance {
     }
 
     pub(crate) fn bind_frame(&self, page: PageId) -> Option<FrameId> {
-        let bound = self.cache.bind(page);
-        if bound.is_none() {
+        self.try_bind_frame(page).or_else(|| {
             self.runtime.probe("pages: a miss waited for a frame");
             self.eviction.starved.push(page);
-        }
+            self.eviction.wake.notify_one();
+            None
+        })
+    }
+
+    pub(crate) fn try_bind_frame(&self, page: PageId) -> Option<FrameId> {
+        let bound = self.cache.bind(page);
         if bound.is_none_or(|(_, left)| left < self.reserve_frames()) {
             self.eviction.wake.notify_one();
         }
@@ -88,7 +98,7 @@ impl Instance {
             } else if self.move_hand(&mut hand, step) {
                 passed_in_vain = 0;
                 self.runtime.yield_now().await;
-            } else if passed_in_vain < 2 * self.cache.capacity() {
+            } else if passed_in_vain < FRUITLESS_TURNS * self.cache.capacity() {
                 passed_in_vain += STEP_FRAMES;
                 self.runtime.yield_now().await;
             } else {
@@ -106,7 +116,7 @@ impl Instance {
             *hand = (*hand + 1) % frames.len();
             let frame = &frames[*hand];
             let Some(page) = frame.page() else { continue };
-            if frame.take_referenced() || frame.is_writing() {
+            if frame.is_writing() || frame.is_spared() {
                 continue;
             }
             match frame.dirty_since() {

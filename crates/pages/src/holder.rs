@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use conclave_redo::LogPosition;
-use conclave_types::{Epoch, HashMap};
+use conclave_types::{Epoch, HashMap, Member};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::age::Age;
@@ -15,6 +15,7 @@ use crate::cache::{Contents, Frame, FrameId};
 use crate::checkpoint::Round;
 use crate::image;
 use crate::keeper::{Keeper, Keepers, Pins};
+use crate::lease::Lease;
 use crate::load::{Job, Source};
 use crate::lost::LostRedo;
 use crate::message::{Holding, Selection, ToDirectory, ToHolder};
@@ -46,6 +47,7 @@ struct Activity {
     keepers: Keepers,
     request: Option<Request>,
     recall: Option<Recall>,
+    lease: Option<Lease>,
     is_loading: bool,
     /// Whether the evictor has been asked for a frame.
     is_starved: bool,
@@ -58,7 +60,11 @@ struct Activity {
 impl Activity {
     /// Whether the page must keep its frame, whoever else could use it.
     fn is_under_way(&self) -> bool {
-        self.request.is_some() || self.recall.is_some() || self.is_loading || self.sweep.is_some()
+        self.is_coming() || self.recall.is_some() || self.lease.is_some()
+    }
+
+    fn is_coming(&self) -> bool {
+        self.request.is_some() || self.is_loading || self.sweep.is_some()
     }
 }
 
@@ -190,6 +196,9 @@ impl<'a> Visit<'a> {
 
     fn advance(&mut self, activity: &mut Activity, redo: Option<&LostRedo>) {
         activity.keepers.update(self.access());
+        if activity.lease.is_some() {
+            return;
+        }
         let is_wanted = activity.is_under_way() || !activity.keepers.is_empty();
         if let Some(redo) = redo.filter(|_| is_wanted) {
             return self.begin_rebuild(activity, redo);
@@ -238,6 +247,7 @@ impl<'a> Visit<'a> {
             ToHolder::Transfer { mode, version, dirty_since } => {
                 self.held.lock = Some(mode);
                 self.install(version, dirty_since, |body| image::unpack(image, body));
+                self.frame().give_credit();
                 self.instance.counters.transfers_in.add(1);
                 if generation == self.roster.generation {
                     self.tell_directory(ToDirectory::Received);
@@ -338,6 +348,24 @@ impl Holder {
         }
     }
 
+    pub fn lease(&self, page: PageId) -> Option<Lease> {
+        self.slots.get(&page)?.activity.as_ref()?.lease
+    }
+
+    /// Changes the page's lease. `change` is told whether the page is too busy for a new one.
+    pub fn with_lease(
+        &mut self,
+        instance: &Arc<Instance>,
+        page: PageId,
+        change: impl FnOnce(&mut Visit<'_>, &mut Option<Lease>, bool),
+    ) {
+        let is_lost = self.backlog.contains_key(&page);
+        self.update(instance, page, |visit, activity| {
+            let is_busy = is_lost || activity.is_coming() || activity.lease.is_some();
+            change(visit, &mut activity.lease, is_busy);
+        });
+    }
+
     /// Looks again at a recall that was put off.
     pub fn reconsider(&mut self, instance: &Arc<Instance>, page: PageId) {
         self.update(instance, page, |_, activity| {
@@ -422,10 +450,29 @@ impl Holder {
 /// Changes of membership, and recovery.
 impl Holder {
     /// Enters a new generation. Recalls are forgotten, so no page leaves on an old one's behalf.
-    pub fn adopt(&mut self, instance: &Arc<Instance>, roster: Arc<Roster>) {
-        self.roster = roster;
+    /// Taken pages are given up, and those whose tenants have just left are added to `orphans`.
+    pub fn adopt(
+        &mut self,
+        instance: &Arc<Instance>,
+        roster: Arc<Roster>,
+        orphans: &mut Vec<(PageId, Member, LogPosition)>,
+    ) {
+        let before = std::mem::replace(&mut self.roster, roster);
         for page in self.active_pages() {
             self.update(instance, page, |visit, activity| {
+                match activity.lease {
+                    Some(Lease::Taken(lessor, _)) => {
+                        instance.runtime.probe("pages: a new generation ended a lease");
+                        activity.lease = None;
+                        visit.move_out(lessor);
+                    }
+                    Some(Lease::Let(tenant, reached))
+                        if before.contains(tenant) && !visit.roster.contains(tenant) =>
+                    {
+                        orphans.push((page, tenant, reached));
+                    }
+                    Some(Lease::Let(..)) | None => {}
+                }
                 if activity.recall.take().is_some() && visit.access().is_some() {
                     visit.set_access(&mut visit.frame().contents.write(), visit.held.lock);
                 }

@@ -22,10 +22,15 @@ pub(crate) fn append(buffer: &mut Vec<u8>, body: &Body) {
 
 /// Whether it has exactly the lines that its mask names.
 pub(crate) fn is_whole(image: &[u8]) -> bool {
-    let Some((mask, lines)) = image.split_first_chunk() else { return false };
+    length(image) == Some(image.len())
+}
+
+/// The length of the image at the start of `bytes`, by its mask.
+pub(crate) fn length(bytes: &[u8]) -> Option<usize> {
+    let mask = u64::from_le_bytes(*bytes.first_chunk()?);
     let named = (0..BODY_SIZE).step_by(LINE_SIZE).enumerate();
-    let named = named.filter(|(index, _)| u64::from_le_bytes(*mask) & (1 << index) != 0);
-    lines.len() == named.map(|(_, start)| LINE_SIZE.min(BODY_SIZE - start)).sum::<usize>()
+    let named = named.filter(|(index, _)| mask & (1 << index) != 0);
+    Some(size_of::<u64>() + named.map(|(_, start)| LINE_SIZE.min(BODY_SIZE - start)).sum::<usize>())
 }
 
 pub(crate) fn unpack(image: &[u8], body: &mut Body) {

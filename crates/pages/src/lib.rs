@@ -9,6 +9,7 @@
 //! | `cache`, `latch`, `record` | using and changing the pages that are here |
 //! | `claim`, `keeper`, `age`, `borrow` | getting those that are not |
 //! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
+//! | `lease` | changing a page that another instance owns, and will write |
 //! | `load`, `write`, `evict` | the disk |
 //! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
 //! | `handover` | leaving without a recovery |
@@ -21,7 +22,8 @@
 //!    copy is current.** The directory runs one operation on a page at a time, and after a change of
 //!    membership serves no page of which it is unsure until every member has said what it holds. An
 //!    evicted instance may go on with old copies, so answers must wait for [`Pages::confirm`] or for
-//!    a write to the log, both of which it is refused.
+//!    a write to the log, both of which it is refused. A holder that has leased a page stands aside
+//!    for its tenant; `lease` says why all of these invariants survive that, whoever dies.
 //! 2. **A version leaves its instance, for a peer or a disk, only once its redo is durable.** So the
 //!    logs hold, without gaps, every version that anyone else has seen, and no number is used twice.
 //! 3. **Only a page's owner has it written, once at a time, and stays its owner until the write has
@@ -63,6 +65,7 @@ mod image;
 mod inbox;
 mod keeper;
 mod latch;
+mod lease;
 mod load;
 mod lost;
 mod message;
@@ -104,6 +107,7 @@ pub use event::{Event, Observation};
 pub use hold::Hold;
 use holder::Holder;
 pub use latch::{ReadLatch, WriteLatch};
+pub use lease::Tenancy;
 pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
 use queue::Queue;
 pub use record::{Record, record_size};
@@ -158,6 +162,7 @@ struct Instance {
     deferred_recalls: Queue<PageId>,
     undurable_recalls: Queue<(LogPosition, PageId)>,
     tickets: borrow::Tickets,
+    leases: lease::Leases,
 
     inbox: Watched<inbox::Inbox>,
     /// The last generation whose recovery got far enough for every page to be served.
@@ -214,6 +219,7 @@ impl Pages {
             deferred_recalls: Queue::default(),
             undurable_recalls: Queue::default(),
             tickets: borrow::Tickets::default(),
+            leases: lease::Leases::new(),
             inbox: Watched::default(),
             last_opened: Watched::default(),
             recovered_at: AtomicU64::new(u64::MAX),
@@ -281,6 +287,8 @@ impl Instance {
         self.spawn(Self::release_throttled);
         self.spawn(Self::reconsider_recalls);
         self.spawn(Self::send_when_durable);
+        self.spawn(Self::return_when_durable);
+        self.spawn(Self::end_long_leases);
         Ok(())
     }
 

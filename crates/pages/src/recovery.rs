@@ -199,21 +199,34 @@ impl Pages {
         let Some(log) = logs.iter().find(|log| log.member == dead && log.start <= since) else {
             return Ok(None);
         };
-        let span = LogSpan { start: since.min(log.end), ..*log };
-        let chunks: Vec<_> = span.chunks(instance.settings.scan_chunk_bytes).collect();
-        let reads = stream::iter(chunks).map(|chunk| instance.redo.read(chunk));
-        let mut reads = reads.buffered(instance.scan_workers());
         let mut notes = Vec::new();
-        while let Some(records) = reads.next().await {
-            if matches!(records, Err(conclave_redo::Error::Cut)) {
-                return Ok(None);
+        let mut keep = |entry: Entry| {
+            if let Entry::Note(note) = entry {
+                notes.push(note.to_vec());
             }
-            for entry in records?.iter().flat_map(|(_, record)| entry::entries(record)) {
-                if let Entry::Note(note) = entry {
-                    notes.push(note.to_vec());
-                }
-            }
+        };
+        match instance.read_dead_log(log, since, &mut keep).await {
+            Err(conclave_redo::Error::Cut) => Ok(None),
+            outcome => Ok(outcome.map(|()| Some(notes))?),
         }
-        Ok(Some(notes))
+    }
+}
+
+impl Instance {
+    /// Shows `look`, in order, the entries of the records that end after `since`.
+    pub(crate) async fn read_dead_log(
+        &self,
+        log: &LogSpan,
+        since: LogPosition,
+        look: &mut (impl FnMut(Entry) + Send),
+    ) -> Result<(), conclave_redo::Error> {
+        let span = LogSpan { start: since.min(log.end), ..*log };
+        let chunks: Vec<_> = span.chunks(self.settings.scan_chunk_bytes).collect();
+        let reads = stream::iter(chunks).map(|chunk| self.redo.read(chunk));
+        let mut reads = reads.buffered(self.scan_workers());
+        while let Some(records) = reads.next().await {
+            records?.iter().flat_map(|(_, record)| entry::entries(record)).for_each(&mut *look);
+        }
+        Ok(())
     }
 }

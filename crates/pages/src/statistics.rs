@@ -65,6 +65,10 @@ counters! {
     transfers_in,
     /// Pages sent to another cache.
     transfers_out,
+    /// Pages that other instances leased to this one.
+    leases_in,
+    /// Pages that this instance leased to others.
+    leases_out,
     /// Copies borrowed from another cache or from disk.
     borrowed_pages,
     pages_read,

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use conclave_cluster::Membership;
 use conclave_pages::Pages;
 use conclave_runtime::{Instant, Runtime};
@@ -24,7 +23,7 @@ use crate::snapshot::Snapshots;
 use crate::turns::Turns;
 use crate::{
     BulkLoad, Error, Footprint, Forwarded, KeyBuffer, Result, Settings, Stopwatch, Ticket,
-    Transaction, Wait,
+    Transaction,
 };
 
 /// A cheap handle.
@@ -56,7 +55,7 @@ pub(crate) struct Counters {
     pub commits: Counter,
     pub checks: Counter,
     pub conflicts: Counter,
-    forwarded: Counter,
+    pub forwarded: Counter,
 }
 
 #[derive(Default)]
@@ -88,6 +87,8 @@ pub struct Statistics {
     pub busy_ranges: usize,
     /// The part of the quiet transactions that goes to the hub too.
     pub gathered_share: f64,
+    /// Whether forwarded transactions bring their quiet leaves along.
+    pub is_leasing: bool,
 }
 
 impl Database {
@@ -179,23 +180,6 @@ impl Database {
         self.0.placement.hub_of_busy_rows(footprint)
     }
 
-    /// Has `hub` run `request`, and returns its handler's reply. `Conflict` means that the hub died
-    /// and the request surely had no effect.
-    pub async fn forward(
-        &self,
-        hub: Member,
-        request: &[u8],
-        stopwatch: &Stopwatch,
-    ) -> Result<Bytes> {
-        self.0.counters.forwarded.increment();
-        let waiting = stopwatch.wait(Wait::Forwarding);
-        let reply = self.0.forwarder.forward(hub, request, stopwatch.weight()).await;
-        if stopwatch.weight() > 0 && !self.0.membership.view().contains(hub) {
-            waiting.blame(Wait::Recovery);
-        }
-        reply
-    }
-
     /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
     /// commits at most once and by [`Transaction::commit_forwarded`], and does not route again.
     /// It returns the reply, unless that commit has taken charge of it.
@@ -235,6 +219,7 @@ impl Database {
             conflicts: conflicts.get(),
             forwarded: forwarded.get(),
             gathered_share: self.0.placement.gathered_share(),
+            is_leasing: self.0.placement.is_leasing(),
             hub: self.0.placement.hub(),
             busy_ranges: self.0.placement.busy_range_count(),
         }

@@ -4,6 +4,9 @@
 //! is evicted before it answers, the origin looks in its sealed log: the ticket is there exactly if
 //! the transaction committed. Only if that part of the log is gone, or no verdict comes in time, is
 //! the outcome unknown.
+//!
+//! A request may bring its quiet leaves along, on lease, so that the hub neither reads nor writes
+//! them. The hub latches them like any others, so nothing here depends on that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{Age, LogPosition, Pages};
+use conclave_pages::{Age, LogPosition, PageId, Pages, Tenancy};
 use conclave_runtime::{Instant, Runtime};
 use conclave_types::{HashMap, Member, codec};
 use futures::FutureExt;
@@ -51,15 +54,18 @@ pub struct Forwarded {
     pub request: Bytes,
     /// For [`crate::Transaction::time_with`].
     pub stopwatch: Stopwatch,
+    /// For [`crate::Transaction::hold`].
+    pub leased: Tenancy,
 }
 
-/// Followed by the bytes of the request or the reply.
+/// Followed by any leased pages, and the bytes of the request or the reply.
 #[derive(Serialize, Deserialize)]
 enum Header {
     /// `weight` is that of the origin's stopwatch.
     Request {
         number: u64,
         weight: u32,
+        parcel_bytes: usize,
     },
     Reply {
         number: u64,
@@ -118,7 +124,14 @@ impl Forwarder {
         forwarder
     }
 
-    pub async fn forward(&self, hub: Member, request: &[u8], weight: u32) -> Result<Bytes> {
+    /// Sends `request`, and leases `leaves` to the hub. The answer is dropped if it is unknown.
+    pub fn send(
+        &self,
+        hub: Member,
+        request: &[u8],
+        leaves: &[PageId],
+        weight: u32,
+    ) -> Result<oneshot::Receiver<Result<Bytes>>> {
         let (outcome, answered) = oneshot::channel();
         let sent_at = self.runtime.now();
         let number = {
@@ -136,11 +149,14 @@ impl Forwarder {
             state.unanswered.insert(number, entry);
             number
         };
+        let parcel = self.pages.lease(hub, leaves);
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            codec::encode_into(&Header::Request { number, weight }, buffer);
+            let header = Header::Request { number, weight, parcel_bytes: parcel.len() };
+            codec::encode_into(&header, buffer);
+            buffer.extend_from_slice(&parcel);
             buffer.extend_from_slice(request);
         });
-        answered.await.unwrap_or(Err(Error::Unknown))
+        Ok(answered)
     }
 
     fn receive_reply(&self, hub: Member, number: u64, durable: LogPosition, reply: &[u8]) {
@@ -183,11 +199,19 @@ impl Forwarder {
                 (Header::Reply { number, durable }, reply) => {
                     forwarder.receive_reply(from, number, durable, reply);
                 }
-                (Header::Request { number, weight }, request) => {
+                (Header::Request { number, weight, parcel_bytes }, rest) => {
+                    let (parcel, request) = rest.split_at(parcel_bytes);
+                    let leased = forwarder.pages.take_lease(from, parcel);
                     let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_errand(weight);
-                    forwarder.errands.push(Forwarded { origin: from, ticket, request, stopwatch });
+                    forwarder.errands.push(Forwarded {
+                        origin: from,
+                        ticket,
+                        request,
+                        stopwatch,
+                        leased,
+                    });
                 }
             }
         });

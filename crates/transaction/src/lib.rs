@@ -5,7 +5,7 @@
 //! lets go. Only then does it wait for the log. A transaction that arrives whole is run like this:
 //!
 //! ```text
-//! if Transaction::route_or_prefetch names a hub: Database::forward
+//! if Transaction::route_or_prefetch names a hub: Transaction::forward
 //! else loop: prefetch, run, commit; on a Conflict, restart
 //! ```
 //!

@@ -6,6 +6,9 @@ use conclave_tree::{Latched, Leaf, Side, TreeId, Want};
 use crate::KeyBuffer;
 use crate::rows::{Direction, KeyRange, Rows};
 
+/// More lookups than an ordinary transaction makes, and than a table has indexes.
+const RUN_POINTS: usize = 16;
+
 /// The state of a leaf when it was read. While it is unchanged, so is whatever was read from it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Source {
@@ -77,6 +80,13 @@ impl ReadSet {
 
     fn value(&self, index: usize) -> Option<&[u8]> {
         self.points[index].present.then(|| self.point_rows.row(index).1)
+    }
+
+    /// The leaf of a large transaction's last lookup in `tree`. A load in order of key wants the same
+    /// again, and the hints may not know it yet.
+    pub fn page_of_run(&self, tree: TreeId) -> Option<PageId> {
+        let recent = self.points.get(RUN_POINTS..)?.iter().rev().take(RUN_POINTS);
+        recent.filter(|point| point.tree == tree).map(|point| point.source.page).next()
     }
 
     /// The leaf in which `key` was just looked up, if it was: a write usually follows its read.

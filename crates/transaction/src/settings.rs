@@ -31,6 +31,9 @@ pub struct Settings {
     pub forwarding: bool,
     /// Whether the others are sent there too, while the hub has room for all their pages.
     pub gathering: bool,
+    /// Whether forwarded transactions bring their quiet leaves along. Unless this says, they do
+    /// once the hub has no room for them.
+    pub leasing: Option<bool>,
     /// How often traffic is reported to the hub, and the busy ranges announced.
     pub placement_interval: Duration,
     /// A leaf that several instances touch this often, and that is written, is busy.
@@ -55,6 +58,7 @@ impl Default for Settings {
             deadlock_wait: Duration::from_secs(1),
             forwarding: true,
             gathering: true,
+            leasing: None,
             placement_interval: Duration::from_millis(250),
             busy_touches_per_second: 25,
             reclaim_interval: Duration::from_secs(10),

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_pages::{Age, Claim, Mode, PageId};
+use bytes::Bytes;
+use conclave_pages::{Age, Claim, Mode, PageId, Tenancy};
 use conclave_runtime::Instant;
-use conclave_tree::{Side, TreeId, Want};
+use conclave_tree::{Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, Member, NodeId};
 use smallvec::SmallVec;
 
+use crate::database::Shared;
 use crate::footprint::Landmarks;
 use crate::long_value::{self, Header};
 use crate::memory::Share;
@@ -52,6 +54,10 @@ pub struct Transaction {
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
     pub(crate) stopwatch: Stopwatch,
+    /// The leaves that have been fetched to go to the hub with it.
+    to_lease: Vec<PageId>,
+    /// Those that came here with it.
+    leased: Tenancy,
     conflicts: u32,
     reads_lost: usize,
     /// When the present run of conflicts began.
@@ -102,6 +108,8 @@ impl Transaction {
             will_write: false,
             coverage: Coverage::All,
             stopwatch: Stopwatch::default(),
+            to_lease: Vec::new(),
+            leased: Tenancy::default(),
             conflicts: 0,
             reads_lost: 0,
             conflicting_since: None,
@@ -120,6 +128,9 @@ impl Transaction {
     /// Returns the instance that had better run this whole transaction, or else prefetches for it.
     pub async fn route_or_prefetch(&mut self, footprint: &Footprint) -> Result<Option<Member>> {
         if let Some(hub) = self.database.route(footprint) {
+            if self.database.0.placement.is_leasing() {
+                Box::pin(self.fetch_quiet_leaves(footprint)).await;
+            }
             return Ok(Some(hub));
         }
         let waiting = self.stopwatch.wait(Wait::HubQueue);
@@ -136,12 +147,52 @@ impl Transaction {
         Ok(Some(hub))
     }
 
+    /// Fetches the leaves that the hub had better not. Whatever this fails to get, the hub will.
+    async fn fetch_quiet_leaves(&mut self, footprint: &Footprint) {
+        let Shared { placement, forest, .. } = &*self.database.0;
+        let quiet = placement.quiet_writes(footprint);
+        let mut wants: SmallVec<[Want; 8]> = quiet.wants().collect();
+        let waiting = self.stopwatch.wait(Wait::PageTransfer);
+        let is_fetched = tokio::select! {
+            biased;
+            fetched = forest.acquire(&mut self.claim, &mut wants) => fetched.is_ok(),
+            _ = placement.route_while_waiting(&quiet) => false,
+        };
+        self.to_lease = wants.iter().filter_map(|want| want.near).filter(|_| is_fetched).collect();
+        self.blame_delay(waiting);
+    }
+
+    /// Has `hub` run `request` in this transaction's place, and returns its handler's reply.
+    /// `Conflict` means that the hub died and the request surely had no effect.
+    pub async fn forward(&mut self, hub: Member, request: &[u8]) -> Result<Bytes> {
+        let (shared, weight) = (&self.database.0, self.stopwatch.weight());
+        shared.counters.forwarded.increment();
+        let waiting = self.stopwatch.wait(Wait::Forwarding);
+        let answer =
+            shared.forwarder.send(hub, request, &std::mem::take(&mut self.to_lease), weight);
+        self.claim.release();
+        let reply = answer?.await.unwrap_or(Err(Error::Unknown));
+        if weight > 0 && !shared.membership.view().contains(hub) {
+            waiting.blame(Wait::Recovery);
+        }
+        reply
+    }
+
+    /// Keeps the leaves that came with forwarded work, until the transaction is dropped.
+    pub fn hold(&mut self, leased: Tenancy) {
+        self.leased = leased;
+    }
+
     /// Fetches the footprint's leaves in one wave, and keeps them until `confirm` or `commit`.
     pub async fn prefetch(&mut self, footprint: &Footprint) -> Result<()> {
         if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {
             return Ok(());
         }
         let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
+        for want in wants.iter_mut().filter(|_| !self.leased.pages().is_empty()) {
+            let is_there = |page| self.database.0.forest.read_at(page, *want, |_| ()).is_some();
+            want.near = self.leased.pages().iter().copied().find(|&page| is_there(page));
+        }
         let waiting = self.stopwatch.wait(Wait::PageTransfer);
         let acquired = self.database.0.forest.acquire(&mut self.claim, &mut wants).await;
         self.blame_delay(waiting);
@@ -203,7 +254,11 @@ impl Transaction {
         self.attempt.unconfirmed = true;
         let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
         let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
-        self.database.0.forest.read(want, |leaf| self.attempt.reads.add_point(tree, key, leaf))?;
+        let (forest, reads) = (&self.database.0.forest, &mut self.attempt.reads);
+        let last = reads.page_of_run(tree);
+        let mut add = |leaf: &Leaf| reads.add_point(tree, key, leaf);
+        last.and_then(|page| forest.read_at(page, want, &mut add))
+            .or_else(|| forest.read(want, add))?;
         Some(Found::Read)
     }
 

@@ -121,16 +121,26 @@ pub(crate) enum Descent {
     Fresh,
 }
 
+fn show<R>(latch: &ReadLatch, look: impl FnOnce(&Leaf) -> R) -> R {
+    look(&Leaf {
+        node: Node::new(latch.body()),
+        page: latch.page(),
+        version: latch.version(),
+        logged_at: latch.logged_at(),
+    })
+}
+
 impl Forest {
     /// Shows `look` the wanted leaf under a shared latch, if it is cached here in either mode.
     pub fn read<R>(&self, want: Want, look: impl FnOnce(&Leaf) -> R) -> Option<R> {
-        let latch = self.find_cached(&want)?;
-        Some(look(&Leaf {
-            node: Node::new(latch.body()),
-            page: latch.page(),
-            version: latch.version(),
-            logged_at: latch.logged_at(),
-        }))
+        Some(show(&self.find_cached(&want)?, look))
+    }
+
+    /// The same, if the wanted leaf is this very page.
+    pub fn read_at<R>(&self, page: PageId, want: Want, look: impl FnOnce(&Leaf) -> R) -> Option<R> {
+        let latch = self.pages().read(page)?;
+        want.found_in(latch.body())?;
+        Some(show(&latch, look))
     }
 
     /// The page that probably holds the wanted leaf, by the hints alone.
@@ -306,6 +316,13 @@ impl Forest {
         }
     }
 
+    /// In a tree too large for the hints, they soon lose this node again. So the cache gets it too,
+    /// and keeps it for as long as it is of more use than a leaf.
+    async fn cache_inner_node(&self, page: PageId) -> Result<()> {
+        self.0.runtime.probe("tree: an inner node was cached");
+        Ok(self.claim().acquire(&[(page, Mode::Shared)]).await?)
+    }
+
     /// The hint for `page`, unless that is no root or inner node of `tree`.
     async fn hint(&self, tree: TreeId, page: PageId, how: Descent) -> Result<Option<Arc<Hint>>> {
         let hints = &self.0.hints;
@@ -317,6 +334,9 @@ impl Forest {
             if let Some(hint) = hints.get(page) {
                 return Ok(Some(hint));
             }
+        }
+        if how == Descent::Hinted && hints.is_full_for(page) {
+            self.cache_inner_node(page).await?;
         }
         let copy = self.borrow_page(page).await?;
         let node = Node::of(copy.body(), tree).filter(|node| node.level() > 0 || page == tree.root);

@@ -130,6 +130,11 @@ impl Hints {
         None
     }
 
+    /// Whether a hint for `page` would push another out.
+    pub fn is_full_for(&self, page: PageId) -> bool {
+        self.set_of(page).way_of(PageId(0)).is_none()
+    }
+
     pub fn get(&self, page: PageId) -> Option<Arc<Hint>> {
         self.load(page).and_then(Guard::into_inner)
     }

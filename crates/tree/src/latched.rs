@@ -14,6 +14,9 @@ use crate::split::{Edit, Split, edit_in_place};
 use crate::upkeep::UNDERFULL_SIZE;
 use crate::{Forest, Leaf, MAX_ENTRY_SIZE, MAX_KEY_SIZE, Result, TreeId, Want, change};
 
+/// Roughly, beyond those that its page knows of. More are posted without the usual delay.
+const SPLITS_A_HINT_HOLDS: usize = 16;
+
 /// Sets or removes one key, within the limits [`MAX_KEY_SIZE`] and [`MAX_ENTRY_SIZE`].
 #[derive(Clone, Copy, Debug)]
 pub struct Write<'a> {
@@ -251,11 +254,15 @@ impl Effects {
     }
 
     fn publish(self, forest: &Forest) {
+        let is_large = self.news.len() > SPLITS_A_HINT_HOLDS;
         for news in self.news {
             if let News::Split { boundary, right, .. } = &news {
                 forest.0.chores.post(boundary.clone(), *right);
             }
             forest.announce(news);
+        }
+        if is_large {
+            forest.0.chores.hurry();
         }
         self.underfull.into_iter().for_each(|boundary| forest.0.chores.merge(boundary));
     }

@@ -21,6 +21,8 @@ use crate::{Error, Forest, Result, change};
 /// How long the pool rests after it could not be filled.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+const BATCHES_WHEN_AWAITED: usize = 8;
+
 #[derive(Clone, Copy)]
 struct Spare {
     page: PageId,
@@ -346,7 +348,10 @@ impl Forest {
                 (Batch::Trunk(page), trunk.pages)
             }
             None => {
-                let count = if is_crowded { wanted.max(batch_pages) } else { batch_pages } as u32;
+                // The space page goes from instance to instance too slowly for a load on all of them.
+                let is_awaited = wanted > self.0.settings.spare_pages;
+                let usual = batch_pages * if is_awaited { BATCHES_WHEN_AWAITED } else { 1 };
+                let count = if is_crowded { wanted.max(usual) } else { usual } as u32;
                 let start = space.frontier;
                 space.frontier += u64::from(count);
                 if space.frontier > capacity {

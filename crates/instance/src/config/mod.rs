@@ -29,7 +29,7 @@ const MIN_DISK_SIZE: ByteSize = ByteSize(32 << 20);
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
-# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering,
+# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering, leasing,
 # scrub_interval_hours and scrub_rate.
 
 ";
@@ -69,6 +69,9 @@ pub struct Tuning {
     pub scrub_interval_hours: Option<u16>,
     /// How much of the files the background scrub checks each second.
     pub scrub_rate: Option<ByteSize>,
+    /// Whether their senders fetch and write their quiet pages. By default they do once that
+    /// instance has no room for them.
+    pub leasing: Option<bool>,
 }
 
 impl Tuning {

@@ -123,18 +123,16 @@ impl Script {
             if request.len() > REQUEST_BYTES_MAX {
                 return Ok(None);
             }
-            let reply =
-                match database.forward(hub, &request, self.work.transaction.stopwatch()).await {
-                    Err(Error::Conflict) => {
-                        let Some(next) = database.route(footprint).filter(|_| hubs < HUBS_MAX)
-                        else {
-                            return Ok(None);
-                        };
-                        (hub, hubs) = (next, hubs + 1);
-                        continue;
-                    }
-                    reply => reply?,
-                };
+            let reply = match self.work.transaction.forward(hub, &request).await {
+                Err(Error::Conflict) => {
+                    let Some(next) = database.route(footprint).filter(|_| hubs < HUBS_MAX) else {
+                        return Ok(None);
+                    };
+                    (hub, hubs) = (next, hubs + 1);
+                    continue;
+                }
+                reply => reply?,
+            };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
                 Reply::Answered { answers, drawn } => {
                     engine.runtime().probe(match self.first {
@@ -223,6 +221,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch);
+    script.work.transaction.hold(forwarded.leased);
     let mut footprint = Footprint::default();
     if script.errand.as_ref().is_some_and(|errand| errand.version == script.work.catalog.version) {
         script.foresee(&mut footprint);

@@ -11,6 +11,9 @@
 //! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
 //! leaves (`crowds`), and the hub having room for everything (`gathering`).
 //!
+//! When it has not, the origin fetches a transaction's quiet leaves and leases them to the hub, so
+//! that all instances' caches and paths to the disks share that work.
+//!
 //! The hub keeps its role until it dies or drains, or hands it on while all is quiet. Instances that
 //! disagree for a moment about it, or about the ranges, only move some pages.
 
@@ -75,6 +78,8 @@ struct Routes {
     hub: Option<Hub>,
     ranges: BusyRanges,
     gathered: Gathered,
+    /// Whether origins fetch the quiet leaves of what they forward, and lease them to the hub.
+    is_leasing: bool,
 }
 
 /// What only the hub knows.
@@ -146,6 +151,19 @@ impl Placement {
 
     pub fn gathered_share(&self) -> f64 {
         self.routes.read().gathered.share
+    }
+
+    pub fn is_leasing(&self) -> bool {
+        self.routes.read().is_leasing
+    }
+
+    /// What the footprint will write, apart from the leaves that belong on the hub.
+    pub fn quiet_writes(&self, footprint: &Footprint) -> Footprint {
+        let routes = self.routes.read();
+        let is_crowded = |want: &Want| self.crowds.any_at(self.forest.guess(*want).into_iter());
+        footprint.filter(|want| {
+            want.mode == Mode::Exclusive && !routes.ranges.contain(want) && !is_crowded(want)
+        })
     }
 
     pub fn busy_range_count(&self) -> usize {
@@ -302,6 +320,7 @@ impl Placement {
     fn judge_interval(&self, hub: Hub, own: Report, view: &View) -> Routes {
         let (interval, own_load) = (self.settings.placement_interval, own.load);
         let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
+        let was_leasing = self.is_leasing();
         let judge = &mut *self.judge.lock();
         judge.hear(hub.member, own);
         judge.loads.retain(|&member, _| view.contains(member));
@@ -322,7 +341,10 @@ impl Placement {
         if gathered.share > 0.0 && !gathered.trees.is_empty() {
             self.runtime.probe("placement: quiet transactions were gathered");
         }
-        Routes { hub: Some(hub), ranges, gathered }
+        let fits = self.forest.pages().capacity() <= own_load.cache_capacity;
+        let is_called_for = judge.gathering.calls_for_leases(was_leasing, own_load, fits);
+        let is_leasing = self.settings.leasing.unwrap_or(is_called_for);
+        Routes { hub: Some(hub), ranges, gathered, is_leasing }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {

@@ -87,7 +87,7 @@ impl Payment {
 
     async fn send(self, database: Database) -> Outcome {
         while let Some(hub) = database.route(&self.footprint()) {
-            match database.forward(hub, &codec::encode(&self), &Default::default()).await {
+            match database.begin().forward(hub, &codec::encode(&self)).await {
                 Ok(reply) => return codec::decode(&reply).unwrap(),
                 Err(Error::Conflict) => {}
                 Err(error) => return Outcome::of(&error),
