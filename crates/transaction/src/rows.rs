@@ -112,11 +112,6 @@ impl Rows {
         self.bytes.reserve(bytes);
     }
 
-    pub(crate) fn clear(&mut self) {
-        self.bytes.clear();
-        self.ends.clear();
-    }
-
     pub(crate) fn memory_bytes(&self) -> usize {
         self.bytes.len() + self.ends.len() * size_of::<(u32, u32)>()
     }
