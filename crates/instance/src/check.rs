@@ -43,6 +43,8 @@ impl CheckReport {
 /// Trees and tables are checked only if what they are read through is sound.
 pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Error> {
     let mut report = CheckReport { sound: true, ..CheckReport::default() };
+    let started = stack.runtime.now();
+    let done = |layer| tracing::info!(layer, after = ?(stack.runtime.now() - started), "checked");
     let storage = stack.group.check(repair).await?;
     (report.files, report.extents) = (storage.files, storage.extents);
     report.unchecked_disks = storage.unchecked_disks;
@@ -60,14 +62,18 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         report.note("pages", format!("{unlisted} more pages have such flaws"), pages.is_sound());
     }
 
+    done("pages");
+
     if report.sound {
         let forest = stack.forest.check_all().await.map_err(unfinished("trees", repair))?;
         (report.trees, report.entries) = (forest.trees, forest.entries);
         forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));
+        done("trees");
     }
     if report.sound {
         let problems = stack.engine.check().await.map_err(unfinished("tables", repair))?;
         problems.into_iter().for_each(|problem| report.note("tables", problem, false));
+        done("tables");
     }
     check_redo(stack, repair, &mut report).await?;
     Ok(report)

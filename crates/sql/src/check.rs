@@ -2,13 +2,17 @@
 //!
 //! Each table is read on a snapshot of its own, so the check runs beside traffic. An index is
 //! compared by a sum of hashes over the entries that it has and over those that the rows call for,
-//! which takes one pass over each tree and no memory.
+//! which takes one pass over each tree and no memory. Sums can be made in parts, so each tree is
+//! read on several threads.
 
-use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use conclave_transaction::{Cursor, Error, Transaction, TreeId};
 use conclave_value::{Context, Result, Value};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Engine;
-use crate::answers::Hasher;
 use crate::catalog::Table;
 use crate::execute::check_row;
 use crate::stop::{Flow, Stop, fail};
@@ -20,15 +24,71 @@ const ATTEMPTS_MAX: usize = 10;
 #[derive(Clone, Default, PartialEq)]
 struct Tally {
     count: u64,
-    sum: u128,
+    sum: u64,
 }
 
 impl Tally {
     fn add(&mut self, key: &[u8], value: &[u8]) {
-        let mut hasher = Hasher::default();
-        [&key.len().to_le_bytes(), key, value].into_iter().for_each(|bytes| hasher.add(bytes));
-        self.count += 1;
-        self.sum = self.sum.wrapping_add(u128::from_le_bytes(hasher.finish()));
+        let mut hasher = DefaultHasher::new();
+        (key, value).hash(&mut hasher);
+        self.merge(&Self { count: 1, sum: hasher.finish() });
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.count += other.count;
+        self.sum = self.sum.wrapping_add(other.sum);
+    }
+}
+
+/// Gathers something from the entries of one part of a tree.
+trait Visitor: Clone + Send + 'static {
+    fn visit(&mut self, key: &[u8], value: &[u8]);
+}
+
+impl Visitor for Tally {
+    fn visit(&mut self, key: &[u8], value: &[u8]) {
+        self.add(key, value);
+    }
+}
+
+#[derive(Clone)]
+struct RowCheck {
+    table: Arc<Table>,
+    /// For each index, the entries that the rows call for.
+    expected: Vec<Tally>,
+    bad_rows: u64,
+    first_problem: Option<String>,
+    row: Vec<Value>,
+    buffer: Vec<u8>,
+}
+
+impl RowCheck {
+    fn new(table: &Arc<Table>) -> Self {
+        let (expected, row) =
+            (vec![Tally::default(); table.indexes.len()], vec![Value::Null; table.width()]);
+        Self {
+            table: table.clone(),
+            expected,
+            bad_rows: 0,
+            first_problem: None,
+            row,
+            buffer: Vec::new(),
+        }
+    }
+}
+
+impl Visitor for RowCheck {
+    fn visit(&mut self, key: &[u8], value: &[u8]) {
+        let Self { table, row, buffer, .. } = self;
+        if let Err(error) = read_row(table, key, value, row, buffer) {
+            self.bad_rows += 1;
+            let describe = || format!("table {}: {} (key {key:02x?})", table.name, error.message);
+            self.first_problem.get_or_insert_with(describe);
+        }
+        for (index, tally) in table.indexes.iter().zip(&mut self.expected) {
+            let value = index.encode(row, key, buffer);
+            tally.add(buffer, value);
+        }
     }
 }
 
@@ -52,28 +112,17 @@ async fn check_table(engine: &Engine, name: &str) -> Flow<Vec<String>> {
     let catalog = engine.read_catalog(&mut transaction).await?;
     let Ok(table) = catalog.table(name) else { return Ok(Vec::new()) };
 
-    let (mut expected, mut problems) = (vec![Tally::default(); table.indexes.len()], Vec::new());
-    let (mut row, mut buffer, mut bad_rows) = (vec![Value::Null; table.width()], Vec::new(), 0);
-    let visit = |key: &[u8], value: &[u8]| {
-        if let Err(error) = read_row(table, key, value, &mut row, &mut buffer) {
-            bad_rows += 1;
-            problems.extend(
-                (bad_rows == 1)
-                    .then(|| format!("table {name}: {} (key {key:02x?})", error.message)),
-            );
-        }
-        for (index, tally) in table.indexes.iter().zip(&mut expected) {
-            let value = index.encode(&row, key, &mut buffer);
-            tally.add(&buffer, value);
-        }
-    };
-    for_each_entry(engine, &mut transaction, table.tree, visit).await?;
+    let parts = visit_in_parts(engine, &mut transaction, table.tree, RowCheck::new(table)).await?;
+    let mut problems = Vec::from_iter(parts.iter().find_map(|part| part.first_problem.clone()));
+    let bad_rows: u64 = parts.iter().map(|part| part.bad_rows).sum();
     problems.extend((bad_rows > 1).then(|| format!("table {name} has {bad_rows} bad rows")));
 
-    for (index, expected) in table.indexes.iter().zip(expected) {
-        let mut found = Tally::default();
-        for_each_entry(engine, &mut transaction, index.tree, |key, value| found.add(key, value))
-            .await?;
+    for (number, index) in table.indexes.iter().enumerate() {
+        let (mut expected, mut found) = (Tally::default(), Tally::default());
+        parts.iter().for_each(|part| expected.merge(&part.expected[number]));
+        for part in visit_in_parts(engine, &mut transaction, index.tree, Tally::default()).await? {
+            found.merge(&part);
+        }
         if found != expected {
             let (index, entries, rows) = (&index.name, found.count, expected.count);
             problems.push(format!(
@@ -106,19 +155,27 @@ fn read_row(
     })
 }
 
-async fn for_each_entry(
+/// Returns a copy of `visitor` for each part of `tree`, that has seen its entries.
+async fn visit_in_parts<V: Visitor>(
     engine: &Engine,
     transaction: &mut Transaction,
     tree: TreeId,
-    mut visit: impl FnMut(&[u8], &[u8]),
-) -> Flow<()> {
-    let mut cursor = Cursor::new(tree, &[], None, Direction::Forward, Intent::Read);
-    loop {
-        let rows = transaction.scan(&mut cursor, 2048).await?;
-        if rows.is_empty() {
-            return Ok(());
-        }
-        rows.iter().for_each(|(key, value)| visit(key, value));
-        engine.runtime().yield_now().await;
-    }
+    visitor: V,
+) -> Flow<Vec<V>> {
+    let (parts, tasks) = transaction.divide(tree).await?;
+    let start = move |(mut reader, mut cursor): (Transaction, Cursor)| {
+        let (runtime, mut visitor) = (engine.runtime().clone(), visitor.clone());
+        engine.runtime().spawn_owned(async move {
+            loop {
+                let rows = reader.scan(&mut cursor, 2048).await?;
+                if rows.is_empty() {
+                    return Ok(visitor);
+                }
+                rows.iter().for_each(|(key, value)| visitor.visit(key, value));
+                runtime.yield_now().await;
+            }
+        })
+    };
+    let visited = stream::iter(parts).map(start).buffer_unordered(tasks);
+    Ok(visited.map(|part| part.unwrap_or(Err(Error::Unavailable))).try_collect().await?)
 }

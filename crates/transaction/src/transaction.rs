@@ -414,6 +414,24 @@ impl Transaction {
         Ok(())
     }
 
+    /// Transactions on this one's snapshot, each with a cursor over a part of `tree`, so that it can
+    /// be read on several threads. The second result is how many to run at a time.
+    pub async fn divide(&mut self, tree: TreeId) -> Result<(Vec<(Self, Cursor)>, usize)> {
+        assert!(self.is_on_snapshot(), "only a snapshot can be shared");
+        let (forest, mut parts) = (&self.database.0.forest, Vec::new());
+        // More parts than tasks, since they are not equal.
+        let mut keys = forest.dividers(tree, 8 * forest.check_tasks()).await?;
+        keys.retain(|key| key[..] < [RESERVED][..]);
+        keys.insert(0, Vec::new());
+        for (index, low) in keys.iter().enumerate() {
+            let (mut reader, high) = (self.database.begin(), keys.get(index + 1));
+            reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+            let high = high.map(Vec::as_slice);
+            parts.push((reader, Cursor::new(tree, low, high, Direction::Forward, Intent::Read)));
+        }
+        Ok((parts, forest.check_tasks()))
+    }
+
     pub fn is_on_snapshot(&self) -> bool {
         self.attempt.snapshot.is_some()
     }

@@ -3,9 +3,14 @@
 //! Copies from different instants need not agree. So a disagreement counts only if the page that
 //! made the claim had the same version before and after the other was read.
 
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use conclave_pages::{Mode, PageCopy, PageId, Version};
 use conclave_types::HashSet;
 use futures::future::{BoxFuture, try_join_all};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::borrow::Stretch;
@@ -16,6 +21,10 @@ use crate::{Direction, Error, Forest, Result, Side, TreeId, Want};
 
 /// More problems than this tell nothing new.
 const MAX_PROBLEMS: usize = 100;
+
+/// Leaks are looked for among so many pages, which takes 64 MiB. That is all of them up to 2 TiB,
+/// and beyond that a stretch drawn at random.
+const LEAK_SEARCH_PAGES: u64 = 1 << 29;
 
 /// The counts are exact if nobody changed the tree during the check.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,36 +48,60 @@ pub struct ForestReport {
     pub problems: Vec<String>,
 }
 
-/// A bit for each page.
-#[derive(Default)]
-struct PageSet(Vec<u64>);
+/// A bit for each page of a range. Those outside it count as present.
+struct PageSet {
+    pages: Range<u64>,
+    words: Vec<AtomicU64>,
+}
 
 impl PageSet {
-    fn insert(&mut self, page: PageId) {
-        let word = (page.0 / 64) as usize;
-        self.0.resize(self.0.len().max(word + 1), 0);
-        self.0[word] |= 1 << (page.0 % 64);
+    fn new(pages: Range<u64>) -> Self {
+        let words = (0..(pages.end - pages.start).div_ceil(64)).map(|_| AtomicU64::new(0));
+        Self { words: words.collect(), pages }
+    }
+
+    fn bit(&self, page: PageId) -> Option<(&AtomicU64, u64)> {
+        let index = self.pages.contains(&page.0).then(|| page.0 - self.pages.start)?;
+        Some((&self.words[(index / 64) as usize], 1 << (index % 64)))
+    }
+
+    fn insert(&self, page: PageId) {
+        self.bit(page).map(|(word, bit)| word.fetch_or(bit, Ordering::Relaxed));
     }
 
     fn contains(&self, page: PageId) -> bool {
-        self.0.get((page.0 / 64) as usize).is_some_and(|word| word >> (page.0 % 64) & 1 == 1)
+        self.bit(page).is_none_or(|(word, bit)| word.load(Ordering::Relaxed) & bit != 0)
+    }
+}
+
+impl TreeReport {
+    fn absorb(&mut self, part: Self) {
+        self.leaves += part.leaves;
+        self.inner_nodes += part.inner_nodes;
+        self.entries += part.entries;
+        self.leaf_bytes += part.leaf_bytes;
+        self.problems.extend(part.problems);
+        self.problems.truncate(MAX_PROBLEMS);
     }
 }
 
 impl Forest {
     /// Checks every node of `tree`, its link to its sibling and its entries for its children.
     pub async fn check(&self, tree: TreeId) -> Result<TreeReport> {
-        self.check_tree(tree, &mut PageSet::default()).await
+        self.check_tree(tree, &Arc::new(PageSet::new(0..0))).await
     }
 
     /// Checks every tree, and that every page is either in one or listed as free.
     pub async fn check_all(&self) -> Result<ForestReport> {
         let pages = Space::of(self.borrow_page(SPACE_PAGE).await?.body()).frontier;
-        let (mut total, mut seen) =
-            (ForestReport { pages, ..Default::default() }, PageSet::default());
+        let mut total = ForestReport { pages, ..Default::default() };
+        let stretch = self.0.runtime.random_in(0..pages.div_ceil(LEAK_SEARCH_PAGES));
+        let first = stretch * LEAK_SEARCH_PAGES;
+        let searched = first.max(FIRST_ALLOCATED_PAGE)..pages.min(first + LEAK_SEARCH_PAGES);
+        let seen = Arc::new(PageSet::new(searched.clone()));
         let registered = self.trees().await?.into_iter().map(|entry| entry.id);
         for tree in [TreeId::REGISTRY, TreeId::ROOT].into_iter().chain(registered) {
-            let report = match self.check_tree(tree, &mut seen).await {
+            let report = match self.check_tree(tree, &seen).await {
                 Err(Error::Destroyed(_)) if tree.root.0 >= FIRST_ALLOCATED_PAGE => continue,
                 report => report?,
             };
@@ -81,9 +114,8 @@ impl Forest {
             // Whatever lies beyond the damage would seem to have leaked.
             return Ok(total);
         }
-        self.mark_listed(&mut seen).await?;
-        let mut unseen =
-            (FIRST_ALLOCATED_PAGE..pages).map(PageId).filter(|&page| !seen.contains(page));
+        self.mark_listed(&seen).await?;
+        let mut unseen = searched.map(PageId).filter(|&page| !seen.contains(page));
         while total.problems.len() < MAX_PROBLEMS {
             let suspects: Vec<_> = unseen.by_ref().take(self.0.settings.batch_pages).collect();
             if suspects.is_empty() {
@@ -97,11 +129,36 @@ impl Forest {
         Ok(total)
     }
 
-    async fn check_tree(&self, tree: TreeId, seen: &mut PageSet) -> Result<TreeReport> {
+    /// How many tasks a check uses. Each has up to a few MiB of pages on their way.
+    pub fn check_tasks(&self) -> usize {
+        self.0.runtime.parallelism().clamp(2, 8)
+    }
+
+    /// At most `count` ascending keys that divide `tree` into parts of roughly equal size.
+    pub async fn dividers(&self, tree: TreeId, count: usize) -> Result<Vec<Vec<u8>>> {
+        let (mut keys, mut pages) = (Vec::new(), vec![tree.root]);
+        while (1..count).contains(&pages.len()) {
+            let borrows: Vec<_> = pages.drain(..).map(|page| self.pages().borrow(page)).collect();
+            for copy in try_join_all(borrows).await? {
+                let inner = Node::of(copy.body(), tree).filter(|node| node.level() > 0);
+                let Some(node) = inner else { continue };
+                keys.extend((1..node.count()).map(|index| node.entry(index).0.to_vec()));
+                pages.extend(
+                    (0..node.count()).filter(|_| node.level() > 1).map(|index| node.child(index)),
+                );
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        let step = keys.len().div_ceil(count).max(1);
+        Ok(keys.into_iter().step_by(step).collect())
+    }
+
+    async fn check_tree(&self, tree: TreeId, seen: &Arc<PageSet>) -> Result<TreeReport> {
         let root = self.borrow_page(tree.root).await?;
         let level = Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?.level();
         let report = TreeReport { levels: level + 1, ..TreeReport::default() };
-        let mut walk = Walk { forest: self, tree, seen, report };
+        let mut walk = Walk { forest: self.clone(), tree, seen: seen.clone(), report };
         match walk.check_range(level, &[], None).await {
             Err(Error::Damaged(problem)) => walk.report.problems.push(problem),
             Err(lost @ Error::Pages(conclave_pages::Error::Corrupt(_))) => {
@@ -114,7 +171,7 @@ impl Forest {
 
     /// Marks every page that stays on some list of free pages throughout the call. Pages move only
     /// from the space page to the stack to a ledger, so the lists are read in that order.
-    async fn mark_listed(&self, listed: &mut PageSet) -> Result<()> {
+    async fn mark_listed(&self, listed: &PageSet) -> Result<()> {
         while !self.mark_stack(listed).await? {}
         for node in Space::of(self.borrow_page(SPACE_PAGE).await?.body()).ledgers {
             for batch in Ledger::of(self.borrow_page(Ledger::page(node)).await?.body()).batches {
@@ -129,7 +186,7 @@ impl Forest {
     }
 
     /// Returns false if a trunk was taken and used up before the walk down the stack came to it.
-    async fn mark_stack(&self, listed: &mut PageSet) -> Result<bool> {
+    async fn mark_stack(&self, listed: &PageSet) -> Result<bool> {
         let copy = self.borrow_page(SPACE_PAGE).await?;
         let space = Space::of(copy.body());
         space.freed.iter().for_each(|&page| listed.insert(page));
@@ -164,7 +221,8 @@ impl Forest {
             } else if let Some(listed) = &listed {
                 PageSet::contains(listed, copy.page())
             } else {
-                let listed = listed.insert(PageSet::default());
+                let among = suspects[0].0..suspects[suspects.len() - 1].0 + 1;
+                let listed = listed.insert(PageSet::new(among));
                 self.mark_listed(listed).await?;
                 listed.contains(copy.page())
             };
@@ -194,15 +252,15 @@ impl Forest {
 /// The low fence and the page of each node that was met, in key order.
 type Met = Vec<(Vec<u8>, PageId)>;
 
-/// The check of one tree, depth first.
-struct Walk<'a> {
-    forest: &'a Forest,
+/// The check of one tree, depth first. Each parent of leaves gets a task of its own.
+struct Walk {
+    forest: Forest,
     tree: TreeId,
-    seen: &'a mut PageSet,
+    seen: Arc<PageSet>,
     report: TreeReport,
 }
 
-impl Walk<'_> {
+impl Walk {
     /// Checks the nodes of `level` from `low` to `high`, and all below them.
     fn check_range<'w>(
         &'w mut self,
@@ -217,16 +275,39 @@ impl Walk<'_> {
                 let stretch = Stretch { tree, level, low: &from, high, direction };
                 let count = self.forest.0.settings.batch_pages;
                 let copies = self.forest.borrow_nodes(stretch, count).await?;
-                for (index, copy) in copies.iter().enumerate() {
+                let copies = Arc::new(copies);
+                self.check_nodes(level, &copies).await?;
+                for copy in copies.iter() {
                     let node = Node::new(copy.body());
                     met.push((node.low().to_vec(), copy.page()));
-                    self.check_node(copy, copies.get(index + 1)).await?;
                     let Some(end) = node.high() else { return Ok(met) };
                     from = end.to_vec();
                 }
             }
             Ok(met)
         })
+    }
+
+    async fn check_nodes(&mut self, level: u8, copies: &Arc<Vec<PageCopy>>) -> Result<()> {
+        if level != 1 {
+            for (index, copy) in copies.iter().enumerate() {
+                self.check_node(copy, copies.get(index + 1)).await?;
+            }
+            return Ok(());
+        }
+        let (forest, tree, seen) = (self.forest.clone(), self.tree, self.seen.clone());
+        let start = |index: usize| {
+            let (report, copies) = (TreeReport::default(), copies.clone());
+            let mut part = Walk { forest: forest.clone(), tree, seen: seen.clone(), report };
+            forest.0.runtime.spawn_owned(async move {
+                part.check_node(&copies[index], copies.get(index + 1)).await.map(|()| part.report)
+            })
+        };
+        let mut parts = stream::iter(0..copies.len()).map(start).buffered(forest.check_tasks());
+        while let Some(part) = parts.next().await {
+            self.report.absorb(part.map_err(|_| conclave_pages::Error::Evicted)??);
+        }
+        Ok(())
     }
 
     async fn check_node(&mut self, copy: &PageCopy, following: Option<&PageCopy>) -> Result<()> {
@@ -266,7 +347,7 @@ impl Walk<'_> {
         low: &[u8],
         target: PageId,
     ) -> Result<()> {
-        let (forest, tree, page) = (self.forest, self.tree, from.page());
+        let (forest, tree, page) = (&self.forest, self.tree, from.page());
         let copy = forest.borrow_page(target).await?;
         let node = Node::of(copy.body(), tree);
         if node.is_some_and(|node| (node.level(), node.low()) == (level, low))
