@@ -27,6 +27,8 @@ pub struct DepartureSettings {
     pub drain_limit: Duration,
     /// For the checkpoint of an instance that has not drained.
     pub checkpoint_limit: Duration,
+    /// For telling the others where it has written. It writes nothing meanwhile.
+    pub bequest_limit: Duration,
 }
 
 impl Default for DepartureSettings {
@@ -35,6 +37,7 @@ impl Default for DepartureSettings {
             grace: Duration::from_secs(10),
             drain_limit: Duration::from_secs(120),
             checkpoint_limit: Duration::from_secs(15),
+            bequest_limit: Duration::from_millis(200),
         }
     }
 }
@@ -61,6 +64,7 @@ impl Departure<'_> {
             self.sql.drain(Duration::ZERO).await;
             self.take_last_checkpoint(stack).await;
         }
+        drop(self.runtime.timeout(self.settings.bequest_limit, stack.group.bequeath()).await);
         stack.membership.leave().await;
     }
 

@@ -10,7 +10,7 @@ use crate::control::Log;
 use crate::file::Repair;
 use crate::metadata::layout::{Geometry, Root};
 use crate::node::Node;
-use crate::protocol::{ControlRequest, FileChange, FileState};
+use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
 use crate::{
     CheckReport, Error, Extent, File, FileMap, Options, Problem, Reshape, Settings, Status, check,
     service,
@@ -156,6 +156,16 @@ impl DiskGroup {
             return Ok(Extent::Hole);
         };
         check::check_extent(&self.node, &file, &map, index, Repair::ByMajority).await
+    }
+
+    /// For a member that is about to leave. Its writes from now on never end, and the others learn
+    /// where it has written, so that a disk that is away need not be compared in full.
+    pub async fn bequeath(&self) -> Result<(), Error> {
+        let (view, bequests) = self.node.disks.bequeath()?;
+        let tell = |(disk, bequest)| {
+            self.node.ask_all::<()>(&view, MemberRequest::Bequeath { disk, bequest })
+        };
+        futures::future::try_join_all(bequests.into_iter().map(tell)).await.map(drop)
     }
 
     /// From the return on, a disk that comes back without some write that ended before the call is

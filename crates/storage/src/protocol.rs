@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
-use crate::mirror::Chunks;
+use crate::mirror::{Bequest, Chunks};
 use crate::{Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,6 +63,8 @@ pub(crate) enum MemberRequest {
     Watch { disk: DiskId, watch: WatchId, chunks: Chunks, hold: Duration },
     /// `Option<Chunks>`: those that were written. `None` if the watch has been replaced.
     Unwatch { disk: DiskId, watch: WatchId },
+    /// `()`. The sender is about to leave, and begins no more writes.
+    Bequeath { disk: DiskId, bequest: Bequest },
 }
 
 number_type! {

@@ -67,6 +67,9 @@ impl Service {
 async fn answer_as_member(node: &Node, from: Member, request: MemberRequest) -> Vec<u8> {
     match request {
         MemberRequest::Adopted(epoch) => node.disks.note_adoption(from, epoch),
+        MemberRequest::Bequeath { disk, bequest } => {
+            node.disks.bequests.receive(from, disk, bequest)
+        }
         MemberRequest::Grown(state) => node.maps.update(&state),
         MemberRequest::Remapped(state) => node.maps.remap(&state).await,
         MemberRequest::Changes { disk, since } => {

@@ -1,6 +1,7 @@
 //! One member's I/O to the disks: which copies a read or a write goes to as disks come and go, and
 //! the memory of what a returning disk may lack. It knows extents, but not files.
 
+mod bequests;
 mod chunks;
 mod copy;
 mod io;
@@ -8,6 +9,7 @@ mod routes;
 mod stamps;
 mod tracker;
 
+pub(crate) use bequests::{Bequest, Bequests};
 pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
 pub(crate) use io::{Payload, Put, Span};
 pub(crate) use routes::Disks;

@@ -12,7 +12,7 @@ use conclave_types::{DiskId, Epoch, Member, NodeId};
 use tokio::sync::Semaphore;
 
 use super::tracker::Tracker;
-use super::{Changes, Grain};
+use super::{Bequest, Bequests, Changes, Grain};
 use crate::{Error, Settings};
 
 /// How often disks are looked at for silence, and at most reported.
@@ -24,6 +24,7 @@ pub(crate) struct Disks {
     membership: Membership,
     pub(super) settings: Settings,
     pub grain: Grain,
+    pub bequests: Bequests,
     state: Watched<State>,
 }
 
@@ -89,13 +90,16 @@ impl State {
 
 /// Notes what `disk` may lack of the finished writes of members that have left. Their unfinished
 /// ones are written again by whoever tidies up, and so are tracked like any other.
-fn inherit_writes(view: &View, disk: DiskId, tracker: &Tracker) {
+fn inherit_writes(view: &View, disk: DiskId, tracker: &Tracker, bequests: Option<Vec<Bequest>>) {
     match view.disks[&disk].behind {
         // The fence that shut them out was a stamp.
         None => tracker.rely_on(Stamp { epoch: view.epoch, count: 0 }),
         // It was online until the cold start, which replays whatever followed the last stamp.
         Some(behind) if behind.since >= view.founded && view.members_since == view.founded => {}
-        Some(_) => tracker.lose_track(),
+        Some(_) => match bequests {
+            Some(bequests) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
+            None => tracker.lose_track(),
+        },
     }
 }
 
@@ -114,6 +118,7 @@ impl Disks {
             membership: membership.clone(),
             settings: settings.clone(),
             grain,
+            bequests: Bequests::default(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
     }
@@ -128,8 +133,12 @@ impl Disks {
             removed.1.client.iter().for_each(DataClient::close);
         }
         if inherit {
-            links.iter().for_each(|(id, link)| inherit_writes(&view, *id, &link.tracker));
+            for (id, link) in &links {
+                let bequests = self.bequests.of_those_gone(&old.view, &view, *id);
+                inherit_writes(&view, *id, &link.tracker, bequests);
+            }
         }
+        self.bequests.forget_those_gone(&view);
         self.state.update(|state| {
             if let Some(routes) = &mut state.routes {
                 *routes = Arc::new(Routes { view, links, adopted_by_all: routes.adopted_by_all });
@@ -166,6 +175,14 @@ impl Disks {
             tracker: old.map_or_else(|| Tracker::new(self.grain), |old| old.tracker.clone()),
             complaints: Arc::new(Semaphore::new(1)),
         }
+    }
+
+    /// Stops all new writes for good. Returns the view that the bequests are for, and the bequests.
+    pub fn bequeath(&self) -> Result<(Arc<View>, BTreeMap<DiskId, Bequest>), Error> {
+        let routes = self.routes()?;
+        let bequest =
+            |(id, link): (&DiskId, &Link)| (*id, link.tracker.bequeath(routes.view.members_since));
+        Ok((routes.view.clone(), routes.links.iter().map(bequest).collect()))
     }
 
     pub fn note_adoption(&self, member: Member, epoch: Epoch) {

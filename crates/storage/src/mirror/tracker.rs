@@ -7,10 +7,11 @@ use std::ops::Range;
 
 use conclave_cluster::Stamp;
 use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_types::Epoch;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::{Blocks, Chunks, Grain};
+use super::{Bequest, Blocks, Chunks, Grain};
 use crate::protocol::WatchId;
 
 /// Where a disk may differ from its mirrors.
@@ -28,6 +29,11 @@ impl Changes {
         self.chunks.merge(&other.chunks);
         self.blocks.merge(&other.blocks);
         self.anywhere |= other.anywhere;
+    }
+
+    fn add(&mut self, grain: Grain, bytes: Range<u64>) {
+        self.chunks.add(grain.touched(bytes.clone()));
+        self.blocks.add(bytes);
     }
 
     fn is_empty(&self) -> bool {
@@ -49,6 +55,8 @@ struct State {
     /// A disk that holds this stamp has all the writes that have been forgotten.
     relied_on: Stamp,
     watch: Option<Watch>,
+    /// No more writes may begin.
+    is_bequeathed: bool,
 }
 
 struct Write {
@@ -79,15 +87,26 @@ impl State {
 
 impl Tracker {
     pub fn new(grain: Grain) -> Self {
-        let (writes_begun, writes, recent, older, relied_on, watch) = Default::default();
-        Self(Watched::new(State { grain, writes_begun, writes, recent, older, relied_on, watch }))
+        let (writes_begun, writes, recent, older, relied_on, watch, is_bequeathed) =
+            Default::default();
+        Self(Watched::new(State {
+            grain,
+            writes_begun,
+            writes,
+            recent,
+            older,
+            relied_on,
+            watch,
+            is_bequeathed,
+        }))
     }
 
     /// Notes that `bytes` are about to be written, first giving way to a resync that asked for it.
     pub async fn begin(&self, runtime: &Runtime, bytes: Range<u64>) -> Ticket {
         loop {
             let begun = self.0.update(|state| match state.watch_over(&bytes) {
-                Some(watch) if runtime.now() < watch.held_until => Err(watch.held_until),
+                _ if state.is_bequeathed => Err(None),
+                Some(watch) if runtime.now() < watch.held_until => Err(Some(watch.held_until)),
                 _ => {
                     state.writes_begun += 1;
                     let write = Write { number: state.writes_begun, bytes: bytes.clone() };
@@ -96,7 +115,8 @@ impl Tracker {
             });
             let held_until = match begun {
                 Ok(key) => return Ticket { tracker: self.clone(), key },
-                Err(held_until) => held_until,
+                Err(Some(held_until)) => held_until,
+                Err(None) => std::future::pending().await,
             };
             runtime.probe("storage: a write gave way to a resync");
             let let_go = self.0.wait_for(|state| state.watch_over(&bytes).is_none().then_some(()));
@@ -121,6 +141,25 @@ impl Tracker {
     /// Notes that the disk may differ anywhere, until a later stamp covers that too.
     pub fn lose_track(&self) {
         self.0.update(|state| state.recent.anywhere = true);
+    }
+
+    /// Lets no more writes begin, ever, and returns all that the disk may lack of the others.
+    pub fn bequeath(&self, members_since: Epoch) -> Bequest {
+        self.0.update(|state| {
+            state.is_bequeathed = true;
+            let mut changes = state.older.clone();
+            changes.merge(&state.recent);
+            state
+                .writes
+                .iter()
+                .for_each(|(_, write)| changes.add(state.grain, write.bytes.clone()));
+            Bequest { members_since, changes, relied_on: state.relied_on }
+        })
+    }
+
+    pub fn inherit(&self, bequest: &Bequest) {
+        self.rely_on(bequest.relied_on);
+        self.0.update(|state| state.recent.merge(&bequest.changes));
     }
 
     pub fn has_changes(&self) -> bool {
@@ -177,8 +216,7 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         self.tracker.0.update(|state| {
             let bytes = state.writes.remove(self.key).bytes;
-            state.recent.chunks.add(state.grain.touched(bytes.clone()));
-            state.recent.blocks.add(bytes.clone());
+            state.recent.add(state.grain, bytes.clone());
             if let Some(Watch { chunks, written, .. }) = &mut state.watch {
                 written.add(chunks.among(state.grain.touched(bytes)));
             }

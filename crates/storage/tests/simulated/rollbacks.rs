@@ -199,3 +199,42 @@ fn a_disk_that_dies_just_after_a_member_is_compared_in_full_only_if_it_lacks_its
         assert_eq!(world.probe_count(IN_FULL) > 0, is_old);
     });
 }
+
+/// Every member in turn writes a block of its own and is restarted.
+#[test]
+fn a_disk_that_is_away_while_members_leave_is_compared_in_full_only_if_one_of_them_died() {
+    simulate(0..24, |world| async move {
+        let (cluster, _) = cluster_with_file(&world, Options::database()).await;
+        let (away, dies) = (first_mirrors(&cluster).await[0], world.seed() as u16 % 6);
+        world.sleep(Duration::from_secs(5)).await;
+        cluster.disk(away).kill();
+        for node in 1..=3 {
+            let (life, file) = (cluster.next_life(node).await, cluster.file(node, "file").await);
+            write_block(&file, node.into(), 2).await;
+            if node != dies {
+                life.layers.bequeath().await.unwrap();
+                let (runtime, late) = (world.runtime(), write_block(&file, 0, 3));
+                let late = runtime.timeout(Duration::from_millis(50), late).await;
+                assert!(late.is_err(), "a write began that no bequest covers");
+                life.membership.leave().await;
+            }
+            cluster.node(node).restart();
+            world.sleep(Duration::from_secs(3)).await;
+        }
+        cluster.disk(away).restart();
+        world.sleep(Duration::from_secs(1)).await;
+        assert_sound(&cluster).await;
+        let copies = cluster
+            .file(1, "file")
+            .await
+            .read_copies(0, 4 * BLOCK_SIZE, Priority::Read)
+            .await
+            .unwrap();
+        assert!(copies.agree());
+        assert_eq!(
+            Vec::from_iter(copies.current[0].chunks(BLOCK_SIZE).map(value_of)),
+            [1, 2, 2, 2]
+        );
+        assert_eq!(world.probe_count(IN_FULL) > 0, (1..=3).contains(&dies));
+    });
+}
