@@ -132,7 +132,13 @@ async fn verify_books(world: &World, cluster: &Cluster<Engine>, record: &Mutex<R
     let booked: BTreeSet<i64> = booked.iter().map(|reference| reference.parse().unwrap()).collect();
     assert_sound(cluster, 1).await;
     let record = record.lock();
-    assert!(record.settled.len() > 20 && record.settled.is_subset(&booked));
+    assert!(record.settled.is_subset(&booked), "a settled payment is lost");
+    assert!(
+        record.settled.len() > 20,
+        "{} were settled and {} refused",
+        record.settled.len(),
+        record.refused.len()
+    );
     assert!(record.refused.is_disjoint(&booked));
 }
 
@@ -151,6 +157,9 @@ fn the_books_verify_while_the_schema_changes() {
             world.sleep(Duration::from_millis(400)).await;
             connection.run(change).await;
         }
+        // The simulator may itself hold every page for as long as all of the above takes.
+        let holds = world.probe_count("pages: dawdle with gathered pages") as u32;
+        world.sleep(holds * Duration::from_millis(1600)).await;
         verify_books(&world, &cluster, &record).await;
     });
     coverage.assert_reached(&[
