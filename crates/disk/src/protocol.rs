@@ -36,11 +36,25 @@ pub(crate) struct Hello {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum DataRequest {
-    Read { offset: u64, length: u64 },
-    Write { offset: u64, durable: bool },
-    Zero { offset: u64, length: u64 },
+    Read {
+        offset: u64,
+        length: u64,
+    },
+    /// Of the payload, `times` over.
+    Write {
+        offset: u64,
+        durable: bool,
+        times: u16,
+    },
+    Zero {
+        offset: u64,
+        length: u64,
+    },
     Flush,
-    HoldsData { offset: u64, length: u64 },
+    HoldsData {
+        offset: u64,
+        length: u64,
+    },
 }
 
 /// Each is described at its method of [`crate::ControlClient`].

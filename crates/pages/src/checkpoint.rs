@@ -30,6 +30,9 @@ use crate::{Error, Event, Instance, Pages, Settings};
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
 const STEPS: usize = 32;
+/// While a round is on time, it writes this many pages and then pauses.
+const TRICKLE_PAGES: usize = 32;
+const TRICKLE_PAUSE: Duration = Duration::from_micros(500);
 /// Frames that are looked at before other tasks get a turn.
 const SCAN_FRAMES: usize = 16_384;
 
@@ -240,9 +243,7 @@ impl Instance {
     /// Writes the pages that nobody gathers. It goes in order of page, like everyone else, so that
     /// few slip past by moving.
     async fn write_at_pace(self: &Arc<Self>, round: Round, plan: &Plan, batches: &Arc<Semaphore>) {
-        let size = self.settings.write_batch_pages;
         for step in 0..STEPS {
-            let due = |part: f64| Progress::of((step as f64 + part) / STEPS as f64);
             let is_last = self.inbox.read(|inbox| inbox.pace.1) == Progress::ALL;
             let mut pages = self.pages_behind(round).await;
             pages.retain(|&page| !plan.covers(page, &self.settings));
@@ -252,15 +253,31 @@ impl Instance {
                 pages.truncate(quota);
             }
             pages.sort_unstable();
-            for (index, batch) in pages.chunks(size).enumerate() {
-                self.await_progress(due((index * size) as f64 / pages.len() as f64)).await;
-                self.start_writes(batch, Priority::Background, batches).await;
-            }
+            self.write_step(step, &pages, batches).await;
             if is_last {
                 return;
             }
-            self.await_progress(due(1.0)).await;
         }
+    }
+
+    /// Spreads `pages` over one step. Redo shares the network with them, and would wait for
+    /// milliseconds behind a whole batch, so they trickle out unless they are late.
+    async fn write_step(self: &Arc<Self>, step: usize, pages: &[PageId], batches: &Arc<Semaphore>) {
+        let due = |part: f64| Progress::of((step as f64 + part) / STEPS as f64);
+        let mut left = pages;
+        while !left.is_empty() {
+            let done = 1.0 - left.len() as f64 / pages.len() as f64;
+            self.await_progress(due(done)).await;
+            let is_late = self.inbox.read(|inbox| inbox.pace.1) >= due(done + 0.5);
+            let size = if is_late { self.settings.write_batch_pages } else { TRICKLE_PAGES };
+            let (batch, rest) = left.split_at(size.min(left.len()));
+            self.start_writes(batch, Priority::Background, batches).await;
+            if !is_late {
+                self.runtime.sleep(TRICKLE_PAUSE).await;
+            }
+            left = rest;
+        }
+        self.await_progress(due(1.0)).await;
     }
 
     pub(crate) async fn await_progress(&self, due: Progress) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_runtime::{Durability, Runtime, Task};
 use conclave_transport::{Connection, Credentials, Purpose};
-use conclave_types::{DiskId, Member};
+use conclave_types::{BLOCK_SIZE, DiskId, Member};
 use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
@@ -89,7 +89,9 @@ impl DataClient {
         if data.len() > MAX_TRANSFER {
             return Pending::failed(Error::too_large("a write", data.len() as u64, MAX_TRANSFER));
         }
-        let request = DataRequest::Write { offset, durable: durability == Durability::Durable };
+        let (data, times) = without_repeats(data);
+        let request =
+            DataRequest::Write { offset, durable: durability == Durability::Durable, times };
         self.lane(priority).submit(request, data, |_| Ok(()))
     }
 
@@ -150,6 +152,16 @@ impl DataClient {
 
     fn lane(&self, priority: Priority) -> &Pipeline<DataRequest> {
         &self.0.lanes[priority as usize]
+    }
+}
+
+/// One block and a count, if `data` is nothing else. A log is prepared with megabytes of such
+/// blocks, and its commits would wait behind them on the network.
+fn without_repeats(data: Bytes) -> (Bytes, u16) {
+    let is_long = data.len() > BLOCK_SIZE && data.len().is_multiple_of(BLOCK_SIZE);
+    match is_long && data[BLOCK_SIZE..] == data[..data.len() - BLOCK_SIZE] {
+        true => (data.slice(..BLOCK_SIZE), (data.len() / BLOCK_SIZE) as u16),
+        false => (data, 1),
     }
 }
 

@@ -96,7 +96,9 @@ impl DataLane {
     fn measure(&self, request: DataRequest, payload: &[u8]) -> Result<u64, Error> {
         let (offset, length) = match request {
             DataRequest::Read { offset, length } => (offset, length),
-            DataRequest::Write { offset, .. } => (offset, payload.len() as u64),
+            DataRequest::Write { offset, times, .. } => {
+                (offset, payload.len() as u64 * u64::from(times))
+            }
             DataRequest::Zero { offset, length } | DataRequest::HoldsData { offset, length } => {
                 return self.check_range(offset, length).map(|()| 0);
             }
@@ -154,9 +156,10 @@ impl Session {
         let done = |()| Bytes::new();
         let outcome = match request {
             DataRequest::Read { offset, length } => self.read(offset, length).await,
-            DataRequest::Write { offset, durable } => {
+            DataRequest::Write { offset, durable, times } => {
+                let data = if times == 1 { payload } else { payload.repeat(times.into()).into() };
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };
-                self.write(offset, payload, durability).await.map(done)
+                self.write(offset, data, durability).await.map(done)
             }
             DataRequest::Zero { offset, length } => self.zero(offset, length).await.map(done),
             DataRequest::Flush => self.flush().await.map(done),
