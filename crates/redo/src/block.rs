@@ -1,7 +1,8 @@
 //! The bytes of a ring. Every block is 4 KiB, so it cannot tear, and numbers are little-endian.
 //!
 //! ```text
-//! file:      directory  cut-mark  (log-block | filler)*
+//! ring:      directory  cut-mark  (log-block | filler)*
+//! sidings:   (log-block | zeros)*, one after the other
 //! any block: checksum:u32 kind:u8 version:u8 node:u16 ...
 //! directory: ... a postcard `Directory`, written by the control node
 //! cut mark:  ... a postcard `CutMark`, written by the node itself
@@ -10,7 +11,7 @@
 //! ```
 //!
 //! The checksum is CRC-32C of the rest of the block. A log block's number counts on across laps and
-//! lives; it lies at that number modulo the size of the ring. The payloads, joined, are a series of
+//! lives; it lies at that number modulo the size of the ring, or of a siding. The payloads, joined, are a series of
 //! records, each a `u32` length and that many bytes.
 
 use bytes::{Buf, BufMut};
@@ -21,7 +22,7 @@ use serde::de::DeserializeOwned;
 use crate::LogPosition;
 
 /// It covers the records too, so it rises when the layers above change theirs.
-pub(crate) const VERSION: u8 = 3;
+pub(crate) const VERSION: u8 = 4;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 const COMMON_BYTES: usize = 8;
 pub(crate) const HEADER_BYTES: usize = 32;
@@ -68,15 +69,15 @@ pub(crate) struct Marks {
 pub(crate) struct Header {
     pub(crate) member: Member,
     pub(crate) number: u64,
-    /// The blocks before this number were durable when this one was written.
-    pub(crate) durable: u64,
+    /// The blocks before this number were in the ring when this one was written.
+    pub(crate) settled: u64,
     pub(crate) marks: Marks,
 }
 
 impl Header {
     /// Completes a block whose payload is in place.
     pub(crate) fn write(&self, block: &mut [u8]) {
-        let lag = u16::try_from(self.number - self.durable).expect("few blocks are in flight");
+        let lag = u16::try_from(self.number - self.settled).expect("few blocks are in flight");
         let mut fields = &mut block[COMMON_BYTES..HEADER_BYTES];
         fields.put_u64_le(self.member.incarnation.0);
         fields.put_u64_le(self.number);
@@ -92,14 +93,14 @@ impl Header {
         let mut fields = contents(block, Kind::Log, node)?;
         let member = Member { node, incarnation: Incarnation(fields.get_u64_le()) };
         let number = fields.get_u64_le();
-        let durable = number.checked_sub(fields.get_u16_le().into())?;
+        let settled = number.checked_sub(fields.get_u16_le().into())?;
         let [used, first_start, last_end] = [(); 3].map(|()| usize::from(fields.get_u16_le()));
         let in_bounds = (HEADER_BYTES..=BLOCK_SIZE).contains(&used)
             && (first_start == 0 || (HEADER_BYTES..used).contains(&first_start));
         in_bounds.then_some(Self {
             member,
             number,
-            durable,
+            settled,
             marks: Marks { used, first_start, last_end },
         })
     }
@@ -164,7 +165,7 @@ mod tests {
     fn a_header_reads_back_unless_any_bit_of_its_block_has_changed() {
         let member = Member { node: NodeId(3), incarnation: Incarnation(9) };
         let marks = Marks { used: 100, first_start: 40, last_end: 100 };
-        let header = Header { member, number: 1 << 40, durable: (1 << 40) - 5, marks };
+        let header = Header { member, number: 1 << 40, settled: (1 << 40) - 5, marks };
         let mut block = [7; BLOCK_SIZE];
         header.write(&mut block);
         assert_eq!(Header::read(&block, member.node), Some(header));
@@ -181,7 +182,7 @@ mod tests {
         let member = Member { node: NodeId(3), incarnation: Incarnation(9) };
         let marks = Marks { used: 100, first_start: 40, last_end: 100 };
         let mut sound = [7; BLOCK_SIZE];
-        Header { member, number: 50, durable: 45, marks }.write(&mut sound);
+        Header { member, number: 50, settled: 45, marks }.write(&mut sound);
         conclave_simulator::fuzz("log blocks", &[&sound], |input| {
             let mut block = input.to_vec();
             block.resize(BLOCK_SIZE, 0);

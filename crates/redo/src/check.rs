@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{self, Header};
 use crate::log::Log;
+use crate::ring::Track;
 use crate::{Error, Redo, keeper};
 
 /// The most places that are read at once.
@@ -128,14 +129,14 @@ impl Log {
 
     /// Leaves out those that are being written, and those that nothing has been written to yet.
     fn places_at_rest(&self, places: Range<u64>, even_unneeded: bool) -> Vec<Option<Place>> {
-        let (cut, durable) = (self.span().start.block(), self.durable_blocks());
+        let (cut, settled) = (self.span().start.block(), self.settled_blocks());
         let (untaken, size) = (self.untaken(), self.ring.blocks);
         let filled = untaken + self.settings.fillers_ahead_bytes / BLOCK_SIZE as u64;
         let at_rest = |place: u64| {
             let next = untaken + (place + size - untaken % size) % size;
             let last = next.checked_sub(size);
             let needed = last.filter(|&last| last >= cut);
-            let is_at_rest = last.map_or(next <= filled, |last| last < durable);
+            let is_at_rest = last.map_or(next <= filled, |last| last < settled);
             (is_at_rest && (even_unneeded || needed.is_some())).then_some(Place { next, needed })
         };
         places.map(at_rest).collect()
@@ -175,8 +176,10 @@ impl Log {
         }
         self.runtime.probe("redo: damaged copies are mended");
         // Only an eviction fails a write, and the log then writes no more.
-        try_join_all(remedies.into_iter().map(|(next, block)| self.ring.write(next, block)))
-            .await?;
+        try_join_all(
+            remedies.into_iter().map(|(next, block)| self.ring.write(Track::Ring, next, block)),
+        )
+        .await?;
         self.appended.lock().held_at = None;
         self.work.notify_one();
         Ok(())

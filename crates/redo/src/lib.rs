@@ -8,7 +8,9 @@
 //! # Invariants
 //!
 //! 1. **A position is reported durable only when every block up to it is durable on every current
-//!    copy.** Several writes may be in flight, but they are acknowledged in order.
+//!    copy** of the ring, or of a *siding*: a short stretch on other disks, which takes the blocks that
+//!    are late in reaching the ring (`detour`). A siding keeps a block until the ring has it, and
+//!    readers and sealing look there. Writes are acknowledged in order.
 //! 2. **A block of a log only ever has one content.** A write closes its last block, however empty, and each
 //!    block names its life and its place. So a block that passes its checks is right, on whichever
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
@@ -24,8 +26,10 @@
 //!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
 
 mod ahead;
+mod backlog;
 mod block;
 mod check;
+mod detour;
 mod keeper;
 mod log;
 mod pacing;
@@ -114,7 +118,8 @@ impl From<conclave_storage::Error> for Error {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The size of a node's ring, fixed at its first start. At least 64 KiB.
+    /// The size of a node's ring, fixed at its first start. At least 64 KiB. Sidings add an eighth,
+    /// or 64 MiB at the most.
     pub capacity_bytes: u64,
     /// The most that may be reserved or appended and not yet durable.
     pub buffer_bytes: u64,
@@ -123,6 +128,8 @@ pub struct Settings {
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
+    /// Whether writes that are late go to a siding too.
+    pub detours: bool,
     /// How far ahead of a ring's first lap fillers are written.
     pub fillers_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
@@ -137,7 +144,8 @@ impl Default for Settings {
             write_bytes: 256 << 10,
             writes_in_flight: 4,
             write_interval: Duration::from_millis(1),
-            fillers_ahead_bytes: 8 << 20,
+            detours: true,
+            fillers_ahead_bytes: 32 << 20,
             retirement_poll: Duration::from_millis(100),
         }
     }

@@ -64,6 +64,7 @@ pub(crate) struct Log {
     waiters: Mutex<Option<Vec<(LogPosition, Waker)>>>,
     reservers_waiting: AtomicUsize,
     pressure: Notify,
+    settling: Notify,
     /// Held while the cut mark is written, so that two such writes are never in flight.
     cutting: Arc<tokio::sync::Mutex<()>>,
 }
@@ -80,8 +81,8 @@ struct Space {
     /// The unretired logs of this node's earlier lives, oldest first.
     predecessors: Vec<LogSpan>,
     cut: LogPosition,
-    /// The blocks before this one are durable.
-    durable: u64,
+    /// The blocks before this one are in the ring.
+    settled: u64,
     /// The blocks before this one may be written. It never falls.
     limit: u64,
     writes: u64,
@@ -122,7 +123,7 @@ impl Log {
             space: Mutex::new(Space {
                 predecessors: predecessors.to_vec(),
                 cut: start,
-                durable: first,
+                settled: first,
                 limit: first,
                 writes: 0,
             }),
@@ -136,6 +137,7 @@ impl Log {
             waiters: Mutex::new(Some(Vec::new())),
             reservers_waiting: AtomicUsize::new(0),
             pressure: Notify::new(),
+            settling: Notify::new(),
             cutting: Arc::default(),
         });
         log.change_space(|_| {});
@@ -241,21 +243,35 @@ impl Log {
         due.into_iter().for_each(|(_, waker)| waker.wake());
     }
 
-    /// Notes that the blocks before `next` are durable.
-    pub(crate) fn written(&self, next: u64) {
+    /// Notes the end of a write, after which the blocks before `next` are in the ring.
+    pub(crate) fn note_settled(&self, next: u64) {
         let before = self.change_space(|space| {
             space.writes += 1;
-            std::mem::replace(&mut space.durable, next)
+            std::mem::replace(&mut space.settled, next)
         });
+        self.settling.notify_waiters();
         let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
         if before / step != next / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
             self.pressure.notify_waiters();
         }
     }
 
+    async fn settled(&self, position: LogPosition) -> Result<(), Evicted> {
+        loop {
+            let changed = self.settling.notified();
+            if position.next_block() <= self.space.lock().settled {
+                return Ok(());
+            } else if self.room.is_closed() {
+                return Err(Evicted);
+            }
+            changed.await;
+        }
+    }
+
     pub(crate) async fn cut(self: &Arc<Self>, position: LogPosition) -> Result<(), Error> {
         assert!(position <= self.end(), "a log cannot be cut beyond its end");
-        self.durable(position).await?;
+        // Sealing takes the block that holds the cut to be in the ring.
+        self.settled(position).await?;
         let (log, turn) = (self.clone(), self.cutting.clone().lock_owned().await);
         let (done, outcome) = tokio::sync::oneshot::channel();
         // As a task, so that a caller who gives up cannot end the turn while the write may yet land.
@@ -284,8 +300,8 @@ impl Log {
     }
 
     /// The blocks before this one are durable.
-    pub(crate) fn durable_blocks(&self) -> u64 {
-        self.space.lock().durable
+    pub(crate) fn settled_blocks(&self) -> u64 {
+        self.space.lock().settled
     }
 
     pub(crate) fn span(&self) -> LogSpan {
@@ -333,6 +349,7 @@ impl Log {
     /// Fails everything that waits, or will.
     pub(crate) fn close(&self) {
         self.room.close();
+        self.settling.notify_waiters();
         self.pressure.notify_waiters();
         let waiters = self.waiters.lock().take();
         waiters.into_iter().flatten().for_each(|(_, waker)| waker.wake());
@@ -342,7 +359,7 @@ impl Log {
     fn change_space<R>(&self, change: impl FnOnce(&mut Space) -> R) -> R {
         let mut space = self.space.lock();
         let result = change(&mut space);
-        let limit = space.ring_limit(&self.ring).min(space.durable + self.buffer_blocks());
+        let limit = space.ring_limit(&self.ring).min(space.settled + self.buffer_blocks());
         let gained = limit - std::mem::replace(&mut space.limit, limit);
         drop(space);
         self.room.add_permits(gained as usize);

@@ -8,7 +8,7 @@ use conclave_types::{BLOCK_SIZE, Member};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{HEADER_BYTES, Header, LENGTH_BYTES, PAYLOAD_BYTES};
-use crate::ring::{Found, Ring};
+use crate::ring::{Found, Ring, Track, fill_gaps};
 use crate::{Error, LogPosition, LogSpan};
 
 /// The records of a span that start in one stretch of it. The last may run on beyond the stretch.
@@ -102,7 +102,13 @@ async fn fetch(
     let mut found = ring.read(member, numbers.clone()).await?;
     if !found.iter().all(|found| matches!(found, Found::Block(..))) {
         runtime.probe("redo: a reader turns to the other copies");
-        found = ring.read_copies(member, numbers.clone()).await?.0;
+        found = ring.read_copies(Track::Ring, member, numbers.clone()).await?.0;
+    }
+    if found.iter().any(|found| matches!(found, Found::Nothing)) {
+        runtime.probe("redo: a reader turns to the sidings");
+        ring.look_in_sidings(member, numbers.start, &mut found).await?;
+        // A block that has lost its place in a siding meanwhile has reached the ring.
+        fill_gaps(&mut found, ring.read_copies(Track::Ring, member, numbers.clone()).await?.0);
     }
     let blocks = numbers.zip(found).map(|(number, found)| match found {
         Found::Block(header, block) => Ok((header, block)),

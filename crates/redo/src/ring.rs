@@ -1,11 +1,11 @@
-//! One node's file, addressed by block number.
+//! One node's ring and sidings, addressed by block number.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_storage::{Copies, DiskGroup, File, Priority};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,19 @@ const WIDEST_WINDOW: u64 = 256;
 /// Whose ring the file of this name is, if it is one.
 pub fn node_of_file(name: &str) -> Option<NodeId> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok().map(NodeId)
+}
+
+pub(crate) const SIDINGS: usize = 2;
+/// Each siding is this many times shorter than the ring, and at most so many blocks long.
+const SIDING_RATIO: u64 = 16;
+const LONGEST_SIDING: u64 = 8192;
+
+/// A stretch of a file round which log blocks go, each to its number modulo the length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Track {
+    Ring,
+    /// Holds blocks only until the ring has them; see `detour`.
+    Siding(usize),
 }
 
 /// A block at a fixed place, which has one writer at a time.
@@ -60,12 +73,29 @@ pub(crate) enum Found {
     Nothing,
 }
 
+impl Found {
+    /// A siding's places are reused without a cut, so a later block there says nothing.
+    fn block_or_nothing(self) -> Self {
+        if matches!(self, Self::Block(..)) { self } else { Self::Nothing }
+    }
+}
+
+/// Takes from `more` where `found` has nothing. Returns whether that changed anything.
+pub(crate) fn fill_gaps(found: &mut [Found], more: impl IntoIterator<Item = Found>) -> bool {
+    let is_news = |(old, new): &(&mut Found, Found)| {
+        matches!(old, Found::Nothing) && !matches!(new, Found::Nothing)
+    };
+    found.iter_mut().zip(more).filter(is_news).map(|(old, new)| *old = new).count() > 0
+}
+
 #[derive(Clone)]
 pub(crate) struct Ring {
     pub(crate) node: NodeId,
     file: File,
+    sidings: File,
     /// How many log blocks it holds.
     pub(crate) blocks: u64,
+    pub(crate) siding_blocks: u64,
 }
 
 impl Ring {
@@ -74,33 +104,52 @@ impl Ring {
         Ok(group.list().await?.iter().filter_map(|file| node_of_file(&file.name)).collect())
     }
 
-    /// A new file reads as zeros, which is a ring with no logs.
+    /// A new file reads as zeros, which is a ring with no logs. The sidings are made first and
+    /// deleted last, so that a ring always has them.
     pub(crate) async fn create(
         group: &DiskGroup,
         node: NodeId,
         capacity_bytes: u64,
     ) -> Result<Self, Error> {
-        let size = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS) * BLOCK_BYTES;
-        match group.create(&format!("{NAME_PREFIX}{node}"), size, group.log_options()).await {
-            Err(conclave_storage::Error::AlreadyExists(_)) => Self::open(group, node).await,
-            created => Ok(Self::over(node, created?)),
-        }
+        let blocks = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS);
+        let siding_blocks = SIDINGS as u64 * (blocks / SIDING_RATIO).min(LONGEST_SIDING);
+        let create = async |name: &str, blocks: u64| match group
+            .create(name, blocks * BLOCK_BYTES, group.log_options())
+            .await
+        {
+            Err(conclave_storage::Error::AlreadyExists(_)) => group.open_file(name).await,
+            created => created,
+        };
+        let [ring, sidings] = names(node);
+        let sidings = create(&sidings, siding_blocks).await?;
+        Ok(Self::over(node, create(&ring, blocks).await?, sidings))
     }
 
     pub(crate) async fn open(group: &DiskGroup, node: NodeId) -> Result<Self, Error> {
-        Ok(Self::over(node, group.open_file(&format!("{NAME_PREFIX}{node}")).await?))
+        let [ring, sidings] = names(node);
+        let (file, sidings) = try_join(group.open_file(&ring), group.open_file(&sidings)).await?;
+        Ok(Self::over(node, file, sidings))
     }
 
     pub(crate) async fn delete(group: &DiskGroup, node: NodeId) -> Result<(), Error> {
-        Ok(group.delete(&format!("{NAME_PREFIX}{node}")).await?)
+        for name in names(node) {
+            group.delete(&name).await?;
+        }
+        Ok(())
     }
 
-    fn over(node: NodeId, file: File) -> Self {
-        Self { node, blocks: file.size() / BLOCK_BYTES - LEADING_BLOCKS, file }
+    fn over(node: NodeId, file: File, sidings: File) -> Self {
+        let blocks = file.size() / BLOCK_BYTES - LEADING_BLOCKS;
+        let siding_blocks = sidings.size() / BLOCK_BYTES / SIDINGS as u64;
+        Self { node, file, sidings, blocks, siding_blocks }
     }
 
-    /// No block is written until the one this many before it is durable. So a log can have holes
-    /// only among this many blocks at its end.
+    fn file_of(&self, track: Track) -> &File {
+        if track == Track::Ring { &self.file } else { &self.sidings }
+    }
+
+    /// No block is written until the one this many before it is durable. So a log, with its sidings,
+    /// can have holes only among this many blocks at its end.
     pub(crate) fn window(&self) -> u64 {
         (self.blocks / 4).min(WIDEST_WINDOW)
     }
@@ -166,15 +215,20 @@ impl Ring {
     }
 
     pub(crate) async fn read_places(&self, places: Range<u64>) -> Result<Copies, Error> {
-        let (offset, length) = self.pieces(places).next().expect("there are some");
+        let (offset, length) = self.pieces(Track::Ring, places).next().expect("there are some");
         Ok(self.file.read_copies(offset, length, Priority::Background).await?)
     }
 
     /// Writes log blocks durably, starting at block `first`.
-    pub(crate) async fn write(&self, first: u64, mut blocks: Bytes) -> Result<(), Error> {
-        let pieces = self.pieces(first..first + (blocks.len() / BLOCK_SIZE) as u64);
+    pub(crate) async fn write(
+        &self,
+        track: Track,
+        first: u64,
+        mut blocks: Bytes,
+    ) -> Result<(), Error> {
+        let pieces = self.pieces(track, first..first + (blocks.len() / BLOCK_SIZE) as u64);
         try_join_all(pieces.map(|(offset, length)| {
-            self.file.write(offset, blocks.split_to(length), Priority::Redo)
+            self.file_of(track).write(offset, blocks.split_to(length), Priority::Redo)
         }))
         .await?;
         Ok(())
@@ -187,7 +241,7 @@ impl Ring {
         numbers: Range<u64>,
     ) -> Result<Vec<Found>, Error> {
         let reads = self
-            .pieces(numbers.clone())
+            .pieces(Track::Ring, numbers.clone())
             .map(|(offset, length)| self.file.read(offset, length, Priority::Read));
         let pieces = try_join_all(reads).await?;
         let blocks = pieces
@@ -199,11 +253,13 @@ impl Ring {
     /// Looks for them on every current copy, and says whether all copies are surely equal there.
     pub(crate) async fn read_copies(
         &self,
+        track: Track,
         member: Member,
         numbers: Range<u64>,
     ) -> Result<(Vec<Found>, bool), Error> {
-        let read = |(offset, length)| self.file.read_copies(offset, length, Priority::Redo);
-        let pieces = try_join_all(self.pieces(numbers.clone()).map(read)).await?;
+        let read =
+            |(offset, length)| self.file_of(track).read_copies(offset, length, Priority::Redo);
+        let pieces = try_join_all(self.pieces(track, numbers.clone()).map(read)).await?;
         let places = pieces.iter().flat_map(|copies| {
             let starts = (0..copies.current[0].len()).step_by(BLOCK_SIZE);
             starts.map(|start| {
@@ -215,10 +271,29 @@ impl Ring {
         Ok((found, pieces.iter().all(|copies| copies.agree())))
     }
 
+    /// Fills the gaps in `found`, which begins with block `first`, from the sidings. Returns whether
+    /// they had anything to add.
+    pub(crate) async fn look_in_sidings(
+        &self,
+        member: Member,
+        first: u64,
+        found: &mut [Found],
+    ) -> Result<bool, Error> {
+        let (length, mut has_added) = (self.siding_blocks as usize, false);
+        for (first, found) in (first..).step_by(length).zip(found.chunks_mut(length)) {
+            let numbers = first..first + found.len() as u64;
+            let read = |siding| self.read_copies(Track::Siding(siding), member, numbers.clone());
+            for (more, _) in try_join_all((0..SIDINGS).map(read)).await? {
+                has_added |= fill_gaps(found, more.into_iter().map(Found::block_or_nothing));
+            }
+        }
+        Ok(has_added)
+    }
+
     /// Writes fillers durably.
     pub(crate) async fn fill(&self, numbers: Range<u64>) -> Result<(), Error> {
         let count = (numbers.end - numbers.start) as usize;
-        self.write(numbers.start, block::filler(self.node).repeat(count).into()).await
+        self.write(Track::Ring, numbers.start, block::filler(self.node).repeat(count).into()).await
     }
 
     /// Whether any copy shows that a log was written here.
@@ -246,22 +321,35 @@ impl Ring {
     }
 
     async fn copies_at(&self, number: u64) -> Result<Vec<Bytes>, Error> {
-        let (offset, length) = self.pieces(number..number + 1).next().expect("one block");
+        let (offset, length) =
+            self.pieces(Track::Ring, number..number + 1).next().expect("one block");
         Ok(self.file.read_copies(offset, length, Priority::Redo).await?.current)
     }
 
     /// The offset and length in the file of each stretch of these blocks: two if they wrap.
-    fn pieces(&self, numbers: Range<u64>) -> impl Iterator<Item = (u64, usize)> + use<> {
-        let (start, count) = (numbers.start % self.blocks, numbers.end - numbers.start);
-        assert!(count <= self.blocks, "{numbers:?} would lap a ring of {} blocks", self.blocks);
-        let before_wrap = count.min(self.blocks - start);
+    fn pieces(
+        &self,
+        track: Track,
+        numbers: Range<u64>,
+    ) -> impl Iterator<Item = (u64, usize)> + use<> {
+        let (base, length) = match track {
+            Track::Ring => (LEADING_BLOCKS, self.blocks),
+            Track::Siding(index) => (index as u64 * self.siding_blocks, self.siding_blocks),
+        };
+        let (start, count) = (numbers.start % length, numbers.end - numbers.start);
+        assert!(count <= length, "{numbers:?} would lap a track of {length} blocks");
+        let before_wrap = count.min(length - start);
         let pieces = [(start, before_wrap), (0, count - before_wrap)]
             .into_iter()
             .filter(|&(_, count)| count > 0);
-        pieces.map(|(start, count)| {
-            ((LEADING_BLOCKS + start) * BLOCK_BYTES, count as usize * BLOCK_SIZE)
-        })
+        pieces
+            .map(move |(start, count)| ((base + start) * BLOCK_BYTES, count as usize * BLOCK_SIZE))
     }
+}
+
+/// The files of a node's ring and of its sidings.
+fn names(node: NodeId) -> [String; 2] {
+    [format!("{NAME_PREFIX}{node}"), format!("db/sidings-{node}")]
 }
 
 fn identify(member: Member, number: u64, copies: impl IntoIterator<Item = Bytes>) -> Found {

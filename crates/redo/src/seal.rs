@@ -1,6 +1,6 @@
 //! Finding the end of a dead member's log, in a few round trips however long the log is.
 //!
-//! Every block says how far the log was durable when it was written. Any sound block is therefore a
+//! Every block says how far the log was settled when it was written. Any sound block is therefore a
 //! safe place to start from, and a search that need not be exact finds one near the end.
 
 use std::ops::Range;
@@ -10,7 +10,7 @@ use conclave_types::Member;
 use futures::future::try_join_all;
 
 use crate::block::Header;
-use crate::ring::{CutMark, Found, Ring};
+use crate::ring::{CutMark, Found, Ring, Track};
 use crate::{Error, LogPosition, LogSpan};
 
 /// How many blocks each round of the search looks at. Three rounds cover 32 GiB.
@@ -28,8 +28,8 @@ pub(crate) async fn find_span(
     let start =
         if mark.incarnation == member.incarnation { start.max(mark.position) } else { start };
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
-    let known_durable = search.find_late_block().await?.map_or(0, |header| header.durable);
-    let end = search.scan(known_durable.max(start.next_block())).await?;
+    let known_settled = search.find_late_block().await?.map_or(0, |header| header.settled);
+    let end = search.scan(known_settled.max(start.next_block())).await?;
     if search.lap.contains(&end) && ring.has_rotted(member, end).await? {
         return Err(ring.damage(format!("its last block, {end}, is damaged on every copy")));
     }
@@ -67,21 +67,22 @@ impl Search<'_> {
         let window = self.ring.window();
         loop {
             // A hole in the first half is followed by all the blocks that could speak against it.
-            let (found, equal) = self.read(from..self.lap.end.min(from + 2 * window)).await?;
+            let (mut found, equal) = self.read(from..self.lap.end.min(from + 2 * window)).await?;
+            let equal = !self.rescue(from, &mut found).await? && equal;
             let unbroken = found.iter().map_while(|found| match found {
                 Found::Block(_, bytes) => Some(&bytes[..]),
                 _ => None,
             });
             let unbroken: Vec<&[u8]> = unbroken.collect();
             let end = from + unbroken.len() as u64;
-            if unbroken.len() < found.len() && headers(&found).any(|header| header.durable > end) {
+            if unbroken.len() < found.len() && headers(&found).any(|header| header.settled > end) {
                 return Err(self
                     .ring
                     .damage(format!("block {end} was durable, and is now on no copy")));
             }
             if !equal && !unbroken.is_empty() {
                 self.runtime.probe("redo: sealing makes the copies equal");
-                self.ring.write(from, unbroken.concat().into()).await?;
+                self.ring.write(Track::Ring, from, unbroken.concat().into()).await?;
             }
             if end < from + window {
                 if headers(&found).count() > unbroken.len() {
@@ -93,8 +94,23 @@ impl Search<'_> {
         }
     }
 
+    /// Adds the blocks that had only reached a siding, and returns whether there were any.
+    async fn rescue(&self, first: u64, found: &mut [Found]) -> Result<bool, Error> {
+        let Some(gap) = found.iter().position(|it| matches!(it, Found::Nothing)) else {
+            return Ok(false);
+        };
+        let (gap_number, rest) = (first + gap as u64, &mut found[gap..]);
+        // The gap is nearly always the end of the log, which one block is enough to show.
+        if !self.ring.look_in_sidings(self.member, gap_number, &mut rest[..1]).await? {
+            return Ok(false);
+        }
+        self.runtime.probe("redo: sealing takes blocks from a siding");
+        self.ring.look_in_sidings(self.member, gap_number, rest).await?;
+        Ok(true)
+    }
+
     async fn read(&self, numbers: Range<u64>) -> Result<(Vec<Found>, bool), Error> {
-        let (found, equal) = self.ring.read_copies(self.member, numbers).await?;
+        let (found, equal) = self.ring.read_copies(Track::Ring, self.member, numbers).await?;
         if found.iter().any(|found| matches!(found, Found::Overwritten)) {
             return Err(self
                 .ring

@@ -106,11 +106,11 @@ impl Batch {
     }
 
     /// Fills in the headers and checksums. This is apart from `take` to keep it out of the lock.
-    pub(crate) fn finish(mut self, member: Member, durable: u64) -> Bytes {
+    pub(crate) fn finish(mut self, member: Member, settled: u64) -> Bytes {
         for ((number, marks), block) in
             (self.first..).zip(self.marks).zip(self.bytes.chunks_mut(BLOCK_SIZE))
         {
-            Header { member, number, durable, marks }.write(block);
+            Header { member, number, settled, marks }.write(block);
         }
         self.bytes.freeze()
     }

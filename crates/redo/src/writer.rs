@@ -5,24 +5,34 @@ use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use conclave_cluster::Membership;
 use conclave_runtime::{Bug, Instant};
 use conclave_types::BLOCK_SIZE;
 use futures::StreamExt;
-use futures::stream::FuturesOrdered;
+use futures::stream::FuturesUnordered;
 
+use crate::Error;
 use crate::ahead::Ahead;
+use crate::backlog::Backlog;
+use crate::detour::Detour;
 use crate::log::Log;
 use crate::pacing::Pacer;
+use crate::ring::Track;
 use crate::tail::Batch;
-use crate::{Error, LogPosition};
 
 /// Writes until the member is evicted. The log closes when this ends, or is dropped.
 pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output = ()> {
-    let pacer = Pacer::new(log.settings.write_interval);
     let (first, lead) = (log.durable_position().block(), log.settings.fillers_ahead_bytes);
-    let ahead = Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64);
-    let mut writer = Writer { durable: first, log, pacer, ahead };
+    let mut writer = Writer {
+        pacer: Pacer::new(log.settings.write_interval),
+        ahead: Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64),
+        backlog: Backlog::new(first),
+        detour: Detour::new(log.ring.siding_blocks),
+        sent: first,
+        in_flight: 0,
+        log,
+    };
     async move {
         tokio::select! {
             biased;
@@ -38,52 +48,49 @@ struct Writer {
     log: Arc<Log>,
     pacer: Pacer,
     ahead: Ahead,
-    /// The blocks before this one are durable.
-    durable: u64,
+    backlog: Backlog,
+    detour: Detour,
+    /// The blocks before this one have been sent to the ring, and so many writes have yet to end.
+    sent: u64,
+    in_flight: usize,
 }
 
 enum Next {
-    Write(Batch),
+    Take(Batch),
     /// Something is waiting, and will be due then.
     WaitUntil(Instant),
     /// For an append, or for a write to end.
     Wait,
 }
 
-/// What the end of a write means, once those before it have ended.
-struct Written {
-    next_block: u64,
-    last_end: Option<LogPosition>,
+struct Write {
+    track: Track,
+    blocks: Range<u64>,
+    begun_at: Instant,
 }
 
 impl Writer {
     async fn write_for_ever(&mut self) -> Result<Infallible, Error> {
         let log = self.log.clone();
-        let (mut writes, mut filling) = (FuturesOrdered::new(), FuturesOrdered::new());
-        let (mut timer_fired, mut untaken) = (false, self.durable);
+        let (mut writes, mut filling) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut timer_fired = false;
         loop {
-            filling.extend(self.ahead.begin(untaken).map(|blocks| fill(&log, blocks)));
             let now = log.runtime.now();
-            let after_silence = std::mem::take(&mut timer_fired) && writes.is_empty();
-            let due = match self.next(now, writes.len()) {
-                Next::Write(batch) => {
-                    self.pacer.begin(now, after_silence);
-                    untaken = batch.next();
-                    writes.push_back(write(&log, batch, self.durable));
-                    continue;
-                }
-                Next::WaitUntil(due) => Some(due),
-                Next::Wait => None,
-            };
+            let take_at = self.take_from_tail(now, std::mem::take(&mut timer_fired));
+            let turn_at = self.watch_the_time(now);
+            while let Some((write, bytes)) = self.next_write(now) {
+                writes.push(perform(&log, write, bytes));
+            }
+            filling.extend(self.ahead.begin(self.backlog.end()).map(|blocks| fill(&log, blocks)));
             let timer = async {
-                match due {
+                match take_at.into_iter().chain(turn_at).min() {
                     Some(due) => log.runtime.sleep_until(due).await,
                     None => pending().await,
                 }
             };
             tokio::select! {
                 biased;
-                Some(written) = writes.next() => self.acknowledge(written?),
+                Some(write) = writes.next() => self.end_write(write?),
                 Some(filled) = filling.next() => filled.map(|()| self.ahead.finish())?,
                 () = log.work.notified() => {}
                 () = timer => timer_fired = true,
@@ -91,31 +98,94 @@ impl Writer {
         }
     }
 
-    fn next(&self, now: Instant, in_flight: usize) -> Next {
-        let log = &self.log;
+    /// Moves what is due to the backlog. Returns when more will be, if only time is wanting.
+    fn take_from_tail(&mut self, now: Instant, timer_fired: bool) -> Option<Instant> {
+        loop {
+            let batch = match self.next(now) {
+                Next::Take(batch) => batch,
+                Next::WaitUntil(due) => return Some(due),
+                Next::Wait => return None,
+            };
+            self.pacer.begin(now, timer_fired && self.backlog.awaited() == 0);
+            let (next, last_end) = (batch.next(), batch.last_end());
+            if self.log.runtime.planted(Bug::AcknowledgeBeforeDurable) {
+                self.log.acknowledge(last_end.unwrap_or_default());
+            }
+            self.backlog.push(next, batch.finish(self.log.me, self.backlog.settled), last_end, now);
+        }
+    }
+
+    fn next(&self, now: Instant) -> Next {
+        let (log, awaited) = (&self.log, self.backlog.awaited());
         let mut appended = log.appended.lock();
-        let limit = self.ahead.limit().min(self.durable + log.ring.window());
-        let limit = appended.held_at.map_or(limit, |held_at| held_at.min(limit));
+        let limit = self.limit().min(appended.held_at.unwrap_or(u64::MAX));
         let room = (limit - appended.tail.first()) as usize;
-        if room == 0 || in_flight >= log.settings.writes_in_flight.max(1) {
+        if room == 0 || awaited >= self.writes_max() {
             appended.wake_from = None;
             return Next::Wait;
         }
-        let (due, blocks) = (self.pacer.due(in_flight), appended.tail.blocks());
+        let (due, blocks) = (self.pacer.due(awaited), appended.tail.blocks());
         if blocks > log.write_blocks() || (blocks > 0 && now >= due) {
-            return Next::Write(appended.tail.take(room.min(log.write_blocks())));
+            return Next::Take(appended.tail.take(room.min(log.write_blocks())));
         }
         // With nothing waiting there is no timer, so even an early append must wake this task.
         appended.wake_from = Some(if blocks == 0 { Instant::default() } else { due });
         if blocks == 0 { Next::Wait } else { Next::WaitUntil(due) }
     }
 
-    fn acknowledge(&mut self, Written { next_block, last_end }: Written) {
-        self.durable = next_block;
-        if let Some(position) = last_end {
-            self.log.acknowledge(position);
+    /// The blocks before this one may leave the tail.
+    fn limit(&self) -> u64 {
+        let (ring, Backlog { settled, durable, .. }) = (&self.log.ring, &self.backlog);
+        let unsettled_max = ring.window().max(ring.siding_blocks);
+        self.ahead.limit().min(durable + ring.window()).min(settled + unsettled_max)
+    }
+
+    fn writes_max(&self) -> usize {
+        self.log.settings.writes_in_flight.max(1)
+    }
+
+    /// Turns to a siding if what commits wait for is late. Returns when to look again.
+    fn watch_the_time(&mut self, now: Instant) -> Option<Instant> {
+        let since = self.backlog.awaited_since().filter(|_| self.log.settings.detours)?;
+        if now >= self.detour.due(since) || self.log.runtime.buggify("redo: turn to a siding early")
+        {
+            self.detour.turn(now);
         }
-        self.log.written(next_block);
+        Some(self.detour.due(since))
+    }
+
+    fn next_write(&mut self, begun_at: Instant) -> Option<(Write, Bytes)> {
+        let most = self.log.write_blocks();
+        if self.in_flight < self.writes_max()
+            && let Some((blocks, bytes)) = self.backlog.gather(self.sent, most)
+        {
+            (self.sent, self.in_flight) = (blocks.end, self.in_flight + 1);
+            return Some((Write { track: Track::Ring, blocks, begun_at }, bytes));
+        }
+        let first = self.detour.wanted(self.backlog.durable, self.writes_max())?;
+        let (blocks, bytes) = self.backlog.gather(first, most)?;
+        self.detour.may_write(blocks.end, self.backlog.settled).then(|| {
+            let track = Track::Siding(self.detour.begin_write(&blocks));
+            (Write { track, blocks, begun_at }, bytes)
+        })
+    }
+
+    fn end_write(&mut self, Write { track, blocks, begun_at }: Write) {
+        let acknowledged = self.backlog.note_written(track, &blocks);
+        acknowledged.inspect(|&position| self.log.acknowledge(position));
+        match track {
+            Track::Ring => {
+                self.in_flight -= 1;
+                let has_caught_up = self.backlog.settled == self.backlog.durable;
+                self.detour.ring_written(self.log.runtime.now() - begun_at, has_caught_up);
+                self.log.note_settled(self.backlog.settled);
+            }
+            Track::Siding(siding) => {
+                acknowledged
+                    .inspect(|_| self.log.runtime.probe("redo: a siding overtook the ring"));
+                self.detour.end_write(siding, &blocks, acknowledged.is_some());
+            }
+        }
     }
 }
 
@@ -125,13 +195,8 @@ impl Drop for Writer {
     }
 }
 
-async fn write(log: &Log, batch: Batch, durable: u64) -> Result<Written, Error> {
-    let written = Written { next_block: batch.next(), last_end: batch.last_end() };
-    if log.runtime.planted(Bug::AcknowledgeBeforeDurable) {
-        log.acknowledge(written.last_end.unwrap_or_default());
-    }
-    log.ring.write(batch.first, batch.finish(log.me, durable)).await?;
-    Ok(written)
+async fn perform(log: &Log, write: Write, bytes: Bytes) -> Result<Write, Error> {
+    log.ring.write(write.track, write.blocks.start, bytes).await.map(|()| write)
 }
 
 async fn fill(log: &Log, blocks: Range<u64>) -> Result<(), Error> {

@@ -1,12 +1,17 @@
 //! Blocks that rot, or go back in time, after they were acknowledged.
 
-use conclave_redo::{Error, LogPosition};
+use conclave_redo::{Error, LogPosition, Settings};
 use conclave_simulator::{Drive, simulate};
 use conclave_types::BLOCK_SIZE;
 
-use crate::{Cluster, SECOND, commit, read_all, restart, ring_of, start};
+use crate::{Cluster, SECOND, commit, read_all, restart, start};
 
 const RECORDS: usize = 40;
+
+/// These tests count and damage every copy of a block, so it must have none in a siding.
+fn ring_of(capacity_bytes: u64) -> Settings {
+    Settings { detours: false, ..crate::ring_of(capacity_bytes) }
+}
 
 /// Commits records on node 2, each in a block of its own.
 async fn fill(cluster: &Cluster) -> Vec<(LogPosition, Vec<u8>)> {

@@ -258,6 +258,7 @@ fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
         "redo: a record waits for room",
         "redo: sealing makes the copies equal",
         "redo: the copies of a directory are made equal",
+        "redo: a siding overtook the ring",
     ]);
 }
 

@@ -2,6 +2,7 @@
 
 mod damage;
 mod faults;
+mod sidings;
 mod space;
 mod threads;
 

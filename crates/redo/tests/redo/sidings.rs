@@ -1,0 +1,62 @@
+//! Writing round disks that are late.
+
+use conclave_simulator::{World, simulate};
+use conclave_types::DiskId;
+
+use crate::{Cluster, Life, SECOND, commit, read_all, ring_of, start};
+
+/// Enough for a siding to share no disk with the start of the ring.
+const DISKS: u16 = 24;
+
+/// A cluster in which node 2 has logged one record, and the disks that its next few will go to.
+async fn begin(world: &World) -> (Cluster, Life, Vec<DiskId>) {
+    let cluster = start(world, 2, DISKS, ring_of(2 << 20)).await;
+    let writer = cluster.next_life(2).await;
+    commit(&writer.layers.redo, b"first").await.unwrap();
+    world.sleep(SECOND).await;
+    let files = writer.layers.group.list().await.unwrap();
+    let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
+    let disks = ring.extents().next().unwrap().iter().map(|copy| copy.disk).collect();
+    (cluster, writer, disks)
+}
+
+#[test]
+fn a_paused_disk_does_not_hold_up_commits() {
+    simulate(0..6, |world| async move {
+        let (cluster, writer, disks) = begin(&world).await;
+        cluster.disk(disks[world.seed() as usize % 3].0).pause();
+        for _ in 0..20 {
+            world.within(SECOND / 5, commit(&writer.layers.redo, b"next")).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn commits_that_reached_only_a_siding_are_read_and_survive_their_writer() {
+    let coverage = simulate(0..12, |world| async move {
+        let (cluster, writer, disks) = begin(&world).await;
+        let (redo, reader) = (&writer.layers.redo, cluster.next_life(1).await.layers.redo);
+        disks.iter().for_each(|disk| world.cut(&cluster.node(2), &cluster.disk(disk.0)));
+        let mut written = Vec::new();
+        for number in 0..10 {
+            let record = vec![number; 100 + 700 * usize::from(number)];
+            written.push((world.within(SECOND / 5, commit(redo, &record)).await.unwrap(), record));
+        }
+        assert!(read_all(&reader, redo.span(), 8 << 10).await.unwrap()[1..] == written);
+
+        cluster.node(2).cut_power();
+        world.repair_network();
+        cluster.members([1]).await;
+        let span = reader.sealed_logs().await.unwrap()[0];
+        // The node's next life takes the sidings over, so the ring must have it all by now.
+        let files = cluster.next_life(1).await.layers.group;
+        let sidings = files.open_file("db/sidings-2").await.unwrap();
+        let zeros = vec![0; sidings.size() as usize].into();
+        sidings.write(0, zeros, conclave_storage::Priority::Redo).await.unwrap();
+        assert!(read_all(&reader, span, 8 << 10).await.unwrap()[1..] == written);
+    });
+    coverage.assert_reached(&[
+        "redo: a reader turns to the sidings",
+        "redo: sealing takes blocks from a siding",
+    ]);
+}
