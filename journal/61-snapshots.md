@@ -15,6 +15,7 @@ The price: a snapshot dies with any change of membership, or when one instance h
 it (about 1,500,000 distinct rows). A report that has sent nothing yet is run again; one that has gets
 40001. Naming the trees that a report reads keeps the others out of that budget. A report that takes
 minutes over tables that are written at full rate does not fit; the old rows would have to spill.
+([Now they do](51-spilling-old-rows.md).)
 
 **What the first sketch got wrong.** A cut through a Lamport clock is consistent, but not strictly
 serializable. Payment A is acknowledged on an instance that has passed the cut; its client then makes
