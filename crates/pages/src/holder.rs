@@ -5,6 +5,7 @@
 //! for it. Advancing a page once too often is harmless.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use conclave_redo::LogPosition;
 use conclave_types::{Epoch, HashMap, Member};
@@ -132,6 +133,7 @@ impl<'a> Visit<'a> {
         fill(contents.body_mut());
         contents.version = version;
         contents.logged_at = LogPosition::default();
+        self.instance.arrivals.fetch_add(1, Ordering::Relaxed);
         if let Some(round) = dirty_since {
             self.frame().mark_dirty(round);
         }

@@ -83,7 +83,7 @@ pub mod testing;
 mod write;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
@@ -169,6 +169,7 @@ struct Instance {
     last_opened: Watched<Option<Epoch>>,
     /// When the present generation got that far, in nanoseconds, or else the most. Only reported.
     recovered_at: AtomicU64,
+    arrivals: AtomicU64,
     rounds: checkpoint::Rounds,
     deposits: Mutex<gather::Deposits>,
 }
@@ -222,6 +223,7 @@ impl Pages {
             leases: lease::Leases::new(),
             inbox: Watched::default(),
             last_opened: Watched::default(),
+            arrivals: AtomicU64::new(0),
             recovered_at: AtomicU64::new(u64::MAX),
             rounds: checkpoint::Rounds::default(),
             deposits: Mutex::default(),
@@ -237,6 +239,11 @@ impl Pages {
     /// Confirms that this instance was still a member at some instant after the call began.
     pub async fn confirm(&self) -> Result<(), Error> {
         Ok(self.0.membership.confirm().await?)
+    }
+
+    /// Grows before any page that is new to this cache can be latched.
+    pub fn arrivals(&self) -> u64 {
+        self.0.arrivals.load(Ordering::Relaxed)
     }
 
     pub fn clock(&self) -> &Clock {

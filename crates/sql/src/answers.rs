@@ -169,14 +169,21 @@ impl Answers {
         configuration: &Configuration,
         goes_on: bool,
     ) {
+        let is_wanted = |response: &Response| !matches!(response, Response::Notice(severity, _) if !configuration.wants(*severity));
+        self.release(goes_on, |response| {
+            if is_wanted(&response) {
+                client.send(response)
+            }
+        });
+    }
+
+    /// The same, for answers that leave by some other way.
+    pub fn release(&mut self, goes_on: bool, mut send: impl FnMut(Response)) {
         for (response, bytes) in responses(&self.held) {
             if goes_on && response.is_result() {
                 self.transcript.get_or_insert_default().add(bytes);
             }
-            if !matches!(response, Response::Notice(severity, _) if !configuration.wants(severity))
-            {
-                client.send(response);
-            }
+            send(response);
         }
         self.held.clear();
         self.held.shrink_to(1 << 20);

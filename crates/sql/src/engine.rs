@@ -1,6 +1,6 @@
 //! What all the sessions of one incarnation share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use conclave_runtime::Runtime;
@@ -12,6 +12,7 @@ use crate::catalog::{Catalog, SchemaVersion, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::Stocks;
 use crate::memory::Budget;
+use crate::session::Guests;
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
 
@@ -39,6 +40,10 @@ pub struct Settings {
     pub deadlock_timeout: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
+    /// How long a hub keeps another instance's idle transaction, and its places in queues.
+    pub guest_idle_limit: Duration,
+    /// How often a hub tells an origin that its transaction is still waiting for a row.
+    pub queued_report_interval: Duration,
     /// How long a short request may take. It must outlast the limits of the waits below, which can
     /// better tell whether there was an effect.
     pub request_limit: Duration,
@@ -57,6 +62,8 @@ impl Default for Settings {
             hold_wait_limit: Duration::from_secs(3600),
             deadlock_timeout: Duration::from_secs(30),
             holder_silence_limit: Duration::from_secs(120),
+            guest_idle_limit: Duration::from_secs(600),
+            queued_report_interval: Duration::from_secs(2),
             request_limit: Duration::from_secs(9),
         }
     }
@@ -84,6 +91,7 @@ struct Shared {
     catalog: RwLock<Arc<Catalog>>,
     statements: StatementCache,
     stocks: Stocks,
+    guests: Guests,
     pulse: Pulse,
     budget: Arc<Budget>,
 }
@@ -91,7 +99,7 @@ struct Shared {
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, database: Database, settings: Settings) -> Self {
-        let (catalog, statements, stocks) = Default::default();
+        let (catalog, statements, stocks, guests) = Default::default();
         let engine = Self(
             Arc::new(Shared {
                 pulse: Pulse::start(&runtime, &database, settings.request_limit),
@@ -102,15 +110,26 @@ impl Engine {
                 catalog,
                 statements,
                 stocks,
+                guests,
             }),
             None,
         );
         // The database keeps the handler, so a strong reference would keep both for ever.
         let shared = Arc::downgrade(&engine.0);
+        engine.runtime().spawn(Self::expire_guests(engine.runtime().clone(), shared.clone()));
         engine.database().serve_forwarded(move |work| {
             Box::pin(crate::session::serve(shared.upgrade().map(|shared| Self(shared, None)), work))
         });
         engine
+    }
+
+    async fn expire_guests(runtime: Runtime, shared: Weak<Shared>) {
+        loop {
+            runtime.sleep(Duration::from_secs(1)).await;
+            let Some(shared) = shared.upgrade() else { return };
+            let is_alive = |origin| !shared.database.has_evicted(origin);
+            shared.guests.expire(runtime.now(), shared.settings.guest_idle_limit, is_alive);
+        }
     }
 
     /// The handle for a role's sessions. `None` stands for the administrator, whom `start` serves.
@@ -147,6 +166,10 @@ impl Engine {
 
     pub(crate) fn statements(&self) -> &StatementCache {
         &self.0.statements
+    }
+
+    pub(crate) fn guests(&self) -> &Guests {
+        &self.0.guests
     }
 
     pub(crate) fn stocks(&self) -> &Stocks {

@@ -23,6 +23,10 @@ pub(crate) enum Stop {
     TooLarge,
     /// Forwarded work needs its session or its client, or runs long: the origin must run it.
     Declined,
+    /// Forwarded work has waited for a row as long as its origin allowed. It keeps its place.
+    Queued,
+    /// Forwarded work was queued behind a transaction that a failure has blocked.
+    Dismissed,
     Disconnected,
 }
 
@@ -74,7 +78,7 @@ impl Stop {
             }
             Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
                 .with_hint("Read or change fewer rows in each transaction that writes."),
-            Self::Declined | Self::Disconnected => not_serving(),
+            Self::Declined | Self::Queued | Self::Dismissed | Self::Disconnected => not_serving(),
         }
     }
 }

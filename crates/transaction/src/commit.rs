@@ -1,7 +1,9 @@
 //! The instant at which a transaction happens, and the wait before anyone is told of it.
 
+use std::time::Duration;
+
 use conclave_pages::{LogPosition, Mode, PageId};
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Instant};
 use conclave_tree::{Latched, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
@@ -28,6 +30,25 @@ enum Goal<'a> {
 struct Happened {
     logged_at: LogPosition,
     stamp: Stamp,
+}
+
+/// This instance was a member at `at`, after the transaction began, and after so many pages had
+/// come into its cache. Those hold a state that the cluster has had since then, even if the instance
+/// has been evicted meanwhile, so the transaction can be placed there without asking again. A page
+/// that came later could be from after the eviction.
+#[derive(Clone, Copy)]
+pub(crate) struct MembershipProof {
+    at: Instant,
+    arrivals: u64,
+}
+
+impl MembershipProof {
+    /// Not for safety: an instance that was paused should refuse at once.
+    const LIFETIME: Duration = Duration::from_millis(50);
+
+    fn covers(self, wanted: Self) -> bool {
+        self.arrivals == wanted.arrivals && wanted.at - self.at < Self::LIFETIME
+    }
 }
 
 /// Why a transaction could not happen just now. None of these has changed anything.
@@ -77,18 +98,36 @@ impl Transaction {
             return Ok(());
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
-        if !self.is_on_snapshot() {
-            let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
-            let _waiting = self.stopwatch.wait(Wait::Redo);
-            self.database.unless_blocked(self.database.await_release(&happened)).await?;
-        }
-        if !self.database.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
-            let _waiting = self.stopwatch.wait(Wait::Membership);
-            self.database.unless_blocked(self.database.0.pages.confirm()).await?;
-        }
-        self.database.0.counters.checks.increment();
+        let happened = match self.is_on_snapshot() {
+            true => None,
+            false => Some(self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?),
+        };
+        self.await_confirmation(happened).await?;
         self.attempt.unconfirmed = false;
         self.forget_conflicts();
+        Ok(())
+    }
+
+    async fn await_confirmation(&mut self, happened: Option<Happened>) -> Result<()> {
+        let (database, shared) = (&self.database, &self.database.0);
+        let wanted =
+            MembershipProof { at: shared.runtime.now(), arrivals: shared.pages.arrivals() };
+        let is_proved =
+            happened.is_some() && self.membership_proof.is_some_and(|it| it.covers(wanted));
+        // The question leaves now, so the two waits overlap.
+        let asked = (!is_proved && !shared.runtime.planted(Bug::NoMembershipCheckOnReads))
+            .then(|| shared.membership.confirm());
+        if let Some(happened) = &happened {
+            let _waiting = self.stopwatch.wait(Wait::Redo);
+            database.unless_blocked(database.await_release(happened)).await?;
+        }
+        if let Some(answer) = asked {
+            let _waiting = self.stopwatch.wait(Wait::Membership);
+            database.unless_blocked(answer).await?;
+            if self.membership_proof.replace(wanted).is_none() {
+                shared.counters.checks.increment();
+            }
+        }
         Ok(())
     }
 
@@ -119,13 +158,13 @@ impl Transaction {
         if !self.has_writes() {
             self.confirm().await?;
             self.note_rows();
-            self.places.clear();
+            self.places = None;
             return Ok(None);
         }
         let happened = self.happen(Goal::Apply { note }).await?;
         self.note_rows();
         // The next in a row's queue can start at once: its own record will follow this one.
-        self.places.clear();
+        self.places = None;
         let Attempt { attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
         Ok(Some(Commit { happened, _attached: attached, dropped_a_tree }))
     }
@@ -139,7 +178,7 @@ impl Transaction {
         });
     }
 
-    fn let_go(&mut self) {
+    pub(crate) fn let_go(&mut self) {
         self.claim.release();
         self.turn = None;
     }
@@ -215,15 +254,15 @@ impl Transaction {
         let shared = &self.database.0;
         let wants = wants(&self.attempt, goal, located);
         let latched = shared.forest.latch(&wants).ok_or(Obstacle::MissingLeaves)?;
-        let seen_at = match self.attempt.reads.check(&latched) {
-            Verdict::Stand(logged_at) => logged_at,
+        match self.attempt.reads.check(&latched) {
+            Verdict::Stand => {}
             Verdict::Changed => return Err(Obstacle::Changed),
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
-        };
+        }
         let stamp = Stamp(shared.pages.clock().tick());
         shared.placement.sample(stamp, self.origin, &wants, &latched);
         let logged_at = match goal {
-            Goal::Check => seen_at,
+            Goal::Check => self.attempt.reads.logged_at(&latched, &shared.last_writes),
             // This record follows all that the transaction saw, in the same log.
             Goal::Apply { note } => self.apply(latched, stamp, note, supplies)?,
         };
@@ -252,7 +291,9 @@ impl Transaction {
         let writes: SmallVec<[Write; 8]> = indexed()
             .map(|(want, write)| Write { want, key: write.key, value: write.value })
             .collect();
-        latched.apply(&writes, note, supplies).map_err(Obstacle::Supplies)
+        let rows = self.attempt.writes.iter().map(|write| (write.tree, write.key));
+        let logged = |position| shared.last_writes.note(rows, position);
+        latched.apply_and_tell(&writes, note, supplies, logged).map_err(Obstacle::Supplies)
     }
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::forward::Forwarder;
 use crate::fresh::FreshTrees;
+use crate::last_writes::LastWrites;
 use crate::memory::Budget;
 use crate::placement::Placement;
 use crate::profile::{Busiest, Profile, Profiler};
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub turns: Turns,
     pub snapshots: Snapshots,
     pub queues: Arc<Queues>,
+    pub last_writes: LastWrites,
     pub forwarder: Arc<Forwarder>,
     pub replies: Replies,
     pub placement: Arc<Placement>,
@@ -77,7 +79,7 @@ impl Counter {
 pub struct Statistics {
     /// Transactions that wrote here, for this instance's clients or for another's.
     pub commits: u64,
-    /// Answers that were given without a commit of writes.
+    /// Transactions that answered without, or before, a commit of writes.
     pub checks: u64,
     /// Runs that were thrown away.
     pub conflicts: u64,
@@ -103,7 +105,7 @@ impl Database {
         let profiler = Profiler::new(runtime);
         let forwarder =
             Forwarder::start(runtime, membership, pages, &profiler, settings.blocked_limit);
-        let counters = Arc::default();
+        let (counters, queues) = (Arc::default(), Queues::start(runtime, membership, &settings));
         let database = Self(Arc::new(Shared {
             runtime: runtime.clone(),
             membership: membership.clone(),
@@ -112,11 +114,12 @@ impl Database {
             memory: Budget::new(settings.transaction_memory_bytes),
             turns: Turns::new(runtime.clone(), settings.turn_limit),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
-            queues: Queues::start(runtime, membership, &settings),
+            last_writes: LastWrites::new(),
             placement: Placement::start(
-                runtime, membership, forest, &counters, &forwarder, &settings,
+                runtime, membership, forest, &counters, &forwarder, &queues, &settings,
             ),
             forwarder,
+            queues,
             replies: Replies::default(),
             fresh: FreshTrees::default(),
             counters,
@@ -126,6 +129,7 @@ impl Database {
         }));
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().spill_old_rows());
+        runtime.spawn(database.clone().stop_keeping_last_writes());
         runtime.spawn(database.clone().send_owed_replies());
         database
     }
@@ -145,6 +149,10 @@ impl Database {
     /// For a member that is named in committed data, false is final.
     pub async fn is_member(&self, member: Member) -> Result<bool> {
         Ok(!self.0.membership.view().has_evicted(member))
+    }
+
+    pub fn has_evicted(&self, member: Member) -> bool {
+        self.0.membership.view().has_evicted(member)
     }
 
     /// Returns once this incarnation knows that it is no longer a member.
@@ -173,6 +181,11 @@ impl Database {
     /// Another instance that had better run a whole transaction with this footprint.
     pub fn route(&self, footprint: &Footprint) -> Option<Member> {
         self.0.placement.route(footprint)
+    }
+
+    /// The hub, if it is another instance.
+    pub fn other_hub(&self) -> Option<Member> {
+        self.0.placement.hub().filter(|&hub| hub != self.me())
     }
 
     /// Like [`Self::route`], for a transaction whose quiet leaves have been fetched here already.

@@ -16,8 +16,9 @@
 //!    answer, which makes the history strictly serializable. Reads are compared by value, so a
 //!    change to a neighbouring row, or a split, is no conflict. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
-//!    and this instance has been a member since it looked: its own redo write proves both, and a
-//!    reader asks the vote disks. The reply to a forwarded commit waits for the same. (`replies`)
+//!    and this instance has been a member since the transaction began and since all that it saw came
+//!    into this cache: its own redo write proves both, and a reader asks the vote disks. The reply
+//!    to a forwarded commit waits for the same. (`commit`, `last_writes`, `replies`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **Forwarded work is run at most once**, and is called "no effect" only on the word of the hub
@@ -35,6 +36,7 @@ mod error;
 mod footprint;
 mod forward;
 mod fresh;
+mod last_writes;
 mod long_value;
 mod memory;
 mod placement;

@@ -4,6 +4,7 @@ use conclave_pages::{LogPosition, Mode, PageId, Version};
 use conclave_tree::{Latched, Leaf, Side, TreeId, Want};
 
 use crate::KeyBuffer;
+use crate::last_writes::LastWrites;
 use crate::rows::{Direction, KeyRange, Rows};
 
 /// More lookups than an ordinary transaction makes, and than a table has indexes.
@@ -38,8 +39,7 @@ struct Segment {
 }
 
 pub(crate) enum Verdict {
-    /// All reads stand. What they saw is durable once the log is, up to this position.
-    Stand(LogPosition),
+    Stand,
     Changed,
     /// These segments now span several leaves. Each must be cut at the key, and checked again.
     Split(Vec<(usize, KeyBuffer)>),
@@ -132,19 +132,16 @@ impl ReadSet {
 
     /// Compares the reads with `latched`, whose first leaves are those of `wants`.
     pub fn check(&self, latched: &Latched) -> Verdict {
-        let mut logged_at = LogPosition::default();
         for (index, point) in self.points.iter().enumerate() {
             let leaf = latched.leaf(index);
             let key = self.point_rows.row(index).0;
             if Source::of(&leaf) != point.source && leaf.get(key) != self.value(index) {
                 return Verdict::Changed;
             }
-            logged_at = logged_at.max(leaf.logged_at());
         }
         let mut cuts = Vec::new();
         for (index, segment) in self.segments.iter().enumerate() {
             let leaf = latched.leaf(self.points.len() + index);
-            logged_at = logged_at.max(leaf.logged_at());
             if segment.source == Some(Source::of(&leaf)) {
                 continue;
             }
@@ -154,7 +151,19 @@ impl ReadSet {
                 None => return Verdict::Changed,
             }
         }
-        if cuts.is_empty() { Verdict::Stand(logged_at) } else { Verdict::Split(cuts) }
+        if cuts.is_empty() { Verdict::Stand } else { Verdict::Split(cuts) }
+    }
+
+    /// What the reads saw is durable once the log is, up to this position. They must have stood.
+    pub fn logged_at(&self, latched: &Latched, last_writes: &LastWrites) -> LogPosition {
+        let of_read = |index: usize| match (latched.leaf(index).logged_at(), self.points.get(index))
+        {
+            (leaf, Some(point)) => {
+                leaf.min(last_writes.bound(point.tree, self.point_rows.row(index).0))
+            }
+            (leaf, None) => leaf,
+        };
+        (0..self.len()).map(of_read).max().unwrap_or_default()
     }
 
     pub fn cut_segments(&mut self, cuts: Vec<(usize, KeyBuffer)>) {

@@ -25,8 +25,8 @@ pub struct Settings {
     pub turn_limit: Duration,
     /// How long a row may be held before its queue moves on.
     pub queue_lease: Duration,
-    /// How long a row may be held before a waiter that might be in a deadlock stops waiting.
-    pub deadlock_wait: Duration,
+    /// How often the queues are searched for holders that are dead, or have had their time.
+    pub queue_check_interval: Duration,
     /// Whether transactions on busy rows are sent to the hub, rather than their pages fetched.
     pub forwarding: bool,
     /// Whether the others are sent there too, while the hub has room for all their pages.
@@ -55,7 +55,7 @@ impl Default for Settings {
             blocked_limit: Duration::from_millis(8500),
             turn_limit: Duration::from_secs(1),
             queue_lease: Duration::from_secs(10),
-            deadlock_wait: Duration::from_secs(1),
+            queue_check_interval: Duration::from_millis(200),
             forwarding: true,
             gathering: true,
             leasing: None,

@@ -10,12 +10,13 @@ use conclave_tree::{Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, Member, NodeId};
 use smallvec::SmallVec;
 
+use crate::commit::MembershipProof;
 use crate::database::Shared;
 use crate::footprint::Landmarks;
 use crate::long_value::{self, Header};
 use crate::memory::Share;
 use crate::profile::Waiting;
-use crate::queue::Place;
+use crate::queue::Places;
 use crate::reads::ReadSet;
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
 use crate::snapshot::{Coverage, Snapshot};
@@ -50,7 +51,8 @@ pub struct Transaction {
     pub(crate) attempt: Attempt,
     pub(crate) memory: Share,
     pub(crate) turn: Option<Turn>,
-    pub(crate) places: Vec<Place>,
+    pub(crate) places: Option<Box<Places>>,
+    pub(crate) membership_proof: Option<MembershipProof>,
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
     pub(crate) stopwatch: Stopwatch,
@@ -104,7 +106,8 @@ impl Transaction {
             attempt: Attempt::default(),
             memory: Share::default(),
             turn: None,
-            places: Vec::new(),
+            places: None,
+            membership_proof: None,
             will_write: false,
             coverage: Coverage::All,
             stopwatch: Stopwatch::default(),
@@ -437,20 +440,60 @@ impl Transaction {
     }
 
     /// Waits for this row's cluster-wide queue, and keeps the place until the transaction ends. For
-    /// interactive transactions only. Call it before reading the row, or read the row again.
+    /// interactive transactions only. Call it before reading the row, or read the row again. If the
+    /// future is dropped, the next call for that row goes on from the same place.
     pub async fn queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        self.claim.release();
+        self.join_queue(tree, key, true).await.map(drop)
+    }
+
+    /// Like [`Self::queue_for`], but returns false rather than wait for another transaction.
+    pub async fn try_queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        self.join_queue(tree, key, false).await
+    }
+
+    async fn join_queue(&mut self, tree: TreeId, key: &[u8], may_wait: bool) -> Result<bool> {
         self.will_write = true;
         // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
         self.attempt.unconfirmed = true;
-        self.claim.release();
+        self.number();
+        let (shared, places) = (&self.database.0, self.places.as_mut().expect("it has a number"));
+        shared.last_writes.keep_for_a_while(&shared.pages);
         let _waiting = self.stopwatch.wait(Wait::RowQueue);
-        self.database.0.queues.join(tree, key, &mut self.places).await
+        places.join(shared.placement.keeper_of_queues(), tree, key, may_wait).await
+    }
+
+    /// Names the transaction to other instances, for [`Self::stand_in_for`].
+    pub fn number(&mut self) -> u64 {
+        let queues = &self.database.0.queues;
+        let new = || Places::new(queues, self.database.me(), queues.new_number());
+        self.places.get_or_insert_with(new).number()
+    }
+
+    /// Whether it may have places in queues.
+    pub fn has_number(&self) -> bool {
+        self.places.is_some()
+    }
+
+    /// Makes this new transaction share the places of the one to which `origin` gave that number.
+    /// They are all given up when either ends, if that has joined a queue.
+    pub fn stand_in_for(&mut self, origin: Member, number: u64) {
+        self.places = Some(Places::new(&self.database.0.queues, origin, number));
     }
 
     /// For a transaction that a failure has blocked: fails those that are queued behind it, which
     /// would otherwise be blocked for as long each, one after another.
     pub fn dismiss_queues(&mut self) {
-        self.places.drain(..).for_each(Place::dismiss_queue);
+        if let Some(places) = &self.places {
+            places.dismiss_waiters(self.database.0.placement.keeper_of_queues());
+        }
+    }
+
+    /// Forgets all reads and writes, when there has been no conflict. It keeps its places in queues.
+    pub fn rewind(&mut self) {
+        self.attempt = Attempt::default();
+        self.database.0.memory.give_back(&mut self.memory);
+        self.let_go();
     }
 
     /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it

@@ -143,7 +143,18 @@ impl Latched<'_> {
         note: &[u8],
         supplies: &mut Supplies,
     ) -> Result<LogPosition, Needs> {
-        self.apply_with(Changes::with_capacity(512), writes, note, supplies)
+        self.apply_and_tell(writes, note, supplies, drop)
+    }
+
+    /// Like [`Latched::apply`], and gives `logged` its result while the leaves are still latched.
+    pub fn apply_and_tell(
+        self,
+        writes: &[Write],
+        note: &[u8],
+        supplies: &mut Supplies,
+        logged: impl FnOnce(LogPosition),
+    ) -> Result<LogPosition, Needs> {
+        self.apply_with(Changes::with_capacity(512), writes, note, supplies, logged)
     }
 
     /// Like [`Latched::apply`], in a record that already holds `changes`.
@@ -153,6 +164,7 @@ impl Latched<'_> {
         writes: &[Write],
         note: &[u8],
         supplies: &mut Supplies,
+        logged: impl FnOnce(LogPosition),
     ) -> Result<LogPosition, Needs> {
         let (forest, mut effects) = (self.forest, Effects::default());
         let (edits, groups) = self.group(writes);
@@ -180,7 +192,7 @@ impl Latched<'_> {
         if spare_pages > 0 {
             self.latches.extend(spares);
         }
-        let position = self.latches.commit(reservation, &changes, note);
+        let position = self.latches.commit(reservation, &changes, note, logged);
         supplies.spares.spend(spare_pages);
         effects.publish(forest);
         Ok(position)

@@ -64,12 +64,14 @@ impl<'a> Latches<'a> {
         require_written(page, self.state(page).1)
     }
 
-    /// Makes `changes`, logs them together with `note` (unless it is empty), and lets go.
+    /// Makes `changes`, logs them together with `note` (unless it is empty), and lets go. Just before
+    /// that it tells `logged` where the record ends.
     pub fn commit(
         mut self,
         reservation: Reservation,
         changes: &Changes,
         note: &[u8],
+        logged: impl FnOnce(LogPosition),
     ) -> LogPosition {
         let mut record = self.pages.record(reservation);
         for (page, span) in &changes.spans {
@@ -82,10 +84,12 @@ impl<'a> Latches<'a> {
         if !note.is_empty() {
             record.note(note);
         }
-        record.commit(self.held.iter_mut().filter_map(|(_, latch)| match latch {
+        let position = record.commit(self.held.iter_mut().filter_map(|(_, latch)| match latch {
             Latch::Read(_) => None,
             Latch::Write(latch) => Some(latch),
-        }))
+        }));
+        logged(position);
+        position
     }
 
     fn index_of(&self, page: PageId) -> usize {
@@ -172,7 +176,7 @@ impl Forest {
                 }
                 let bytes = changes.log_size(&[]);
                 if let Some(reservation) = self.reserve(&mut held, bytes) {
-                    latches.commit(reservation, &changes, &[]);
+                    latches.commit(reservation, &changes, &[], drop);
                     return Ok(result);
                 }
                 bytes

@@ -33,7 +33,7 @@ impl Forest {
                 let mut changes = Changes::default();
                 plant(tree, &mut changes);
                 let writes = [Write { want: 0, key: &key, value: Some(&creator) }];
-                Some(latched.apply_with(changes, &writes, &[], &mut supplies))
+                Some(latched.apply_with(changes, &writes, &[], &mut supplies, drop))
             });
             claim.release();
             match outcome {

@@ -89,7 +89,7 @@ fn requests(it: &mut Exposition, Profile { latency, own, for_others, under_way }
 fn transactions(it: &mut Exposition, Stack { database, membership, .. }: &Stack) {
     let counts = database.statistics();
     it.one("conclave_commits_total", "Transactions that wrote here, for any instance's client.", counts.commits);
-    it.one("conclave_read_checks_total", "Answers given without a commit of writes.", counts.checks);
+    it.one("conclave_read_checks_total", "Transactions that answered without, or before, a commit of writes.", counts.checks);
     it.one("conclave_conflicts_total", "Runs of transactions that were thrown away.", counts.conflicts);
     it.one("conclave_forwarded_total", "Transactions sent to the hub.", counts.forwarded);
     it.one("conclave_instance_is_hub", "Whether the busy rows are kept here.", u8::from(counts.hub == Some(membership.me())));

@@ -130,8 +130,10 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     transaction.merge_fan_in = *world.choose(&[2, 512]);
     transaction.turn_limit = millis(world, &[20, 1000]);
     transaction.queue_lease = millis(world, &[100, 10_000]);
-    transaction.deadlock_wait = millis(world, &[20, 1000]);
+    transaction.queue_check_interval = millis(world, &[4, 200]);
     let sql = &mut settings.sql;
+    sql.guest_idle_limit = transaction.queue_lease;
+    sql.queued_report_interval = transaction.queue_lease / 5;
     sql.load_threshold_bytes = *world.choose(&[4, 8192]) * KIB;
     sql.small_table_rows = *world.choose(&[5, 2000]);
     sql.stream_chunk_bytes = *world.choose(&[1, 128]) * KIB;

@@ -84,8 +84,16 @@ impl Binder<'_> {
         items: &[FromItem],
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Names)> {
-        if locking.is_some_and(|locking| locking.wait != LockWait::Wait) {
-            unsupported!("NOWAIT or SKIP LOCKED");
+        if let Some(locking) = locking.filter(|locking| locking.wait != LockWait::Wait) {
+            let is_table = |name| {
+                self.catalog.table(name).is_ok()
+                    && self.common_tables.iter().all(|table| table.name != name)
+            };
+            if !locking.exclusive
+                || !matches!(items, [FromItem::Table { name, .. }] if is_table(name))
+            {
+                unsupported!("NOWAIT or SKIP LOCKED, but for FOR UPDATE of one table,");
+            }
         }
         let mut joined: Option<(Node, Names)> = None;
         for item in items {
@@ -196,6 +204,7 @@ impl Binder<'_> {
                 let (mut scan, mut names) = self.scan(table, name);
                 // Shared locks only keep a row as it is, and the check at commit does that.
                 scan.queues = locking.is_some_and(|locking| locking.exclusive);
+                scan.wait = locking.map_or(LockWait::Wait, |locking| locking.wait);
                 scan.intent = if scan.queues { Intent::Write } else { Intent::Read };
                 Ok((Node::Scan(Box::new(scan)), names.relations.remove(0)))
             }

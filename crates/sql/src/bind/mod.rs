@@ -225,15 +225,18 @@ impl<'a> Binder<'a> {
         let (query, names) = self.query(query)?;
         let outputs = self.settle_all(query.outputs)?;
         let fields = fields_of(names, &outputs);
-        Ok((Query { node: self.optimize(query.node), outputs }, fields))
+        Ok((Query { node: self.optimize(query.node)?, outputs }, fields))
     }
 
     /// Must come after everything that may read the node's slots has been bound.
-    fn optimize(&mut self, node: Node) -> Node {
+    fn optimize(&mut self, node: Node) -> Result<Node> {
         let used: HashSet<Slot> = self.references.iter().copied().collect();
         let node = optimize(node, &|slot| used.contains(&slot));
+        if node.takes_rows_too_early(false, false) {
+            unsupported!("NOWAIT or SKIP LOCKED with a limit, in an order that no index has,");
+        }
         self.uses.scans |= node.has_range_scan();
-        node
+        Ok(node)
     }
 
     fn allocate(&mut self, count: usize) -> Range<Slot> {

@@ -29,7 +29,7 @@ impl Binder<'_> {
             Statement::Delete(delete) => self.with(delete.with.as_ref(), |b| b.delete(delete))?,
             _ => unsupported!("this statement in WITH"),
         };
-        modify.source = self.optimize(modify.source);
+        modify.source = self.optimize(modify.source)?;
         if !matches!(modify.action, Action::Insert { .. }) {
             modify.carried.extend(modify.source.slots());
         }

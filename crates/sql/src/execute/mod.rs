@@ -461,14 +461,11 @@ impl<'a> Executor<'a> {
     }
 
     fn check_interrupts(&self) -> Flow<()> {
-        let cause = match &self.origin {
-            Some(origin) if origin.identity.canceller.is_cancelled() => "user request",
-            _ if self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) => {
-                "statement timeout"
-            }
-            _ => return Ok(()),
-        };
-        Err(Stop::Interrupted(error!(QUERY_CANCELED, "canceling statement due to {cause}")))
+        let is_asked = self.origin.as_ref().is_some_and(|it| it.identity.canceller.is_cancelled());
+        if is_asked || self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) {
+            return Err(Stop::Interrupted(cancellation(is_asked)));
+        }
+        Ok(())
     }
 
     async fn sleep(&mut self, span: Duration) -> Flow<()> {
@@ -516,8 +513,13 @@ impl<'a> Executor<'a> {
     }
 }
 
+pub(crate) fn cancellation(is_asked: bool) -> SqlError {
+    let cause = if is_asked { "user request" } else { "statement timeout" };
+    error!(QUERY_CANCELED, "canceling statement due to {cause}")
+}
+
 /// Runs `future`, unless the client cancels or the deadline passes first.
-async fn interruptible<F: Future>(
+pub(crate) async fn interruptible<F: Future>(
     engine: &Engine,
     identity: &Identity,
     deadline: Option<Instant>,

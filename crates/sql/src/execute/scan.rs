@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
     self as transaction, Direction, Footprint, Intent, MAX_KEY_LENGTH, Rows, Savepoint, TreeId,
     prefix_end,
@@ -18,8 +19,6 @@ use crate::stop::{Flow, Stop, error, fail};
 /// All that a batch holds counts as read, so they start small and grow.
 const FIRST_BATCH: usize = 32;
 const LAST_BATCH: usize = 2048;
-/// Queues only make for fairness, and each place costs a message.
-const PLACES_MAX: usize = 256;
 
 enum Stretch {
     Key(Vec<u8>),
@@ -69,9 +68,9 @@ impl Executor<'_> {
     ) -> Flow<bool> {
         if matches!(cursor, Cursor::Fresh) && scan.is_point() {
             *cursor = Cursor::Done;
-            return Ok(
-                self.read_point(scan, frame).await? && self.all_hold(&scan.filter, frame).await?
-            );
+            return Ok(self.read_point(scan, frame).await?
+                && self.all_hold(&scan.filter, frame).await?
+                && (scan.wait == LockWait::Wait || Box::pin(self.take_row(scan, frame)).await?));
         }
         let state = state!(cursor, Scan, Box::pin(self.open(scan, frame)).await?);
         loop {
@@ -88,10 +87,9 @@ impl Executor<'_> {
             } else if !Box::pin(self.advance(scan, state, frame)).await? {
                 return Ok(false);
             }
-            if self.all_hold(&scan.filter, frame).await? {
-                if scan.queues && self.queues {
-                    Box::pin(self.queue_for_row(scan, frame)).await?;
-                }
+            if self.all_hold(&scan.filter, frame).await?
+                && (!scan.queues || Box::pin(self.take_row(scan, frame)).await?)
+            {
                 return Ok(true);
             }
         }
@@ -107,7 +105,7 @@ impl Executor<'_> {
         // Showing a row that the transaction has updated is `UPDATE … RETURNING` in two statements.
         let shows_own_write =
             || self.is_query && self.work.transaction.has_written(scan.table.tree, &key);
-        if self.queues && (scan.queues || shows_own_write()) {
+        if self.queues && scan.wait == LockWait::Wait && (scan.queues || shows_own_write()) {
             Box::pin(self.queue(scan.table.tree, &key)).await?;
         }
         // No primary key holds a null, so looking one up finds nothing, as it should.
@@ -154,16 +152,35 @@ impl Executor<'_> {
         Ok(Some(&self.work.value))
     }
 
-    async fn queue_for_row(&mut self, scan: &Scan, frame: &Frame) -> Flow<()> {
+    /// Locks the row that has just been found. Returns false if it is to be skipped.
+    async fn take_row(&mut self, scan: &Scan, frame: &Frame) -> Flow<bool> {
+        if scan.wait == LockWait::Wait && !self.queues {
+            return Ok(true);
+        }
         let mut key = Vec::new();
         scan.table.encode_key(&frame.slots[scan.row()], &mut key);
-        self.queue(scan.table.tree, &key).await
+        if scan.wait == LockWait::Wait {
+            return self.queue(scan.table.tree, &key).await.map(|()| true);
+        }
+        let is_free = self.work.transaction.try_queue_for(scan.table.tree, &key).await?;
+        if !is_free && scan.wait == LockWait::NoWait {
+            fail!(
+                LOCK_NOT_AVAILABLE,
+                "could not obtain lock on row in relation \"{}\"",
+                scan.table.name
+            );
+        }
+        Ok(is_free)
     }
 
     async fn queue(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
-        self.work.places += 1;
-        if self.work.places > PLACES_MAX || key.len() > MAX_KEY_LENGTH {
+        if key.len() > MAX_KEY_LENGTH {
             return Ok(());
+        }
+        if self.origin.is_none() {
+            let (patience, wait) = (self.work.patience, self.work.transaction.queue_for(tree, key));
+            let queued = self.engine.runtime().timeout(patience, wait).await;
+            return queued.map_err(|_| Stop::Queued)?.map_err(|_| Stop::Dismissed);
         }
         let (identity, deadline) = (self.identity()?, self.lock_deadline());
         let wait = self.work.transaction.queue_for(tree, key);

@@ -1,6 +1,7 @@
 //! The state of one SQL transaction, across its statements and across its runs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
 use conclave_value::Context;
@@ -27,6 +28,8 @@ pub(crate) struct Work {
     /// Its client will see answers before it has said all that the transaction is to do.
     pub is_interactive: bool,
 
+    /// How long it may wait for a row, if it is another instance's.
+    pub patience: Duration,
     /// The memory of the steps that are kept to be run again.
     pub step_bytes: usize,
     /// The deepest of its statements.
@@ -61,8 +64,6 @@ pub(crate) struct Work {
     pub fresh: Vec<FreshTree>,
     pub portals: Vec<Portal>,
     pub drawn: Drawn,
-    /// How many places in rows' queues it has taken.
-    pub places: usize,
 
     // Spare buffers.
     pub key: Vec<u8>,
@@ -93,6 +94,7 @@ impl Work {
             context: Context { zone: configuration.zone.clone(), now },
             initial: configuration.clone(),
             is_interactive: false,
+            patience: Duration::ZERO,
             step_bytes: 0,
             nesting: 0,
             charge: Charge::default(),
@@ -112,7 +114,6 @@ impl Work {
             fresh: Vec::new(),
             portals: Vec::new(),
             drawn: Drawn::default(),
-            places: 0,
             key: Vec::with_capacity(64),
             value: Vec::with_capacity(128),
         }
@@ -120,20 +121,36 @@ impl Work {
 
     /// Goes back to the start, after a conflict.
     pub async fn restart(&mut self, engine: &Engine) -> Flow<()> {
-        self.answers.restart();
-        self.tape.rewind();
-        self.configure(self.initial.clone(), None);
-        (self.catalog, self.is_catalog_read) = (engine.latest_catalog(), false);
-        (self.statement, self.places) = (0, 0);
-        self.written.clear();
-        self.portals.clear();
-        self.drawn = Drawn::default();
+        self.forget_run(engine);
         self.transaction.restart().await?;
         self.fresh.clear();
         if self.expects_writes {
             self.transaction.expect_writes();
         }
         Ok(())
+    }
+
+    /// Goes back to the start, for some other reason.
+    pub fn rewind(&mut self, engine: &Engine) {
+        self.forget_run(engine);
+        self.transaction.rewind();
+    }
+
+    /// Lets go of what it has read and written, now that a hub has done that again.
+    pub fn leave_to_hub(&mut self) {
+        self.is_catalog_read = false;
+        self.transaction.rewind();
+    }
+
+    fn forget_run(&mut self, engine: &Engine) {
+        self.answers.restart();
+        self.tape.rewind();
+        self.configure(self.initial.clone(), None);
+        (self.catalog, self.is_catalog_read) = (engine.latest_catalog(), false);
+        self.statement = 0;
+        self.written.clear();
+        self.portals.clear();
+        self.drawn = Drawn::default();
     }
 
     /// Charges a role for what its transaction holds, while statements of this total `depth` run.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use conclave_syntax::ast::LockWait;
 use conclave_transaction::{Direction, Intent};
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Aggregate, DeclaredType};
@@ -80,6 +81,8 @@ pub(crate) struct Scan {
     pub intent: Intent,
     /// An interactive transaction queues for each row.
     pub queues: bool,
+    /// Unless it is to wait, any transaction does.
+    pub wait: LockWait,
     /// How many rows are likely to be enough.
     pub enough: Option<Limit>,
 }
@@ -262,6 +265,7 @@ impl Scan {
             filter: Vec::new(),
             intent: Intent::Read,
             queues: false,
+            wait: LockWait::Wait,
             enough: None,
         }
     }
@@ -294,6 +298,17 @@ impl Access {
 }
 
 impl Node {
+    /// Whether a scan that does not wait for rows would take more of them than a limit lets through.
+    pub fn takes_rows_too_early(&self, is_limited: bool, is_delayed: bool) -> bool {
+        let (is_limited, is_delayed) = match self {
+            Self::Scan(scan) => return scan.wait != LockWait::Wait && is_delayed,
+            Self::Limit { .. } => (true, is_delayed),
+            Self::Sort(_) => (is_limited, is_delayed || is_limited),
+            _ => (is_limited, is_delayed),
+        };
+        self.inputs().into_iter().any(|input| input.takes_rows_too_early(is_limited, is_delayed))
+    }
+
     pub fn filtered(self, conditions: Vec<Expression>) -> Self {
         if conditions.is_empty() {
             self

@@ -10,6 +10,7 @@ mod forward;
 mod names;
 mod script;
 mod step;
+mod visit;
 
 use std::mem::{replace, take};
 use std::pin::pin;
@@ -25,6 +26,7 @@ pub(crate) use self::forward::serve;
 use self::names::Names;
 use self::script::{Ending, Script};
 use self::step::Step;
+pub(crate) use self::visit::Guests;
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
 use crate::execute::{Drawn, Origin, Work};

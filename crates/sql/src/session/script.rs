@@ -11,13 +11,14 @@ use conclave_types::Member;
 use super::command::Block;
 use super::forward::Errand;
 use super::step::Step;
+use super::visit::{Visit, Whereabouts};
 use crate::execute::{Executor, Origin, Work};
 use crate::stop::{Flow, Stop};
 use crate::{Client, Engine, Response};
 
 /// A hub declines work that was planned for an older schema. It is planned and sent again, so many
 /// times at most: run here, all such work at once would pull the busy pages away from the hub.
-const SCHEMAS_MAX: usize = 4;
+pub(super) const SCHEMAS_MAX: usize = 4;
 
 pub(super) struct Script {
     pub work: Work,
@@ -33,6 +34,10 @@ pub(super) struct Script {
     pub is_in_doubt: bool,
     /// Set if this is another instance's transaction.
     pub errand: Option<Errand>,
+    pub visit: Option<Visit>,
+    pub whereabouts: Whereabouts,
+    /// The answered steps have not been run here.
+    is_behind: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -59,18 +64,16 @@ impl Script {
             is_replayable: true,
             is_in_doubt: false,
             errand: None,
+            visit: None,
+            whereabouts: Whereabouts::Here,
+            is_behind: false,
         }
     }
 
-    /// A transaction to be run whole, of which the origin has answered `first` steps.
-    pub fn forwarded(work: Work, steps: Vec<Step>, first: usize, errand: Errand) -> Self {
-        Self {
-            first: first.min(steps.len()),
-            steps,
-            closes: true,
-            errand: Some(errand),
-            ..Self::new(work)
-        }
+    /// Another instance's transaction, of which that has answered `first` steps.
+    pub fn forwarded(work: Work, steps: Vec<Step>, first: usize) -> Self {
+        let closes = !work.is_interactive;
+        Self { first: first.min(steps.len()), steps, closes, is_behind: true, ..Self::new(work) }
     }
 
     /// Only the last of the steps may end the transaction.
@@ -80,7 +83,7 @@ impl Script {
         self.work.answered_steps = 0;
     }
 
-    fn new_steps(&self) -> &[Step] {
+    pub fn new_steps(&self) -> &[Step] {
         &self.steps[self.first..]
     }
 
@@ -104,6 +107,21 @@ impl Script {
     ) -> Flow<Ended> {
         footprint.clear();
         self.work.is_interactive = !self.will_end();
+        let may_visit = match self.whereabouts {
+            Whereabouts::Here => {
+                self.work.is_interactive && engine.database().other_hub().is_some()
+            }
+            Whereabouts::Away => true,
+            Whereabouts::HereForGood => false,
+        };
+        if may_visit {
+            if let Some(ended) =
+                Box::pin(self.advance_on_hub(engine, origin.identity, footprint)).await?
+            {
+                return Ok(ended);
+            }
+            footprint.clear();
+        }
         let rolls_back = self
             .steps
             .last()
@@ -111,10 +129,10 @@ impl Script {
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
         if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
             for _ in 0..SCHEMAS_MAX {
-                let is_forwardable = self.foresee(footprint);
+                let is_forwardable = self.foresee(0, footprint);
                 let hub = if is_forwardable { self.route(engine, footprint).await? } else { None };
                 let Some(hub) = hub else { break };
-                if let Some(ended) = self.forward(engine, hub, footprint).await? {
+                if let Some(ended) = self.forward(engine, origin.identity, hub, footprint).await? {
                     return Ok(ended);
                 }
                 if self.first > 0 || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
@@ -135,14 +153,21 @@ impl Script {
         Ok(self.work.transaction.route_or_prefetch(footprint).await?)
     }
 
-    /// Notes the rows that the steps will touch, and says whether another instance could run them.
-    pub fn foresee(&mut self, footprint: &mut Footprint) -> bool {
-        use TransactionControl::{Begin, Commit, Start};
+    /// Notes the rows that the steps from `start` on will touch, and says whether another instance
+    /// could run them.
+    pub fn foresee(&mut self, start: usize, footprint: &mut Footprint) -> bool {
+        use TransactionControl::{Begin, Commit, SetModes, Start};
         let work = &mut self.work;
         let (mut is_forwardable, mut only_reads, mut scans) =
             (self.is_replayable && !work.wants_snapshot, true, false);
-        for step in &mut self.steps {
-            let is_simple_control = matches!(step.control(), Some(Begin(_) | Start(_) | Commit));
+        for step in &mut self.steps[start..] {
+            let is_simple_control = match step.control() {
+                // A report of several statements needs a snapshot that lasts.
+                Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
+                    !work.is_interactive || modes.read_only != Some(true)
+                }
+                control => control == Some(&Commit),
+            };
             match step {
                 Step::Run(_) if is_simple_control => {}
                 Step::Run(run)
@@ -167,7 +192,7 @@ impl Script {
                 _ => return false,
             }
         }
-        if only_reads && scans {
+        if only_reads && scans && start == 0 && !self.work.is_interactive {
             self.expect_trees();
         }
         is_forwardable && self.work.tape.is_portable()
@@ -184,6 +209,12 @@ impl Script {
         self.work.transaction.expect_trees(&trees);
     }
 
+    /// Has the next run begin with the first step.
+    pub fn start_over(&mut self, engine: &Engine) {
+        self.work.rewind(engine);
+        (self.is_behind, self.block) = (true, Block::default());
+    }
+
     /// Runs the new steps here, and all of them again for as long as conflicts call for it.
     pub async fn run(
         &mut self,
@@ -191,7 +222,7 @@ impl Script {
         mut origin: Option<Origin<'_>>,
         footprint: &Footprint,
     ) -> Flow<Ended> {
-        let mut start = if self.errand.is_some() { 0 } else { self.first };
+        let mut start = if std::mem::take(&mut self.is_behind) { 0 } else { self.first };
         loop {
             match self.attempt(engine, origin.as_mut(), start, footprint).await {
                 Err(Stop::Conflict) if self.is_replayable => {}

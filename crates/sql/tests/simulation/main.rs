@@ -11,6 +11,7 @@ mod plans;
 mod privileges;
 mod schema;
 mod transactions;
+mod visits;
 
 use conclave_simulator::World;
 use conclave_sql::{Engine, Settings};

@@ -41,6 +41,7 @@ use self::gathering::{Gathered, Gathering, Load, better_hub};
 use self::traffic::{LeafTraffic, Sampler, Writers};
 use crate::database::Counters;
 use crate::forward::Forwarder;
+use crate::queue::Queues;
 use crate::snapshot::Stamp;
 use crate::{Footprint, Settings};
 
@@ -104,6 +105,7 @@ pub(crate) struct Placement {
     forest: Forest,
     counters: Arc<Counters>,
     forwarder: Arc<Forwarder>,
+    queues: Arc<Queues>,
     settings: Settings,
     sampler: Sampler,
     routes: RwLock<Routes>,
@@ -118,6 +120,7 @@ impl Placement {
         forest: &Forest,
         counters: &Arc<Counters>,
         forwarder: &Arc<Forwarder>,
+        queues: &Arc<Queues>,
         settings: &Settings,
     ) -> Arc<Self> {
         let placement = Arc::new(Self {
@@ -126,6 +129,7 @@ impl Placement {
             forest: forest.clone(),
             counters: counters.clone(),
             forwarder: forwarder.clone(),
+            queues: queues.clone(),
             settings: settings.clone(),
             sampler: Sampler::default(),
             routes: RwLock::default(),
@@ -147,6 +151,12 @@ impl Placement {
 
     pub fn hub(&self) -> Option<Member> {
         self.routes.read().hub.map(|hub| hub.member)
+    }
+
+    /// The hub, or else the member that is about to be.
+    pub fn keeper_of_queues(&self) -> Member {
+        let view = self.membership.view();
+        self.hub().filter(|&hub| view.is_on_duty(hub)).unwrap_or_else(|| successor(&view).member)
     }
 
     pub fn gathered_share(&self) -> f64 {
@@ -326,7 +336,7 @@ impl Placement {
         judge.loads.retain(|&member, _| view.contains(member));
         let ranges = judge.census.close_interval(threshold);
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
-        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
+        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir) && self.queues.is_idle()) {
             self.runtime.probe("placement: the hub handed its role on");
             *judge = Judge::default();
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };

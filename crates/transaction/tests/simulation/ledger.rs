@@ -246,8 +246,10 @@ fn without_faults_every_payment_commits_and_busy_ones_are_forwarded() {
         let ledger = Ledger::start(&world).await;
         ledger.drive(Duration::from_secs(5)).await;
         assert!(ledger.report(1).await);
-        let statistics = ledger.cluster.next_life(1).await.layers.statistics();
-        assert_eq!(statistics.forwarded > 50, !world.seed().is_multiple_of(4));
+        // Any one instance may have been the hub for most of the time.
+        let lives = (1..=NODES).filter_map(|node| ledger.cluster.life(node));
+        let forwarded: u64 = lives.map(|life| life.layers.statistics().forwarded).sum();
+        assert_eq!(forwarded > 50 * u64::from(NODES - 1), !world.seed().is_multiple_of(4));
         let history = ledger.history.lock();
         assert_eq!(history.acknowledged.len(), history.sent.len());
         assert!(history.reports > 10);

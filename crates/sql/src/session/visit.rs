@@ -1,0 +1,227 @@
+//! Interactive transactions on the hub.
+//!
+//! A transaction that meets a busy row between two answers to its client moves to the hub, and its
+//! later statements follow it there. Its row then passes to the next without a page moving. The hub
+//! keeps it between statements as a *guest*, but only to save work: the origin still has every step
+//! and the seal of every answer, so it can start the transaction again on any hub, or by itself.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use conclave_runtime::{Instant, Runtime};
+use conclave_syntax::ast::TransactionControl::Rollback;
+use conclave_transaction::Footprint;
+use conclave_types::{HashMap, Member};
+use parking_lot::Mutex;
+
+use super::Identity;
+use super::script::{Ended, SCHEMAS_MAX, Script};
+use super::step::Step;
+use crate::Engine;
+use crate::stop::{Flow, Stop, error};
+
+/// Larger transactions stay at their origin, which pays for their memory.
+const STEP_BYTES_MAX: usize = 128 << 10;
+
+/// The origin's note that a hub may have its transaction. Dropping it tells the hub to let go.
+pub(super) struct Visit {
+    engine: Engine,
+    pub hub: Member,
+    number: u64,
+    /// How many of the steps the hub has.
+    pub steps_there: usize,
+    pub is_over: bool,
+}
+
+/// Where an interactive transaction's statements run.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Whereabouts {
+    #[default]
+    Here,
+    /// Some have been run only on a hub.
+    Away,
+    HereForGood,
+}
+
+impl Visit {
+    pub fn new(engine: &Engine, hub: Member, number: u64) -> Self {
+        Self { engine: engine.clone(), hub, number, steps_there: 0, is_over: false }
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        if !self.is_over {
+            let (database, hub) = (self.engine.database().clone(), self.hub);
+            let farewell = super::forward::farewell(self.number);
+            self.engine.runtime().spawn(async move {
+                _ = database.begin().forward(hub, &farewell).await;
+            });
+        }
+    }
+}
+
+/// When the new steps' `statement_timeout` and `lock_timeout` run out.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Deadlines {
+    pub statement: Option<Instant>,
+    lock: Option<Instant>,
+}
+
+impl Deadlines {
+    /// How long a hub may wait for a row before it must report.
+    pub fn patience(self, engine: &Engine) -> Duration {
+        let usual = engine.settings().queued_report_interval;
+        self.lock.map_or(usual, |at| usual.min(at.duration_since(engine.runtime().now())))
+    }
+
+    pub fn require_time_to_queue(self, runtime: &Runtime) -> Flow<()> {
+        if self.lock.is_some_and(|at| runtime.now() >= at) {
+            return Err(Stop::Lost(error!(
+                LOCK_NOT_AVAILABLE,
+                "canceling statement due to lock timeout"
+            )));
+        }
+        Ok(())
+    }
+}
+
+impl Script {
+    pub(super) fn deadlines(&self, runtime: &Runtime) -> Deadlines {
+        let after = |span: Option<Duration>| span.map(|span| runtime.now() + span);
+        let configuration = &self.work.configuration;
+        Deadlines {
+            statement: after(configuration.statement_timeout),
+            lock: after(configuration.lock_timeout),
+        }
+    }
+
+    /// Takes note that the hub has run all the steps, and keeps the transaction.
+    pub(super) fn note_away(&mut self, engine: &Engine) {
+        let visit = self.visit.as_mut().expect("only a visitor is kept");
+        visit.steps_there = self.steps.iter().filter(|step| !step.is_framing()).count();
+        if std::mem::replace(&mut self.whereabouts, Whereabouts::Away) != Whereabouts::Away {
+            engine.runtime().probe("sql: an interactive transaction moved to the hub");
+            self.work.leave_to_hub();
+        }
+    }
+
+    /// Runs the new steps of an interactive transaction on a hub, or readies it to run them here.
+    pub(super) async fn advance_on_hub(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        footprint: &mut Footprint,
+    ) -> Flow<Option<Ended>> {
+        let is_away = self.whereabouts == Whereabouts::Away;
+        if is_away
+            && self.new_steps().iter().all(|step| step.control() == Some(&Rollback))
+            && !self.new_steps().is_empty()
+        {
+            return Ok(None);
+        }
+        let work = &self.work;
+        let may_travel = work.step_bytes <= STEP_BYTES_MAX
+            && !work.configuration.is_read_only
+            && !work.transaction.is_on_snapshot()
+            && self.foresee(self.first, footprint);
+        if may_travel {
+            if is_away && self.work.is_interactive && self.new_steps().iter().all(Step::is_framing)
+            {
+                return Ok(Some(self.merge(&[])));
+            }
+            let there = self.visit.as_ref().filter(|_| is_away).map(|visit| visit.hub);
+            let on_a_whim = || {
+                engine
+                    .database()
+                    .other_hub()
+                    .filter(|_| engine.runtime().buggify("sql: visit the hub for no reason"))
+            };
+            let Some(hub) = there.or_else(|| engine.database().route(footprint)).or_else(on_a_whim)
+            else {
+                return Ok(None);
+            };
+            if let Some(ended) = self.travel(engine, identity, hub, footprint).await? {
+                return Ok(Some(ended));
+            }
+        }
+        self.whereabouts = Whereabouts::HereForGood;
+        self.visit.iter_mut().for_each(|visit| visit.steps_there = 0);
+        if is_away {
+            engine.runtime().probe("sql: a transaction came back from the hub");
+            self.start_over(engine);
+        }
+        Ok(None)
+    }
+
+    async fn travel(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        hub: Member,
+        footprint: &mut Footprint,
+    ) -> Flow<Option<Ended>> {
+        let mut is_foreseen = self.whereabouts == Whereabouts::Away;
+        for _ in 0..SCHEMAS_MAX {
+            if !std::mem::take(&mut is_foreseen) && !self.foresee(0, footprint) {
+                break;
+            }
+            if let Some(ended) = self.forward(engine, identity, hub, footprint).await? {
+                return Ok(Some(ended));
+            }
+            if !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
+                break;
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// An origin, and the number that it has given to a transaction.
+pub(super) type Name = (Member, u64);
+
+/// The transactions of other instances that are between two statements.
+#[derive(Default)]
+pub(crate) struct Guests(Mutex<HashMap<Name, Room>>);
+
+struct Room {
+    since: Instant,
+    /// Absent if the origin has said farewell while a statement was still running.
+    guest: Option<Box<Script>>,
+}
+
+impl Guests {
+    pub(super) fn take(&self, name: Name) -> Option<Box<Script>> {
+        match self.0.lock().entry(name) {
+            Entry::Occupied(room) if room.get().guest.is_some() => room.remove().guest,
+            _ => None,
+        }
+    }
+
+    /// Keeps the guest, unless its origin has said farewell.
+    pub(super) fn keep(&self, name: Name, guest: Box<Script>, now: Instant) {
+        self.meet(name, Room { since: now, guest: Some(guest) });
+    }
+
+    pub(super) fn dismiss(&self, name: Name, now: Instant) {
+        self.meet(name, Room { since: now, guest: None });
+    }
+
+    /// A guest and a farewell cancel out, whichever comes first.
+    fn meet(&self, name: Name, room: Room) {
+        // Dropped after the lock, since that hands its rows on.
+        let _gone = match self.0.lock().entry(name) {
+            Entry::Occupied(other) => Some((other.remove(), room)),
+            Entry::Vacant(free) => {
+                free.insert(room);
+                None
+            }
+        };
+    }
+
+    /// Lets go of those whose origins are dead, or whose clients are idle.
+    pub fn expire(&self, now: Instant, limit: Duration, is_alive: impl Fn(Member) -> bool) {
+        let is_old = |name: &Name, room: &mut Room| now > room.since + limit || !is_alive(name.0);
+        let _gone: Vec<_> = self.0.lock().extract_if(is_old).collect();
+    }
+}

@@ -1,0 +1,256 @@
+//! Cluster-wide queues for rows that interactive transactions lock.
+//!
+//! An interactive transaction shows its client what it read, so it cannot quietly be run again.
+//! Those that say they will change a row therefore take it in turns. The hub keeps all the queues,
+//! since that is where the transactions on busy rows run: a row then passes from one to the next
+//! without a message. This is for fairness only: the check at commit stands behind it, so a place
+//! may expire, and the queues of a hub that dies are simply forgotten.
+
+mod table;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use conclave_cluster::Membership;
+use conclave_mesh::Channel;
+use conclave_runtime::{Instant, Runtime};
+use conclave_tree::TreeId;
+use conclave_types::{HashMap, Member, codec};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+
+use self::table::{Owner, RowHash, Table, Verdict, Verdicts};
+use crate::{Error, Result, Settings};
+
+/// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
+const MAX_PLACES: usize = 256;
+
+/// A waiter goes on without its place after this many leases, however the queue moves.
+const MAX_LEASES_WAITED: u32 = 3;
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Join {
+        owner: Owner,
+        row: RowHash,
+        number: u64,
+        may_wait: bool,
+    },
+    Leave(Owner),
+    /// From a holder that a failure has blocked.
+    Dismiss(Owner),
+    Verdict {
+        number: u64,
+        verdict: Verdict,
+    },
+}
+
+pub(crate) struct Queues {
+    runtime: Runtime,
+    membership: Membership,
+    lease: Duration,
+    last_number: AtomicU64,
+    /// The waits of this instance's transactions, each with the keeper that it has asked.
+    waiting: Mutex<HashMap<u64, (Member, oneshot::Sender<Verdict>)>>,
+    table: Mutex<Table>,
+}
+
+/// One transaction's places. Dropping this leaves all its queues, wherever they were joined.
+pub(crate) struct Places {
+    queues: Arc<Queues>,
+    owner: Owner,
+    keepers: SmallVec<[Member; 1]>,
+    held: SmallVec<[RowHash; 4]>,
+    /// Outlasts the future that waits, so that the next can go on from the same place.
+    wait: Option<Wait>,
+}
+
+struct Wait {
+    row: RowHash,
+    number: u64,
+    deadline: Instant,
+    verdict: oneshot::Receiver<Verdict>,
+}
+
+impl Queues {
+    pub fn start(runtime: &Runtime, membership: &Membership, settings: &Settings) -> Arc<Self> {
+        let queues = Arc::new(Self {
+            runtime: runtime.clone(),
+            membership: membership.clone(),
+            lease: settings.queue_lease,
+            last_number: AtomicU64::new(0),
+            waiting: Mutex::default(),
+            table: Mutex::default(),
+        });
+        let weak = Arc::downgrade(&queues);
+        membership.mesh().serve(Channel::Transaction, move |from, message| {
+            if let Some(queues) = weak.upgrade() {
+                queues.receive(from, codec::decode(message).expect("a member sends only these"));
+            }
+        });
+        runtime.spawn(queues.clone().tend(settings.queue_check_interval));
+        queues
+    }
+
+    /// Never the same twice.
+    pub fn new_number(&self) -> u64 {
+        self.last_number.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Whether this instance keeps no queue.
+    pub fn is_idle(&self) -> bool {
+        self.table.lock().is_empty()
+    }
+
+    fn send(&self, to: Member, message: Message) {
+        if to == self.membership.me() {
+            return self.receive(to, message);
+        }
+        let encode = |buffer: &mut Vec<u8>| codec::encode_into(&message, buffer);
+        self.membership.mesh().send(to, Channel::Transaction, encode);
+    }
+
+    fn receive(&self, from: Member, message: Message) {
+        let (now, mut verdicts) = (self.runtime.now(), Verdicts::new());
+        match message {
+            Message::Join { owner, row, number, may_wait } => {
+                let verdict = self.table.lock().join(owner, row, (from, number), may_wait, now);
+                verdicts.extend(verdict.map(|verdict| ((from, number), verdict)));
+            }
+            Message::Leave(owner) => self.table.lock().leave(owner, now, &mut verdicts),
+            Message::Dismiss(owner) => self.table.lock().dismiss(owner, &mut verdicts),
+            Message::Verdict { number, verdict } => {
+                let wait = self.waiting.lock().remove(&number);
+                wait.into_iter().for_each(|(_, waiter)| _ = waiter.send(verdict));
+            }
+        }
+        self.tell(verdicts);
+    }
+
+    fn tell(&self, verdicts: Verdicts) {
+        for ((member, number), verdict) in verdicts {
+            self.send(member, Message::Verdict { number, verdict });
+        }
+    }
+
+    /// Moves on the queues that are held up by the dead or the idle.
+    async fn tend(self: Arc<Self>, interval: Duration) {
+        scopeguard::defer!(self.waiting.lock().clear());
+        while !self.membership.is_evicted() {
+            self.runtime.sleep(interval).await;
+            let (view, now, mut verdicts) =
+                (self.membership.view(), self.runtime.now(), Verdicts::new());
+            self.waiting.lock().retain(|_, (keeper, _)| !view.has_evicted(*keeper));
+            let cutoff = now.as_nanos().saturating_sub(self.lease.as_nanos() as u64);
+            let mut table = self.table.lock();
+            table.forget_the_dead(|member| !view.has_evicted(member), now, &mut verdicts);
+            if table.expire(Instant::from_nanos(cutoff), now, &mut verdicts) {
+                self.runtime.probe("queue: a place expired");
+            }
+            drop(table);
+            self.tell(verdicts);
+        }
+    }
+}
+
+impl Places {
+    /// For the transaction to which `origin` gave this number.
+    pub fn new(queues: &Arc<Queues>, origin: Member, number: u64) -> Box<Self> {
+        let (keepers, held) = Default::default();
+        Box::new(Self {
+            queues: queues.clone(),
+            owner: Owner(origin, number),
+            keepers,
+            held,
+            wait: None,
+        })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.owner.1
+    }
+
+    /// Waits for the row. Returns false if it is taken, and the caller would not wait.
+    pub async fn join(
+        &mut self,
+        keeper: Member,
+        tree: TreeId,
+        key: &[u8],
+        may_wait: bool,
+    ) -> Result<bool> {
+        let row = rustc_hash::FxBuildHasher.hash_one((tree, key));
+        if self.held.len() >= MAX_PLACES || self.held.contains(&row) {
+            return Ok(true);
+        }
+        if self.wait.as_ref().is_none_or(|wait| wait.row != row) {
+            self.ask(keeper, row, may_wait);
+        }
+        let Queues { runtime, membership, .. } = &*self.queues;
+        let wait = self.wait.as_mut().expect("it has asked");
+        if membership.is_evicted() {
+            return Err(Error::Unavailable);
+        }
+        match runtime.timeout_at(wait.deadline, &mut wait.verdict).await {
+            Ok(Ok(Verdict::Taken)) => {
+                self.wait = None;
+                return Ok(false);
+            }
+            Ok(Ok(Verdict::GiveUp)) => {
+                runtime.probe("queue: a waiter was dismissed");
+                self.wait = None;
+                return Err(Error::Unavailable);
+            }
+            Ok(Ok(Verdict::Deadlock)) => runtime.probe("queue: a deadlock was avoided"),
+            // Being told, being forgotten and tiring of it all come to the same.
+            Ok(Ok(Verdict::Granted)) => self.wait = None,
+            Ok(Err(_)) | Err(_) => {}
+        }
+        self.stop_waiting();
+        self.held.push(row);
+        if self.queues.membership.is_evicted() { Err(Error::Unavailable) } else { Ok(true) }
+    }
+
+    fn ask(&mut self, keeper: Member, row: RowHash, may_wait: bool) {
+        self.stop_waiting();
+        let (queues, (sender, verdict)) = (&self.queues, oneshot::channel());
+        let (number, deadline) =
+            (queues.new_number(), queues.runtime.now() + queues.lease * MAX_LEASES_WAITED);
+        queues.waiting.lock().insert(number, (keeper, sender));
+        queues.send(keeper, Message::Join { owner: self.owner, row, number, may_wait });
+        self.keepers.extend((!self.keepers.contains(&keeper)).then_some(keeper));
+        self.wait = Some(Wait { row, number, deadline, verdict });
+    }
+
+    fn stop_waiting(&mut self) {
+        if let Some(wait) = self.wait.take() {
+            self.queues.waiting.lock().remove(&wait.number);
+        }
+    }
+
+    pub fn dismiss_waiters(&self, keeper: Member) {
+        self.queues.send(keeper, Message::Dismiss(self.owner));
+    }
+}
+
+impl Drop for Places {
+    fn drop(&mut self) {
+        self.stop_waiting();
+        self.keepers
+            .iter()
+            .for_each(|&keeper| self.queues.send(keeper, Message::Leave(self.owner)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Message);
+    }
+}

@@ -1,0 +1,287 @@
+//! Who holds each row, who waits for it, and who gets it next.
+//!
+//! Served in order of arrival, a transaction that holds a busy row may stand behind thousands for
+//! its second row, while everyone who wants the first stands still. So a row goes to the waiter
+//! with the greatest *weight*: itself, and all who wait for it, directly or not. Keeping the weights
+//! means following each chain of waits, which also finds every deadlock as it forms.
+
+use std::collections::VecDeque;
+
+use conclave_runtime::Instant;
+use conclave_types::{HashMap, Member};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The waiter that came first gets the row once it has been passed over this often.
+const PASSES_MAX: u32 = 7;
+
+pub(super) type RowHash = u64;
+
+/// Names a transaction wherever it runs: its origin, and a number that this gave it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Owner(pub Member, pub u64);
+
+/// Where a verdict is to go: an instance, and its number for the wait.
+pub(super) type Address = (Member, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Verdict {
+    Granted,
+    /// Waiting would have been a deadlock, so go on without the row.
+    Deadlock,
+    /// To one who would not wait.
+    Taken,
+    /// A failure has blocked the holder.
+    GiveUp,
+}
+
+pub(super) type Verdicts = SmallVec<[(Address, Verdict); 2]>;
+
+#[derive(Default)]
+pub(super) struct Table {
+    rows: HashMap<RowHash, Queue>,
+    parties: HashMap<Owner, Party>,
+}
+
+struct Queue {
+    holder: Owner,
+    held_since: Instant,
+    waiters: VecDeque<Waiter>,
+    /// The sum of the waiters'.
+    weight: i32,
+    /// How often the first waiter has been passed over.
+    passes: u32,
+}
+
+struct Waiter {
+    owner: Owner,
+    weight: i32,
+    address: Address,
+}
+
+struct Party {
+    runs_on: Member,
+    held: SmallVec<[RowHash; 4]>,
+    awaited: Option<RowHash>,
+}
+
+impl Table {
+    pub fn is_empty(&self) -> bool {
+        self.parties.is_empty()
+    }
+
+    /// Returns nothing if `owner` must wait. A transaction waits for one row at a time.
+    pub fn join(
+        &mut self,
+        owner: Owner,
+        row: RowHash,
+        address: Address,
+        may_wait: bool,
+        now: Instant,
+    ) -> Option<Verdict> {
+        let runs_on = address.0;
+        let party = Party { runs_on, held: SmallVec::new(), awaited: None };
+        self.parties.entry(owner).or_insert(party).runs_on = runs_on;
+        self.stop_waiting(owner);
+        let Some(queue) = self.rows.get(&row) else {
+            let waiters = VecDeque::new();
+            self.rows.insert(
+                row,
+                Queue { holder: owner, held_since: now, waiters, weight: 0, passes: 0 },
+            );
+            self.party(owner).held.push(row);
+            return Some(Verdict::Granted);
+        };
+        if queue.holder == owner {
+            return Some(Verdict::Granted);
+        } else if !may_wait {
+            return Some(Verdict::Taken);
+        } else if self.end_of_chain(row) == owner {
+            return Some(Verdict::Deadlock);
+        }
+        let behind = self.parties[&owner].held.iter().map(|held| self.rows[held].weight);
+        let weight = 1 + behind.sum::<i32>();
+        self.queue(row).waiters.push_back(Waiter { owner, weight, address });
+        self.party(owner).awaited = Some(row);
+        self.add_weight(row, weight);
+        None
+    }
+
+    pub fn leave(&mut self, owner: Owner, now: Instant, verdicts: &mut Verdicts) {
+        if self.parties.contains_key(&owner) {
+            self.stop_waiting(owner);
+            for row in std::mem::take(&mut self.party(owner).held) {
+                self.pass_on(row, now, verdicts);
+            }
+            self.parties.remove(&owner);
+        }
+    }
+
+    /// Sends away all who wait for the rows that `owner` holds.
+    pub fn dismiss(&mut self, owner: Owner, verdicts: &mut Verdicts) {
+        for row in self.parties.get(&owner).map(|party| party.held.clone()).unwrap_or_default() {
+            while let Some(&Waiter { owner, address, .. }) = self.rows[&row].waiters.front() {
+                self.stop_waiting(owner);
+                verdicts.push((address, Verdict::GiveUp));
+            }
+        }
+    }
+
+    pub fn forget_the_dead(
+        &mut self,
+        is_alive: impl Fn(Member) -> bool,
+        now: Instant,
+        verdicts: &mut Verdicts,
+    ) {
+        let is_dead =
+            |(owner, party): &(&Owner, &Party)| !is_alive(owner.0) || !is_alive(party.runs_on);
+        let dead: Vec<Owner> =
+            self.parties.iter().filter(is_dead).map(|(owner, _)| *owner).collect();
+        dead.iter().for_each(|&owner| self.stop_waiting(owner));
+        dead.into_iter().for_each(|owner| self.leave(owner, now, verdicts));
+    }
+
+    /// Takes the rows that others wait for from those who have held them since before `cutoff`.
+    /// Returns whether there were any.
+    pub fn expire(&mut self, cutoff: Instant, now: Instant, verdicts: &mut Verdicts) -> bool {
+        let stale = self.rows.iter().filter(|(_, it)| it.held_since < cutoff && it.weight > 0);
+        let stale: Vec<_> = stale.map(|(&row, queue)| (row, queue.holder)).collect();
+        for &(row, holder) in &stale {
+            self.party(holder).held.retain(|held| *held != row);
+            self.pass_on(row, now, verdicts);
+        }
+        !stale.is_empty()
+    }
+
+    fn pass_on(&mut self, row: RowHash, now: Instant, verdicts: &mut Verdicts) {
+        let weight = self.rows[&row].weight;
+        self.add_weight(row, -weight);
+        let queue = self.queue(row);
+        let Some(next) = queue.take_next() else { return drop(self.rows.remove(&row)) };
+        (queue.holder, queue.held_since, queue.weight) = (next.owner, now, weight - next.weight);
+        let party = self.party(next.owner);
+        party.awaited = None;
+        party.held.push(row);
+        verdicts.push((next.address, Verdict::Granted));
+    }
+
+    fn stop_waiting(&mut self, owner: Owner) {
+        if let Some(row) = self.party(owner).awaited.take() {
+            let queue = self.queue(row);
+            let waiter = queue.waiters.remove(queue.position_of(owner)).expect("it is there");
+            self.add_weight(row, -waiter.weight);
+        }
+    }
+
+    /// The transaction that is not waiting, and for which the waiters for `row` wait in the end.
+    fn end_of_chain(&self, mut row: RowHash) -> Owner {
+        loop {
+            let holder = self.rows[&row].holder;
+            let Some(next) = self.parties[&holder].awaited else { return holder };
+            row = next;
+        }
+    }
+
+    fn add_weight(&mut self, mut row: RowHash, weight: i32) {
+        loop {
+            let queue = self.queue(row);
+            queue.weight += weight;
+            let holder = queue.holder;
+            let Some(next) = self.parties[&holder].awaited else { return };
+            let queue = self.queue(next);
+            let position = queue.position_of(holder);
+            queue.waiters[position].weight += weight;
+            row = next;
+        }
+    }
+
+    fn queue(&mut self, row: RowHash) -> &mut Queue {
+        self.rows.get_mut(&row).expect("a row that is held or awaited has a queue")
+    }
+
+    fn party(&mut self, owner: Owner) -> &mut Party {
+        self.parties.get_mut(&owner).expect("whoever holds or awaits a row is known")
+    }
+}
+
+impl Queue {
+    /// Those whose weight changes have usually just come.
+    fn position_of(&self, owner: Owner) -> usize {
+        self.waiters.iter().rposition(|waiter| waiter.owner == owner).expect("it waits here")
+    }
+
+    fn take_next(&mut self) -> Option<Waiter> {
+        let waiters = self.waiters.iter().enumerate().rev();
+        let (heaviest, _) = waiters.max_by_key(|(_, waiter)| waiter.weight)?;
+        let position = if self.passes < PASSES_MAX { heaviest } else { 0 };
+        self.passes = if position == 0 { 0 } else { self.passes + 1 };
+        self.waiters.remove(position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_types::{Incarnation, NodeId};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const MEMBER: Member = Member { node: NodeId(1), incarnation: Incarnation(1) };
+    const NOW: Instant = Instant::from_nanos(1);
+
+    fn join(table: &mut Table, number: u64, row: RowHash) -> Option<Verdict> {
+        table.join(Owner(MEMBER, number), row, (MEMBER, number), true, NOW)
+    }
+
+    /// Returns who gets its rows.
+    fn leave(table: &mut Table, number: u64) -> Vec<u64> {
+        let mut verdicts = Verdicts::new();
+        table.leave(Owner(MEMBER, number), NOW, &mut verdicts);
+        verdicts.into_iter().map(|((_, number), _)| number).collect()
+    }
+
+    #[test]
+    fn whoever_keeps_others_waiting_goes_first_but_not_for_ever() {
+        let mut table = Table::default();
+        join(&mut table, 0, 0);
+        join(&mut table, 100, 0);
+        for number in 1..10 {
+            join(&mut table, number, number);
+            join(&mut table, number, 0);
+            join(&mut table, 200 + number, number);
+        }
+        let mut holder = 0;
+        let order = [(); 10].map(|()| {
+            holder = *leave(&mut table, holder).last().unwrap();
+            holder
+        });
+        assert_eq!(order, [1, 2, 3, 4, 5, 6, 7, 100, 8, 9]);
+    }
+
+    proptest! {
+        #[test]
+        fn weights_are_exact_and_nobody_is_left_waiting(steps in prop::collection::vec((0..8_u8, 0..6_u64, 0..5_u64), 0..80)) {
+            let mut table = Table::default();
+            for (action, number, row) in steps {
+                match action {
+                    0 => drop(leave(&mut table, number)),
+                    1 if row == 0 => table.dismiss(Owner(MEMBER, number), &mut Verdicts::new()),
+                    1 if row == 1 => drop(table.expire(Instant::from_nanos(2), NOW, &mut Verdicts::new())),
+                    _ => drop(join(&mut table, number, row)),
+                }
+                for queue in table.rows.values() {
+                    prop_assert_eq!(queue.weight, queue.waiters.iter().map(|it| it.weight).sum::<i32>());
+                    for waiter in &queue.waiters {
+                        let behind = table.parties[&waiter.owner].held.iter().map(|row| table.rows[row].weight);
+                        prop_assert_eq!(waiter.weight, 1 + behind.sum::<i32>());
+                    }
+                }
+            }
+            while let Some((owner, _)) = table.parties.iter().find(|(_, it)| it.awaited.is_none()) {
+                let number = owner.1;
+                leave(&mut table, number);
+            }
+            prop_assert!(table.is_empty() && table.rows.is_empty());
+        }
+    }
+}
