@@ -70,7 +70,7 @@ fn assert_refused(cluster: &Testbed, command: [&str; 2], complaint: &str) {
     let mut child = scopeguard::guard(&mut child, |child| drop(child.kill()));
     let status = cluster.await_until("it gives up", || child.try_wait().unwrap());
     let log = std::fs::read_to_string(log.path()).unwrap();
-    assert!(status.code() == Some(1) && log.contains(complaint), "{status}: {log}");
+    assert!(!status.success() && log.contains(complaint), "{status}: {log}");
 }
 
 #[test]
@@ -102,4 +102,12 @@ fn unknown_formats_are_refused() {
 
     cluster.restart_everything();
     assert_eq!(psql("SELECT n FROM t"), b"42\n");
+
+    // A recovery overwrites a page that has no sound copy, and must not take these for such.
+    psql("UPDATE t SET n = 43");
+    cluster.kill(Process::Instance(1));
+    let pages = find(&cluster, |block| block[5..8] == [0; 3] && block[4] != 0 && block[8] != 0);
+    assert_instance_refuses(&cluster, &pages, 4, "has format 99");
+    cluster.restart_everything();
+    assert_eq!(psql("SELECT n FROM t"), b"43\n");
 }

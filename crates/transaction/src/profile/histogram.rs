@@ -9,7 +9,15 @@ use serde::{Deserialize, Serialize};
 const STEPS: [u64; 10] = [100, 125, 160, 200, 250, 320, 400, 500, 630, 800];
 
 /// From 10 µs to 100 s. Anything longer counts as 125 s.
-const BOUNDS: usize = 7 * STEPS.len() + 2;
+const BOUNDS: [Duration; 7 * STEPS.len() + 2] = {
+    let (mut bounds, mut bucket) = ([Duration::ZERO; 7 * STEPS.len() + 2], 0);
+    while bucket < bounds.len() {
+        let (power, step) = (bucket / STEPS.len(), bucket % STEPS.len());
+        bounds[bucket] = Duration::from_nanos(100 * STEPS[step] * 10_u64.pow(power as u32));
+        bucket += 1;
+    }
+    bounds
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
@@ -19,15 +27,13 @@ pub struct Histogram {
 
 /// The longest latency in a bucket.
 fn bound(bucket: u8) -> Duration {
-    let (power, step) = (usize::from(bucket) / STEPS.len(), usize::from(bucket) % STEPS.len());
-    Duration::from_nanos(100 * STEPS[step] * 10_u64.saturating_pow(power.min(8) as u32))
+    BOUNDS[usize::from(bucket).min(BOUNDS.len() - 1)]
 }
 
 impl Histogram {
     pub(super) fn record(&mut self, latency: Duration, count: u64) {
-        let last = BOUNDS as u8 - 1;
-        let bucket = (0..last).find(|&bucket| latency <= bound(bucket)).unwrap_or(last);
-        *self.counts.entry(bucket).or_default() += count;
+        let bucket = BOUNDS.partition_point(|&bound| bound < latency).min(BOUNDS.len() - 1);
+        *self.counts.entry(bucket as u8).or_default() += count;
     }
 
     pub fn count(&self) -> u64 {
