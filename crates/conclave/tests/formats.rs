@@ -106,7 +106,8 @@ fn unknown_formats_are_refused() {
     // A recovery overwrites a page that has no sound copy, and must not take these for such.
     psql("UPDATE t SET n = 43");
     cluster.kill(Process::Instance(1));
-    let pages = find(&cluster, |block| block[5..8] == [0; 3] && block[4] != 0 && block[8] != 0);
+    // Those from 256 on belong to tables, so that nothing but the recovery reads them.
+    let pages = find(&cluster, |block| block[5..8] == [0; 3] && block[4] != 0 && block[9] != 0);
     assert_instance_refuses(&cluster, &pages, 4, "has format 99");
     cluster.restart_everything();
     assert_eq!(psql("SELECT n FROM t"), b"43\n");

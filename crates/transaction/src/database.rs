@@ -215,6 +215,11 @@ impl Database {
         self.0.profiler.time_request(lot)
     }
 
+    /// Has ten times as many requests timed, for a while.
+    pub fn watch_for(&self, span: Duration) {
+        self.0.profiler.watch_for(span);
+    }
+
     pub fn profile(&self) -> Profile {
         self.0.profiler.profile()
     }

@@ -31,6 +31,12 @@ pub use crate::admin::ask_for_reading;
 use crate::life::Phase;
 use crate::status::Activity;
 
+/// A longer window has enough samples at the usual rate.
+const LONGEST_WATCH: Duration = Duration::from_secs(60);
+
+/// How late the next reading may be.
+const LATENESS: Duration = Duration::from_secs(2);
+
 /// Whether a load balancer should send an instance new connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Readiness {
@@ -107,9 +113,11 @@ impl Vitals {
         })
     }
 
-    /// With the tables and keys that were busiest within `window`.
+    /// With the tables and keys that were busiest within `window`. The next reading is
+    /// expected after as long again, and more requests are timed until then.
     pub fn read(&self, window: Duration) -> Reading {
-        let life = self.stack().map(|stack| Life {
+        let watch = |stack: &Stack| stack.database.watch_for(window.min(LONGEST_WATCH) + LATENESS);
+        let life = self.stack().inspect(watch).map(|stack| Life {
             member: stack.membership.me(),
             heartbeat: stack.membership.heartbeat_latency(),
             activity: Activity::of(&stack),

@@ -1,7 +1,9 @@
 //! How long requests take, what they wait for, and which rows they touch.
 //!
-//! A few hundred requests a second are timed in full, and each stands for as many as were passed
-//! over (its *weight*). One that is passed over reads no clock and writes nothing that is shared.
+//! A few dozen requests a second are timed in full, or a few hundred while somebody is watching,
+//! and each stands for as many as were passed over (its *weight*). One that is passed over reads no
+//! clock and writes nothing that is shared.
+//!
 //! When the load is light, all are timed. A request that is forwarded takes its weight along, so
 //! that the origin and the hub time the same ones, and the hub's part can be subtracted.
 
@@ -26,8 +28,9 @@ use self::touches::Touches;
 pub use self::touches::{Busiest, Rates};
 pub use self::wait::{PerWait, Wait};
 
-/// Enough for a 99th percentile each second.
-const SAMPLES_PER_SECOND: f64 = 500.0;
+/// Enough for a 99th percentile each minute, and each second.
+const SAMPLES_PER_SECOND: f64 = 50.0;
+const SAMPLES_PER_SECOND_WATCHED: f64 = 500.0;
 
 /// The weight is worked out afresh after this long, or after this many samples.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
@@ -70,6 +73,8 @@ struct Ledger {
     ended: Profile,
     last_number: u64,
     under_way: BTreeMap<u64, Arc<Dial>>,
+    watched_until: Instant,
+    requests_per_second: f64,
     reviewed_at: Instant,
     samples_since_review: u64,
     requests_since_review: u64,
@@ -140,10 +145,23 @@ impl Profiler {
         }
         // A burst, such as follows a stall, must not pass for the rate.
         let seconds = elapsed.max(REVIEW_PERIOD / 8).as_secs_f64();
-        let weight = ledger.requests_since_review as f64 / seconds / SAMPLES_PER_SECOND;
-        self.weight.0.store((weight.round() as u32).max(1), Ordering::Relaxed);
+        ledger.requests_per_second = ledger.requests_since_review as f64 / seconds;
+        self.set_weight(ledger, now);
         (ledger.samples_since_review, ledger.requests_since_review) = (0, 0);
         ledger.reviewed_at = now;
+    }
+
+    fn set_weight(&self, ledger: &Ledger, now: Instant) {
+        let is_watched = now < ledger.watched_until;
+        let samples = if is_watched { SAMPLES_PER_SECOND_WATCHED } else { SAMPLES_PER_SECOND };
+        let weight = (ledger.requests_per_second / samples).round() as u32;
+        self.weight.0.store(weight.max(1), Ordering::Relaxed);
+    }
+
+    pub fn watch_for(&self, span: Duration) {
+        let (mut ledger, now) = (self.ledger.lock(), self.runtime.now());
+        ledger.watched_until = ledger.watched_until.max(now + span);
+        self.set_weight(&ledger, now);
     }
 
     pub fn profile(&self) -> Profile {
@@ -205,16 +223,22 @@ mod tests {
         simulate(0..2, |world| async move {
             let runtime = world.runtime();
             let profiler = Profiler::new(&runtime);
-            let mut timed = 0;
-            for lot in 0..400_000 {
-                timed += u32::from(profiler.time_request(lot).weight() > 0);
-                if lot % 1000 == 0 {
-                    runtime.sleep(10 * MILLISECOND).await;
+            let four_seconds_of_load = async || {
+                let mut timed = 0;
+                for lot in 0..400_000 {
+                    timed += u32::from(profiler.time_request(lot).weight() > 0);
+                    if lot % 1000 == 0 {
+                        runtime.sleep(10 * MILLISECOND).await;
+                    }
                 }
-            }
-            assert!(timed < 5000, "{timed}");
+                timed
+            };
+            assert!(four_seconds_of_load().await < 2000);
+            assert!(four_seconds_of_load().await < 400);
+            profiler.watch_for(Duration::from_secs(60));
+            assert!((1500..3000).contains(&four_seconds_of_load().await));
             let estimate = profiler.profile().latency.count();
-            assert!((380_000..420_000).contains(&estimate), "{estimate}");
+            assert!((1_140_000..1_260_000).contains(&estimate), "{estimate}");
 
             for _ in 0..2 {
                 runtime.sleep(REVIEW_PERIOD).await;
