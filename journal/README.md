@@ -9,6 +9,8 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [10. The disk server: what it promises, and where the queue lives](10-disk-server.md)
 - [11. Reaching the device: io_uring or threads](11-disk-io-engine.md)
 - [12. Connections, local processes and the testbed](12-connections-and-processes.md)
+- [13. Where a request's time goes](13-where-the-time-goes.md)
+- [14. Metrics, formats, and following our own guide](14-deploying.md)
 - [20. Deciding an epoch when vote disks can forget](20-deciding-epochs.md)
 - [21. Settling an epoch, and recognising an old disk](21-settling-and-stamps.md)
 - [22. When to evict, and whom](22-when-to-evict.md)
