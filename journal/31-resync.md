@@ -18,7 +18,8 @@ Only the last option was built; the others were reasoned about.
 The price of 3 is a full comparison of one disk after a double failure. We met it by accident: the
 benchmark killed a disk just after a member had left, and the disk took 13 s to come online. With a
 pause between the two it took 0.7 s. That was a 1 TB disk of holes, which are skipped unread. A full
-one would take over two hours at the default 128 MiB/s, with service going on.
+one would take over two hours at the default 128 MiB/s, with service going on. A member that leaves of
+its own accord now [hands its memory on](48-the-scrub.md).
 
 ## Copying beside writers
 

@@ -1,7 +1,7 @@
 # Damage that looked sound
 
 **Problem.** The guarantees listed several ways in which damage passed for data. They had one cause: some state that damage
-can produce (zeros, an older image) was also a legal state. Each now has a test that failed before its fix. The options that were
+can produce (zeros, an older image) was also a legal state. Each now has a test, and all but that of plain files were seen to fail without their fix. The options that were
 not built were only reasoned about.
 
 ## A lost page that reads as never written
@@ -37,7 +37,7 @@ Otherwise it is overwritten, and the page is an error until it is restored.
    them *through the page cache*: one system call and no I/O, and it shows at once what `cp`, `dd` or `truncate` did. Anything odd is confirmed by a
    direct read. A file that has lost its name (`mv`, `rm`) stops the server too.
 
-A copy that lacks only the last 0.1 s still passes. Closing that would take a second write before each acknowledgement.
+Its cost to uncached reads was not measured. A copy that lacks only the last 0.1 s still passes. Closing that would take a second write before each acknowledgement.
 
 ## The end of a log
 
@@ -56,3 +56,5 @@ Plain files are raw bytes at known places, with nowhere to keep a checksum, so t
 - `blocks_beyond_a_torn_write_never_come_back` made a block unwritten by zeroing it. It now puts back what the place held before. Nothing else differs.
 - The planted early acknowledgement was first caught by a seed that said "an account is wrong", which was not among the accepted symptoms. It is now,
   and in return every planted bug's seed must pass without the bug, which was only assumed before.
+- `the_books_verify_while_the_schema_changes` demanded more than 20 payments in 1.6 s, and in one seed the simulator itself held the pages for 1.6 s.
+  Nothing was lost. The load now lasts longer by exactly the holds that were injected, and is unchanged in seeds without one.

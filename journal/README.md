@@ -29,6 +29,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [47. Recovery: share the reading, open the pages at once, rebuild on demand](47-recovery.md)
 - [50. Backup: a fuzzy copy, all the redo, and one instant](50-backup.md)
 - [51. Long reports: spilling old rows into trees](51-spilling-old-rows.md)
+- [48. The scrub, a faster check, and fewer full resyncs](48-the-scrub.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
 - [56. Page layout, splits and their redo](56-page-layout-and-splits.md)
 - [57. Free pages: the page is the truth, the lists are hints](57-free-pages.md)

@@ -240,6 +240,7 @@ fn a_disk_that_returns_current_old_or_blank_is_resynced() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "the test runs outside any runtime")]
 fn a_disk_file_that_is_replaced_under_its_server_is_never_read() {
     let cluster = Testbed::start(PROGRAM, Options { instances: 2, ..Options::default() });
     done(&cluster, "create file 4096", &[]);
