@@ -1,5 +1,6 @@
 //! Where to connect, and how to log in.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -65,9 +66,9 @@ type Key = [u8; digest::SHA256_OUTPUT_LEN];
 pub struct Dialer {
     pub target: Target,
     tls: Option<TlsConnector>,
-    /// The salt and rounds of the last login, and the password stretched with them. Stretching it
+    /// The password as stretched with each salt that an instance has asked for. Stretching it
     /// for each of thousands of connections would add seconds to a failover.
-    stretched: Mutex<Option<(String, Key)>>,
+    stretched: Mutex<BTreeMap<String, Key>>,
 }
 
 impl Dialer {
@@ -171,14 +172,14 @@ impl Dialer {
     /// `recipe` is `s=SALT,i=ROUNDS`.
     fn stretch(&self, recipe: &str) -> Option<Key> {
         let mut cached = self.stretched.lock();
-        if cached.as_ref().is_none_or(|(known, _)| known != recipe) {
+        if !cached.contains_key(recipe) {
             let (salt, rounds) = recipe.strip_prefix("s=")?.split_once(",i=")?;
             let (salt, rounds): (_, NonZeroU32) = (BASE64.decode(salt).ok()?, rounds.parse().ok()?);
             let (mut key, password) = (Key::default(), self.target.password.as_bytes());
             pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, &salt, password, &mut key);
-            *cached = Some((recipe.into(), key));
+            cached.insert(recipe.into(), key);
         }
-        cached.as_ref().map(|(_, key)| *key)
+        cached.get(recipe).copied()
     }
 }
 
