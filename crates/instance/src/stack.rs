@@ -54,6 +54,9 @@ impl Settings {
         if let Some(forwarding) = tuning.forwarding {
             settings.transaction.forwarding = forwarding;
         }
+        if tuning.understudy == Some(false) {
+            settings.transaction.understudy_from_share = None;
+        }
         if let Some(gathering) = tuning.gathering {
             settings.transaction.gathering = gathering;
         }

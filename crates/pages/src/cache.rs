@@ -1,7 +1,7 @@
 //! The frames that hold pages, and the way from a page's id to its frame.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use conclave_redo::LogPosition;
@@ -237,6 +237,8 @@ pub(crate) struct Cache {
     hints: Box<[AtomicU32]>,
     table: Box<[Mutex<HashMap<PageId, FrameId>>]>,
     free: Mutex<Vec<FrameId>>,
+    /// The fewest frames that were ever free. The last to be freed is the first to be used again.
+    never_used: AtomicUsize,
 }
 
 impl Cache {
@@ -246,6 +248,7 @@ impl Cache {
             frames: (0..frame_count).map(|_| Frame::new()).collect(),
             hints: (0..hint_count).map(|_| AtomicU32::new(0)).collect(),
             table: (0..TABLE_SHARDS).map(|_| Mutex::default()).collect(),
+            never_used: AtomicUsize::new(frame_count as usize),
             free: Mutex::new((0..frame_count).rev().map(FrameId).collect()),
         }
     }
@@ -261,6 +264,11 @@ impl Cache {
 
     pub fn free_count(&self) -> usize {
         self.free.lock().len()
+    }
+
+    /// How many frames have no body yet, and so take next to no memory.
+    pub fn never_used_count(&self) -> usize {
+        self.never_used.load(Relaxed)
     }
 
     pub fn frames(&self) -> &[Frame] {
@@ -288,6 +296,9 @@ impl Cache {
             let mut free = self.free.lock();
             (free.pop()?, free.len())
         };
+        if left < self.never_used_count() {
+            self.never_used.fetch_min(left, Relaxed);
+        }
         self.frame(id).page.store(page.0, Release);
         let previous = self.table_of(page).lock().insert(page, id);
         assert_eq!(previous, None, "page {page} has two frames");

@@ -190,6 +190,7 @@ impl Instance {
             if !self.runtime.planted(Bug::CutLogEarly) {
                 self.write_round(roster, round).await;
             }
+            self.note_round_ending();
             self.tell_all(roster, ToMember::Reached(round, Stage::Written));
             self.await_inbox(|inbox| inbox.cut == round).await;
             self.cut_log(round, covered).await;
@@ -212,7 +213,7 @@ impl Instance {
         self.write_all(self.pages_behind(round).await, round, &batches).await;
     }
 
-    /// All of this is only for speed: the close would be enough.
+    /// The writing here is only for speed: the close would be enough.
     async fn write_most(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
@@ -220,6 +221,7 @@ impl Instance {
         batches: &Arc<Semaphore>,
     ) {
         let plan = self.plan_round(roster, round).await;
+        self.note_round_begun().await;
         if self.runtime.buggify("pages: leave all writes to the close of a round") {
             return self.meet(roster, round, Stage::Gathered).await;
         }

@@ -16,7 +16,7 @@ use crate::age::Age;
 use crate::message::{
     Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToMember, ToShare,
 };
-use crate::page::{Mode, PageId};
+use crate::page::{Mode, PageId, Version};
 use crate::roster::{NodeSet, Roster, Share};
 
 /// Where the directory's messages go.
@@ -41,6 +41,7 @@ struct Request {
     node: NodeId,
     mode: Mode,
     age: Age,
+    shadow: Option<Version>,
 }
 
 /// Recalls that have been sent and not yet answered.
@@ -95,12 +96,14 @@ pub(crate) struct Directory {
     doubtful: PageSet,
     /// Pages that, if they have no owner, may have changes that exist only in the logs.
     suspect: PageSet,
+    /// The suspects that had an owner in the last census, until the others have been recovered.
+    claimed: Vec<PageId>,
 }
 
 impl Directory {
     pub fn new(share: Share, me: NodeId, roster: Arc<Roster>) -> Self {
-        let (holders, work, doubtful, suspect) = Default::default();
-        Self { share, me, roster, holders, work, doubtful, suspect }
+        let (holders, work, doubtful, suspect, claimed) = Default::default();
+        Self { share, me, roster, holders, work, doubtful, suspect, claimed }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -116,13 +119,13 @@ impl Directory {
     ) {
         assert!(self.is_mine(), "page {page} is directed elsewhere");
         match message {
-            ToDirectory::Request { mode, age, holds } => {
+            ToDirectory::Request { mode, age, holds, shadow } => {
                 if !holds {
                     self.forget_holder(page, from);
                 }
                 let waiting = &mut self.work.entry(page).or_default().waiting;
                 assert!(waiting.iter().all(|request| request.node != from), "a second request");
-                waiting.push(Request { node: from, mode, age });
+                waiting.push(Request { node: from, mode, age, shadow });
                 self.urge(page, from, age, outbox);
             }
             ToDirectory::Urge(age) => self.urge(page, from, age, outbox),
@@ -215,7 +218,7 @@ impl Directory {
         waiting: &mut SmallVec<[Request; 2]>,
         outbox: &mut impl Outbox,
     ) -> Option<Operation> {
-        let request @ Request { node, age, .. } = waiting[0];
+        let request @ Request { node, age, shadow, .. } = waiting[0];
         let mut send =
             |to, message| outbox.send(&self.roster, to, Message::ToHolder(page, message));
         let holders = self.holders_of(page);
@@ -235,7 +238,7 @@ impl Directory {
         }
         waiting.remove(0);
         if let Some(supplier) = supplier {
-            send(supplier, ToHolder::Recall(Demand::Send(node, mode), age));
+            send(supplier, ToHolder::Recall(Demand::Send(node, mode, shadow), age));
             let transfer = Some(Request { mode, ..request });
             return Some(Operation { recalled: NodeSet::of(supplier), age, transfer });
         }
@@ -281,7 +284,7 @@ impl Directory {
     pub fn adopt(&mut self, roster: Arc<Roster>, outbox: &mut impl Outbox) {
         let was_mine = self.is_mine();
         let departed = self.roster.departed_by(&roster);
-        self.roster = roster;
+        (self.roster, self.claimed) = (roster, Vec::new());
 
         let busy = self.work.drain().filter(|(_, work)| work.operation.is_some());
         self.doubtful.pages.extend(busy.map(|(page, _)| page));
@@ -339,12 +342,16 @@ impl Directory {
                 assert!(self.doubtful.everything, "a share is vouched for before its census ends");
                 self.suspect = PageSet { everything: false, pages: suspects.into_iter().collect() };
             }
-            ToShare::Holdings(holdings) => holdings.into_iter().for_each(|it| self.note(from, it)),
+            ToShare::Holdings(holdings) => {
+                let owned = holdings.iter().filter(|it| it.is_owner).map(|it| it.page);
+                self.claimed.extend(owned.filter(|&page| self.suspect.contains(page)));
+                holdings.into_iter().for_each(|it| self.note(from, it));
+            }
             ToShare::Recovered(pages) => {
                 pages
                     .into_iter()
                     .for_each(|page| self.note(from, Holding { page, is_owner: true }));
-                self.suspect = PageSet::default();
+                (self.suspect, self.claimed) = Default::default();
                 self.serve_all(outbox);
             }
         }
@@ -364,7 +371,15 @@ impl Directory {
         let is_owned = |page: &PageId| self.holders.get(page).is_some_and(|it| it.owner.is_some());
         self.suspect.pages.retain(|page| !is_owned(page));
         self.serve_all(outbox);
-        self.suspect.selection()
+        let suspects = self.suspect.selection();
+        if suspects.is_none() {
+            self.claimed = Vec::new();
+        }
+        suspects
+    }
+
+    pub fn take_claimed(&mut self) -> Vec<PageId> {
+        std::mem::take(&mut self.claimed)
     }
 }
 

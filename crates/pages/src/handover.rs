@@ -10,19 +10,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use conclave_mesh::Channel;
-use conclave_types::{Member, NodeId, codec};
+use conclave_types::{Member, NodeId};
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use crate::message::Selection;
+use crate::message::{Call, Selection};
 use crate::page::{Mode, PageId};
 use crate::roster::Share;
+use crate::statistics::Counters;
 use crate::{Error, Instance, Pages};
 
-/// The period over which the pace is kept.
-const TICK: Duration = Duration::from_millis(10);
+const OFFER_PAGES: usize = 96;
+
+/// Offers go on, slowly, however many pages the traffic asks for.
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// How long a member must have stayed without pages. Work that was sent to it may be on its way.
 const QUIET: Duration = Duration::from_millis(50);
@@ -95,29 +96,30 @@ impl Instance {
 
     /// Offers `pages` to each of `heirs`, from the last, until it is full.
     async fn part_with(self: &Arc<Self>, pages: &[PageId], mut heirs: Vec<Member>) {
-        let per_tick = self.settings.handover_pages_per_second as f64 * TICK.as_secs_f64();
-        let sent = || self.counters.transfers_out.get();
+        let Counters { transfers_out, shadowed_transfers_out, .. } = &self.counters;
+        let sent = || transfers_out.get().saturating_sub(shadowed_transfers_out.get());
         // Those that the traffic has fetched meanwhile are passed over.
         let mut left = pages.iter().copied().filter(|&page| self.cache.find(page).is_some());
-        let (mut batch, mut counted) = (Vec::new(), sent());
-        let deadline = self.runtime.now() + self.settings.handover_duration;
+        let (mut batch, deadline) =
+            (Vec::new(), self.runtime.now() + self.settings.handover_duration);
+        let (mut counted, mut counted_at) = (sent(), self.runtime.now());
         while let Some(&heir) = heirs.last().filter(|_| self.runtime.now() < deadline) {
-            let tick = self.runtime.sleep(TICK);
-            let asked_for = sent() - counted;
-            // Some always go, or a page that keeps coming back could hold the rest up for ever.
-            let quota = (per_tick as u64).saturating_sub(asked_for).max(per_tick as u64 / 8 + 1);
-            batch.extend(left.by_ref().take((quota as usize).saturating_sub(batch.len())));
+            batch.extend(left.by_ref().take(OFFER_PAGES - batch.len()));
             if batch.is_empty() {
                 return;
             }
-            counted = sent();
-            if self.offer(heir, &batch).await {
-                self.runtime.probe("pages: a draining member's pages were taken");
-                counted = (counted + batch.len() as u64).min(sent());
-                batch.clear();
-                tick.await;
-            } else {
+            if !self.offer(heir, &batch).await {
                 heirs.pop();
+                continue;
+            }
+            self.runtime.probe("pages: a draining member's pages were taken");
+            batch.clear();
+            let count = sent().saturating_sub(counted);
+            let due = count as f64 / self.settings.handover_pages_per_second as f64;
+            let due = counted_at + Duration::from_secs_f64(due).min(LONGEST_REST);
+            (counted, counted_at) = (counted + count, due.max(self.runtime.now()));
+            if due > self.runtime.now() {
+                self.runtime.sleep_until(due).await;
             }
         }
         batch.extend(left);
@@ -140,20 +142,12 @@ impl Instance {
 
     /// Returns whether `heir` has fetched them.
     async fn offer(&self, heir: Member, pages: &[PageId]) -> bool {
-        let answer = self.post.mesh.call(heir, Channel::Pages, &codec::encode(&pages)).await;
-        answer
-            .is_ok_and(|it| codec::decode(&it).expect("members speak one version of the protocol"))
-    }
-
-    pub(crate) async fn take_offer(self: Arc<Self>, offer: Bytes) -> Vec<u8> {
-        let pages: Vec<PageId> =
-            codec::decode(&offer).expect("members speak one version of the protocol");
-        codec::encode(&Pages(self).inherit(&pages).await)
+        self.post.call(heir, &Call::Offer(pages.to_vec())).await == Some(true)
     }
 }
 
 impl Pages {
-    async fn inherit(&self, pages: &[PageId]) -> bool {
+    pub(crate) async fn take_offer(&self, pages: &[PageId]) -> bool {
         let Instance { cache, membership, me, .. } = &*self.0;
         for wave in pages.chunks(cache.pin_limit().div_ceil(FREE_PART)) {
             let has_room = cache.free_count() >= wave.len() + cache.capacity() / FREE_PART;

@@ -23,6 +23,7 @@ use crate::message::{Holding, Selection, ToDirectory, ToHolder};
 use crate::page::{BLANK, Body, Mode, PageId, Version};
 use crate::recall::Recall;
 use crate::roster::Roster;
+use crate::understudy::Shadow;
 use crate::{Delay, Error, Event, Instance};
 
 /// A page that is held here, or wanted.
@@ -75,6 +76,8 @@ struct Request {
     /// The request keeps its frame even if its wave is abandoned, so it keeps the right to it too.
     _pins: Option<Pins>,
     _turn: OwnedSemaphorePermit,
+    /// As it was when the request named its version.
+    shadow: Option<Arc<Shadow>>,
 }
 
 /// A page that has been read from disk.
@@ -189,10 +192,12 @@ impl<'a> Visit<'a> {
             && self.find_frame(activity)
         {
             let _pins = activity.keepers.pins();
-            activity.request = Some(Request { generation, age, _pins, _turn });
+            let shadow = self.instance.shadow_of(self.page);
+            let version = shadow.as_ref().and_then(|it| Some(it.copy.as_ref()?.version));
+            activity.request = Some(Request { generation, age, _pins, _turn, shadow });
             self.instance.counters.lock_requests.add(1);
             let holds = self.held.lock.is_some();
-            self.tell_directory(ToDirectory::Request { mode, age, holds });
+            self.tell_directory(ToDirectory::Request { mode, age, holds, shadow: version });
         }
     }
 
@@ -248,7 +253,11 @@ impl<'a> Visit<'a> {
             ToHolder::Upgrade => self.begin_load(activity),
             ToHolder::Transfer { mode, version, dirty_since } => {
                 self.held.lock = Some(mode);
-                self.install(version, dirty_since, |body| image::unpack(image, body));
+                let shadow = request.shadow.as_ref().and_then(|shadow| shadow.copy.as_ref());
+                self.install(version, dirty_since, |body| match shadow {
+                    Some(copy) if copy.version == version => *body = *copy.body,
+                    _ => image::unpack(image, body),
+                });
                 self.frame().give_credit();
                 self.instance.counters.transfers_in.add(1);
                 if generation == self.roster.generation {

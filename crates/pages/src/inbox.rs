@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use conclave_redo::LogSpan;
 use conclave_types::{Epoch, HashMap, Member, NodeId, codec};
 use parking_lot::Mutex;
 
-use crate::Instance;
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::directory::Outbox;
 use crate::gather::Tally;
-use crate::message::{Envelope, Message, Post, Selection, ToDirectory, ToMember};
+use crate::message::{Call, Envelope, Message, Post, Selection, ToDirectory, ToMember};
+use crate::page::PageId;
 use crate::roster::{NodeSet, Roster, Share};
+use crate::understudy::Cover;
+use crate::{Instance, Pages};
 
 /// Holds back the messages of generations that this instance has yet to hear of.
 #[derive(Default)]
@@ -52,6 +55,9 @@ pub(crate) struct Pass {
     pub wanted: Vec<(Share, Selection)>,
     pub asked: NodeSet,
     pub needs_another: bool,
+    /// The understudies that offer to recover. The first does.
+    pub covers: BTreeMap<NodeId, Cover>,
+    pub claimed: HashMap<Share, Vec<PageId>>,
     pub scanned: NodeSet,
     /// Runs of entries for this instance's shares, in no order.
     pub found: HashMap<Share, Vec<Vec<u8>>>,
@@ -71,9 +77,13 @@ impl Inbox {
                 self.live_logs.push(log);
             }
             ToMember::Want(pass, share, pages) => self.pass(pass).wanted.push((share, pages)),
-            ToMember::Asked { pass, needs_another } => {
+            ToMember::Asked { pass, needs_another, cover } => {
+                self.pass(pass).covers.extend(cover.map(|cover| (from, cover)));
                 self.pass(pass).asked.insert(from);
                 self.pass(pass).needs_another |= needs_another;
+            }
+            ToMember::Claimed(pass, share, pages) => {
+                self.pass(pass).claimed.insert(share, pages);
             }
             ToMember::Scanned { pass } => self.pass(pass).scanned.insert(from),
             ToMember::Usage(usage) => drop(self.usage.insert(from, usage)),
@@ -107,6 +117,13 @@ impl Instance {
             }
         }
         self.dispatch(from, envelope, image);
+    }
+
+    pub(crate) async fn answer(self: Arc<Self>, call: Bytes) -> Vec<u8> {
+        match codec::decode(&call).expect("members speak one version of the protocol") {
+            Call::Offer(pages) => codec::encode(&Pages(self).take_offer(&pages).await),
+            Call::Cue => codec::encode(&self.cue()),
+        }
     }
 
     pub(crate) fn open_gate(self: &Arc<Self>, roster: &Roster) {

@@ -12,7 +12,7 @@
 //! | `lease` | changing a page that another instance owns, and will write |
 //! | `load`, `write`, `evict` | the disk |
 //! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
-//! | `handover` | leaving without a recovery |
+//! | `handover`, `understudy` | making a departure, or a death, cheap |
 //! | `checkpoint`, `gather` | bounding the logs |
 //! | `export`, `hold` | what a backup needs |
 //!
@@ -41,7 +41,7 @@
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //!
 //! Mutexes are taken in the order: gate; one directory share, one holder or the deposits; latches
-//! in rising order of page; anything else.
+//! in rising order of page; one share of shadows; anything else.
 
 mod age;
 mod borrow;
@@ -80,6 +80,7 @@ mod settings;
 mod statistics;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod understudy;
 mod write;
 
 use std::sync::Arc;
@@ -172,6 +173,7 @@ struct Instance {
     arrivals: AtomicU64,
     rounds: checkpoint::Rounds,
     deposits: Mutex<gather::Deposits>,
+    understudy: understudy::Understudy,
 }
 
 impl Pages {
@@ -227,6 +229,7 @@ impl Pages {
             recovered_at: AtomicU64::new(u64::MAX),
             rounds: checkpoint::Rounds::default(),
             deposits: Mutex::default(),
+            understudy: understudy::Understudy::default(),
         });
         instance.start()?;
         tokio::select! {
@@ -282,13 +285,14 @@ impl Instance {
             .serve_calls(Channel::Checkpoint, move |from, it| instance.deposit(from, &it));
 
         let instance = self.clone();
-        self.post.mesh.serve_calls(Channel::Pages, move |_, it| instance.clone().take_offer(it));
+        self.post.mesh.serve_calls(Channel::Pages, move |_, it| instance.clone().answer(it));
         let closer = CloseOnDrop(self.clone());
         self.spawn(|instance| async move {
             let _closer = closer;
             instance.follow_membership(roster).await
         });
         self.spawn(Self::start_reads);
+        self.spawn(Self::follow_principals);
         self.spawn(Self::write_overdue);
         self.spawn(Self::keep_frames_free);
         self.spawn(Self::release_throttled);

@@ -46,6 +46,7 @@ impl Instance {
     pub(crate) async fn start_reads(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let mut jobs = self.loads.take().await;
+            self.rebuild_from_shadows(&mut jobs);
             jobs.sort_by_key(|&(page, _)| page);
             let mut jobs = jobs.into_iter().peekable();
             while let Some(job) = jobs.next() {
@@ -59,6 +60,28 @@ impl Instance {
                 }
                 self.spawn(|instance| instance.read_run(run));
             }
+        }
+    }
+
+    /// Takes the jobs that need no disk, and starts them.
+    fn rebuild_from_shadows(self: &Arc<Self>, jobs: &mut Vec<(PageId, Job)>) {
+        let shadow_of = |job: &Job| match job {
+            Job::Rebuild(redo) => redo.trusted_shadow().cloned(),
+            _ => None,
+        };
+        let mut shadowed = jobs.extract_if(.., |(_, job)| shadow_of(job).is_some()).peekable();
+        while shadowed.peek().is_some() {
+            let some = Vec::from_iter(shadowed.by_ref().take(READ_PAGES_MAX as usize));
+            self.runtime.probe("pages: a lost page was rebuilt from its shadow");
+            self.spawn(|instance| async move {
+                for (page, job) in some {
+                    let shadow = shadow_of(&job).expect("it was chosen for its shadow");
+                    let PageCopy { version, body, .. } =
+                        shadow.copy.as_ref().expect("it is seeded");
+                    instance.finish(page, job, Loaded { version: *version, body, is_dirty: true });
+                }
+                Ok(())
+            });
         }
     }
 

@@ -8,8 +8,10 @@ use conclave_types::HashMap;
 use crate::entry::{self, Change};
 use crate::image;
 use crate::page::{Apply, PageCopy, PageId};
+use crate::understudy::Shadow;
 
 /// One share's entries, left where they arrived: touching fresh memory is a recovery's main cost.
+#[derive(Default)]
 struct Found {
     runs: Vec<Vec<u8>>,
     /// The run and offset of each entry, grouped by page.
@@ -17,10 +19,14 @@ struct Found {
 }
 
 /// All the entries that were found for one page, in no order.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct LostRedo {
     found: Arc<Found>,
     places: Range<usize>,
+    /// Stands for the entries in a part of one log that was not read.
+    shadow: Option<Arc<Shadow>>,
+    /// Whether the logs hold all that is later than the shadow.
+    is_trusted: bool,
 }
 
 impl LostRedo {
@@ -50,11 +56,28 @@ impl LostRedo {
         let found = Arc::new(Found { runs, places });
         ranges
             .into_iter()
-            .map(|(page, places)| (page, Self { found: found.clone(), places }))
+            .map(|(page, places)| {
+                (page, Self { found: found.clone(), places, shadow: None, is_trusted: false })
+            })
             .collect()
     }
 
+    #[must_use]
+    pub fn with_shadow(self, shadow: Option<Arc<Shadow>>, is_trusted: bool) -> Self {
+        Self { shadow, is_trusted, ..self }
+    }
+
+    /// The shadow, if it is as good a start as the disk's copy.
+    pub fn trusted_shadow(&self) -> Option<&Arc<Shadow>> {
+        self.shadow.as_ref().filter(|shadow| self.is_trusted && shadow.copy.is_some())
+    }
+
     fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        let pending = self.shadow.iter().flat_map(|shadow| entry::changes(&shadow.pending));
+        pending.chain(self.found_changes())
+    }
+
+    fn found_changes(&self) -> impl Iterator<Item = Change<'_>> {
         self.found.places[self.places.clone()].iter().map(|&(run, offset)| {
             let rest = &self.found.runs[run as usize][offset as usize..];
             entry::changes(rest).next().expect("an entry begins there")
@@ -63,6 +86,10 @@ impl LostRedo {
 
     /// Brings `copy` up to date. Returns false if a change that it lacks is missing.
     pub fn replay(&self, apply: Apply, copy: &mut PageCopy) -> bool {
+        let shadow = self.shadow.as_ref().and_then(|shadow| shadow.copy.as_ref());
+        if let Some(newer) = shadow.filter(|shadow| shadow.version > copy.version) {
+            (copy.version, *copy.body) = (newer.version, *newer.body);
+        }
         let mut changes: Vec<_> = self.changes().filter(|it| it.version > copy.version).collect();
         let images = changes.iter().filter(|change| change.is_image);
         if let Some(newest) = images.max_by_key(|change| change.version) {

@@ -4,6 +4,7 @@
 use conclave_mesh::{Channel, Mesh};
 use conclave_redo::{LogPosition, LogSpan};
 use conclave_types::{Epoch, Member, NodeId, codec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
@@ -13,6 +14,7 @@ use crate::gather::{Section, Tally};
 use crate::image;
 use crate::page::{Body, Mode, PageId, Version};
 use crate::roster::{Roster, Share};
+use crate::understudy::Cover;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -43,6 +45,8 @@ pub(crate) enum ToDirectory {
         mode: Mode,
         age: Age,
         holds: bool,
+        /// A version of the page that the sender has a copy of, under no lock.
+        shadow: Option<Version>,
     },
     /// An older claim has come to wait for the sender's request.
     Urge(Age),
@@ -63,7 +67,8 @@ pub(crate) enum ToHolder {
     GrantFromDisk,
     /// The exclusive lock, on the page that the receiver has.
     Upgrade,
-    /// The lock and the page, whose image follows. With an exclusive lock goes the duty to write.
+    /// The lock and the page, whose image follows unless the receiver has a shadow of this version.
+    /// With an exclusive lock goes the duty to write.
     Transfer {
         mode: Mode,
         version: Version,
@@ -82,7 +87,8 @@ pub(crate) enum ToHolder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Demand {
     Drop,
-    Send(NodeId, Mode),
+    /// With the version of the receiver's shadow, if it has one.
+    Send(NodeId, Mode, Option<Version>),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +98,7 @@ pub(crate) enum ToShare {
         suspects: Vec<PageId>,
     },
     Holdings(Vec<Holding>),
-    /// From the director's own instance: it has the redo of these lost pages, and now owns them. The
+    /// From the director or an understudy: it has the redo of these lost pages, and now owns them. The
     /// share's other suspects are on disk.
     Recovered(Vec<PageId>),
 }
@@ -134,7 +140,10 @@ pub(crate) enum ToMember {
     Asked {
         pass: u32,
         needs_another: bool,
+        cover: Option<Cover>,
     },
+    /// To the understudy that recovers this share: the suspects that the census found owners for.
+    Claimed(u32, Share, Vec<PageId>),
     /// All that the sender found in its part of this pass has been delivered.
     Scanned {
         pass: u32,
@@ -148,6 +157,15 @@ pub(crate) enum ToMember {
     Reached(Round, Stage),
     /// From the coordinator: all have written, so redo from before the round can go.
     Cut(Round),
+}
+
+/// A question that is answered after all that its sender has said before.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// From a draining member. Answered by a `bool`: whether the receiver has fetched these pages.
+    Offer(Vec<PageId>),
+    /// From an understudy. Answered by a `Cue`.
+    Cue,
 }
 
 /// Sends messages, each with its generation and the clock.
@@ -196,6 +214,12 @@ impl Post {
         });
     }
 
+    /// Returns nothing if either end has left the cluster.
+    pub async fn call<T: DeserializeOwned>(&self, to: Member, call: &Call) -> Option<T> {
+        let answer = self.mesh.call(to, Channel::Pages, &codec::encode(call)).await.ok()?;
+        Some(codec::decode(&answer).expect("members speak one version of the protocol"))
+    }
+
     fn envelope(&self, generation: Epoch, message: Message) -> Envelope {
         Envelope { generation, clock: self.clock.now(), message }
     }
@@ -207,6 +231,6 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!(Envelope);
+        conclave_simulator::fuzz_codec!(Envelope, Call, crate::understudy::Cue);
     }
 }

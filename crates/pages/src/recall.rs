@@ -11,7 +11,7 @@ use crate::age::Age;
 use crate::holder::Visit;
 use crate::keeper::Keepers;
 use crate::message::{Demand, Message, ToDirectory, ToHolder};
-use crate::page::Mode;
+use crate::page::{Mode, Version};
 use crate::{Error, Event, Instance};
 
 /// How often recalls that were put off are looked at again. Most are served sooner, by the claim
@@ -63,13 +63,13 @@ impl Recall {
                 visit.tell_directory(ToDirectory::Dropped);
                 true
             }
-            Demand::Send(to, mode) => self.try_send(visit, to, mode),
+            Demand::Send(to, mode, shadow) => self.try_send(visit, to, mode, shadow),
         }
     }
 
     fn is_put_off(&mut self, visit: &Visit<'_>, keepers: &mut Keepers) -> bool {
         let instance = visit.instance;
-        let stays_readable = matches!(self.demand, Demand::Send(_, Mode::Shared));
+        let stays_readable = matches!(self.demand, Demand::Send(_, Mode::Shared, _));
         let Some(limit) = keepers.grace(self.age, stays_readable, &instance.settings) else {
             return false;
         };
@@ -84,7 +84,13 @@ impl Recall {
         true
     }
 
-    fn try_send(&mut self, visit: &mut Visit<'_>, to: NodeId, mode: Mode) -> bool {
+    fn try_send(
+        &mut self,
+        visit: &mut Visit<'_>,
+        to: NodeId,
+        mode: Mode,
+        shadow: Option<Version>,
+    ) -> bool {
         let (instance, page, frame) = (visit.instance, visit.page, visit.frame());
         let mut contents = frame.contents.write();
         visit.set_access(&mut contents, Some(Mode::Shared));
@@ -103,7 +109,12 @@ impl Recall {
         let dirty_since = if mode == Mode::Exclusive { frame.take_dirty() } else { None };
         let transfer = Message::ToHolder(page, ToHolder::Transfer { mode, version, dirty_since });
         let (generation, to) = (visit.roster.generation, visit.roster.member(to));
-        instance.post.send_to(generation, to, transfer, Some(contents.body()));
+        let body = (shadow != Some(version)).then(|| contents.body());
+        instance.post.send_to(generation, to, transfer, body);
+        if body.is_none() {
+            instance.runtime.probe("pages: a shadow spared a page's transfer");
+            instance.counters.shadowed_transfers_out.add(1);
+        }
         instance.counters.transfers_out.add(1);
         match mode {
             Mode::Shared => visit.held.lock = Some(Mode::Shared),

@@ -3,7 +3,8 @@
 //! A lost page's changes may be in any log, dead or live. The members read a part of every log each,
 //! and send the changes to suspect pages to those pages' directors. A director then becomes the owner
 //! of each page that has changes and no owner, and opens its share. It rebuilds such a page when it
-//! is first asked for, and sweeps up the rest behind the traffic.
+//! is first asked for, and sweeps up the rest behind the traffic. If the dead member had an
+//! understudy, that takes the part of all the directors, and most of the reading is spared.
 //!
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
 //! A start after every process died is the same thing with every share suspect.
@@ -13,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_redo::{LogPosition, LogSpan};
-use conclave_types::Member;
+use conclave_types::{Member, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -23,10 +24,23 @@ use crate::lost::LostRedo;
 use crate::message::{Message, Selection, ToMember, ToShare};
 use crate::page::PageId;
 use crate::roster::{Roster, SHARE_COUNT, Share};
+use crate::understudy::{Cover, Study};
 use crate::{Error, Instance, Pages};
 
 /// The pause before a log that could not be read is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+type Lost = Vec<(PageId, LostRedo)>;
+
+/// One pass over the logs, as the members have agreed on it.
+struct Plan<'a> {
+    roster: &'a Arc<Roster>,
+    pass: u32,
+    logs: &'a [LogSpan],
+    /// This member's part of `all_wanted`.
+    shares: Vec<Share>,
+    all_wanted: Vec<(Share, Selection)>,
+}
 
 impl Instance {
     /// The sealed logs of those who are not in `roster`.
@@ -67,19 +81,31 @@ impl Instance {
             shares_per_pass = self.runtime.random_in(64..512);
         }
 
+        let offer = self.offer_cover(roster, &logs).await;
         for pass in 0.. {
             let count = suspects.len().min(shares_per_pass.max(1) as usize);
             let wanted: Vec<_> = suspects.drain(..count).collect();
             let shares: Vec<Share> = wanted.iter().map(|&(share, _)| share).collect();
-            let (all_wanted, needs_another) =
-                self.ask(roster, pass, wanted, !suspects.is_empty()).await;
+            let cover = offer.as_ref().map(|&(_, cover)| cover);
+            let (all_wanted, needs_another, cover) =
+                self.ask(roster, pass, wanted, !suspects.is_empty(), cover).await;
             if !all_wanted.is_empty() {
                 let asked = self.runtime.now() - started;
-                self.scan(roster, pass, all_wanted, &logs).await?;
-                let scanned = self.runtime.now() - started;
-                let lost_pages = self.open_shares(roster, pass, shares).await?;
-                let opened = self.runtime.now() - started;
-                tracing::info!(pass, bytes, lost_pages, ?asked, ?scanned, ?opened, "read the logs");
+                let plan = Plan { roster, pass, logs: &logs, shares, all_wanted };
+                let lost_pages = match cover {
+                    Some(cover) => self.recover_on_understudy(plan, cover, &offer).await?,
+                    None => self.recover_on_directors(plan).await?,
+                };
+                let (opened, understudy) = (self.runtime.now() - started, cover.map(|it| it.0.0));
+                tracing::info!(
+                    pass,
+                    bytes,
+                    lost_pages,
+                    understudy,
+                    ?asked,
+                    ?opened,
+                    "read the logs"
+                );
             }
             if !needs_another {
                 break;
@@ -87,6 +113,8 @@ impl Instance {
             self.runtime.probe("pages: recovery took another pass");
             self.sweep().await;
         }
+        drop(offer);
+        self.end_study_of_departed(roster);
         self.last_opened.set(Some(roster.generation));
         self.recovered_at.store(self.runtime.now().as_nanos(), Ordering::Relaxed);
         if !dead_logs.is_empty() {
@@ -96,55 +124,97 @@ impl Instance {
         Ok(())
     }
 
-    /// Returns what all members want of this pass, and whether any needs another.
+    /// Returns what all members want of this pass, whether any needs another, and who covers a log.
     async fn ask(
         &self,
         roster: &Roster,
         pass: u32,
         wanted: Vec<(Share, Selection)>,
         needs_another: bool,
-    ) -> (Vec<(Share, Selection)>, bool) {
+        cover: Option<Cover>,
+    ) -> (Vec<(Share, Selection)>, bool, Option<(NodeId, Cover)>) {
         for (share, selection) in wanted {
             self.tell_all(roster, ToMember::Want(pass, share, selection));
         }
-        self.tell_all(roster, ToMember::Asked { pass, needs_another });
+        self.tell_all(roster, ToMember::Asked { pass, needs_another, cover });
         let everyone = roster.nodes();
         self.await_inbox(|it| it.passes.get(&pass).is_some_and(|it| it.asked == everyone)).await;
         self.inbox.update(|inbox| {
             let pass = inbox.pass(pass);
-            (std::mem::take(&mut pass.wanted), pass.needs_another)
+            (std::mem::take(&mut pass.wanted), pass.needs_another, pass.covers.pop_first())
         })
     }
 
-    /// Returns how many pages were lost.
-    async fn open_shares(
+    /// Returns how many pages this member has inherited.
+    async fn recover_on_directors(self: &Arc<Self>, plan: Plan<'_>) -> Result<usize, Error> {
+        let Plan { roster, pass, logs, shares, all_wanted } = plan;
+        self.scan(roster, pass, all_wanted, logs, None).await?;
+        let generation = roster.generation;
+        let choose = move |instance: &Self, share, (), mut redo: Lost| {
+            let directory = instance.directory(share);
+            // Those that are kept stay blocked, and so without an owner, until `Recovered`.
+            redo.retain(|&(page, _)| directory.may_be_lost(page));
+            (directory.roster().generation == generation).then_some(redo)
+        };
+        self.open_shares(roster, pass, shares.into_iter().map(|it| (it, ())).collect(), choose)
+            .await
+    }
+
+    /// Likewise. The pages that a director wants stay blocked until it hears from the understudy.
+    async fn recover_on_understudy(
+        self: &Arc<Self>,
+        Plan { roster, pass, logs, shares, all_wanted }: Plan<'_>,
+        (understudy, cover): (NodeId, Cover),
+        offer: &Option<(Arc<Study>, Cover)>,
+    ) -> Result<usize, Error> {
+        for share in shares {
+            let claimed = ToMember::Claimed(pass, share, self.directory(share).take_claimed());
+            self.post.send(roster, understudy, Message::ToMember(claimed));
+        }
+        let study = offer.clone().filter(|_| understudy == self.me.node);
+        let suspects = if study.is_some() { all_wanted.clone() } else { Vec::new() };
+        let rest = Vec::from_iter(logs.iter().map(|&log| cover.rest_of(log)));
+        self.scan(roster, pass, all_wanted, &rest, Some(understudy)).await?;
+        let Some((study, _)) = study else { return Ok(0) };
+
+        self.runtime.probe("pages: an understudy recovered its principal");
+        let start = cover.start_among(logs);
+        let mut claimed = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).claimed));
+        let with_claimed = |(share, suspects)| {
+            (share, (suspects, claimed.remove(&share).expect("it comes before `Scanned`")))
+        };
+        let choose = move |_: &Self, share, (suspects, claimed), found| {
+            Some(study.lost_pages((share, suspects, claimed), found, start))
+        };
+        self.open_shares(roster, pass, suspects.into_iter().map(with_claimed).collect(), choose)
+            .await
+    }
+
+    /// Sorts each share's entries by page, lets `choose` say which pages are lost, and inherits
+    /// those. Returns how many there were.
+    async fn open_shares<T: Send + 'static>(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         pass: u32,
-        shares: Vec<Share>,
+        shares: Vec<(Share, T)>,
+        choose: impl Fn(&Self, Share, T, Lost) -> Option<Lost> + Clone + Send + 'static,
     ) -> Result<usize, Error> {
         let mut found = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).found));
-        let start = |share| {
-            let (instance, roster) = (self.clone(), roster.clone());
+        let start = move |(share, detail)| {
+            let (instance, roster, choose) = (self.clone(), roster.clone(), choose.clone());
             let runs = found.remove(&share).unwrap_or_default();
-            self.runtime.spawn_owned(async move { instance.open_share(&roster, share, runs) })
+            self.runtime.spawn_owned(async move {
+                let lost = choose(&instance, share, detail, LostRedo::by_page(runs));
+                lost.map_or(0, |lost| instance.open_share(&roster, share, lost))
+            })
         };
         let tasks = stream::iter(shares).map(start).buffer_unordered(self.scan_workers());
         let total = tasks.try_fold(0, |total, count| std::future::ready(Ok(total + count)));
         total.await.map_err(|_| Error::Evicted)
     }
 
-    /// Sorts a share's entries by page, and makes this instance the owner of the lost ones.
-    fn open_share(self: &Arc<Self>, roster: &Roster, share: Share, runs: Vec<Vec<u8>>) -> usize {
-        let mut redo = LostRedo::by_page(runs);
-        {
-            let directory = self.directory(share);
-            if directory.roster().generation != roster.generation {
-                return 0;
-            }
-            // Those that are kept stay blocked, and so without an owner, until `Recovered`.
-            redo.retain(|&(page, _)| directory.may_be_lost(page));
-        }
+    /// Makes this instance the owner of a share's lost pages.
+    fn open_share(self: &Arc<Self>, roster: &Roster, share: Share, redo: Lost) -> usize {
         let mut holder = self.holder_of(share);
         if holder.roster().generation != roster.generation {
             return 0;
@@ -152,7 +222,8 @@ impl Instance {
         let pages: Vec<PageId> = redo.iter().map(|&(page, _)| page).collect();
         let count = pages.len();
         // Through the channel, behind anything that this instance has said about these pages before.
-        self.post.send(roster, self.me.node, Message::ToShare(share, ToShare::Recovered(pages)));
+        let director = roster.director(share).expect("a roster has members");
+        self.post.send(roster, director, Message::ToShare(share, ToShare::Recovered(pages)));
         redo.into_iter().for_each(|(page, redo)| holder.inherit(self, page, redo));
         count
     }

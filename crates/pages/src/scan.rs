@@ -74,6 +74,8 @@ struct Scan {
     instance: Arc<Instance>,
     roster: Arc<Roster>,
     pass: u32,
+    /// Who gets all the findings, if not each share's director.
+    understudy: Option<NodeId>,
     filter: Filter,
     chunks: Mutex<Vec<Chunk>>,
 }
@@ -128,10 +130,11 @@ impl Scan {
 
     /// A delivery is the generation and the pass, and then pairs of a share and a run of entries.
     async fn deliver(&self, findings: &mut Findings) {
+        let heir = |share| self.understudy.or(self.roster.director(share));
         let deliver_to = |node: NodeId| {
             let mut message = codec::encode(&(self.roster.generation, self.pass));
             let header_length = message.len();
-            for share in Share::all().filter(|&share| self.roster.director(share) == Some(node)) {
+            for share in Share::all().filter(|&share| heir(share) == Some(node)) {
                 let entries = &mut findings.shares[share.index()];
                 if !entries.is_empty() {
                     entry::append_number(&mut message, share.0.into());
@@ -163,6 +166,7 @@ impl Instance {
         pass: u32,
         wanted: Vec<(Share, Selection)>,
         logs: &[LogSpan],
+        understudy: Option<NodeId>,
     ) -> Result<(), Error> {
         // Each log is dealt out by itself, since members may differ on whether one is retired.
         let reader = |log: &LogSpan, index: usize| {
@@ -176,7 +180,8 @@ impl Instance {
         }
 
         let (instance, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
-        let scan = Arc::new(Scan { instance, roster: roster.clone(), pass, filter, chunks });
+        let scan =
+            Arc::new(Scan { instance, roster: roster.clone(), pass, understudy, filter, chunks });
         let start = |_| self.runtime.spawn_owned(scan.clone().work());
         let workers: Vec<_> = (0..self.scan_workers()).map(start).collect();
         for worker in workers {

@@ -55,7 +55,10 @@ pub struct Settings {
     pub scan_chunk_bytes: usize,
     /// Lost pages that are rebuilt at once without having been asked for.
     pub sweep_pages: usize,
-    /// How fast a draining member sends pages away, counting those that are asked for.
+    /// How often an understudy looks how far its principal's log has grown.
+    pub follow_interval: Duration,
+    /// How fast a draining member sends pages away. Those that are asked for count, and those that
+    /// the receiver has a shadow of do not.
     pub handover_pages_per_second: u64,
     /// After this long it writes the rest instead, so that a huge cache does not hold it up.
     pub handover_duration: Duration,
@@ -84,7 +87,8 @@ impl Default for Settings {
             image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,
-            handover_pages_per_second: 40_000,
+            follow_interval: Duration::from_millis(25),
+            handover_pages_per_second: 12_000,
             handover_duration: Duration::from_secs(60),
             growth_bytes: 256 * MIB,
         }

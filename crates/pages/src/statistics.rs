@@ -65,6 +65,10 @@ counters! {
     transfers_in,
     /// Pages sent to another cache.
     transfers_out,
+    /// Those of them that were sent as a lock alone, because the receiver had a shadow.
+    shadowed_transfers_out,
+    /// Bytes of another instance's log that were read as its understudy.
+    followed_bytes,
     /// Pages that other instances leased to this one.
     leases_in,
     /// Pages that this instance leased to others.

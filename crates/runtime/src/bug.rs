@@ -61,6 +61,8 @@ bugs! {
     ForgetTenantsChanges,
     /// Recovery goes ahead while changes to a dead owner's leased page are not yet durable.
     LeasePastCensus,
+    /// An understudy rebuilds a page from its shadow although later changes may have been cut.
+    TrustOldShadows,
 
     // Trees.
 

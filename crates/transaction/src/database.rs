@@ -86,6 +86,8 @@ pub struct Statistics {
     /// Transactions sent to the hub.
     pub forwarded: u64,
     pub hub: Option<Member>,
+    /// The instance that is ready to take the hub's place at once.
+    pub understudy: Option<Member>,
     pub busy_ranges: usize,
     /// The part of the quiet transactions that goes to the hub too.
     pub gathered_share: f64,
@@ -178,6 +180,11 @@ impl Database {
         key
     }
 
+    /// For an instance that is about to drain: waits until another is ready to be the hub.
+    pub async fn await_understudy(&self) {
+        self.0.placement.await_understudy().await;
+    }
+
     /// Another instance that had better run a whole transaction with this footprint.
     pub fn route(&self, footprint: &Footprint) -> Option<Member> {
         self.0.placement.route(footprint)
@@ -239,6 +246,7 @@ impl Database {
             gathered_share: self.0.placement.gathered_share(),
             is_leasing: self.0.placement.is_leasing(),
             hub: self.0.placement.hub(),
+            understudy: self.0.placement.understudy(),
             busy_ranges: self.0.placement.busy_range_count(),
         }
     }

@@ -34,6 +34,8 @@ pub struct Settings {
     /// Whether forwarded transactions bring their quiet leaves along. Unless this says, they do
     /// once the hub has no room for them.
     pub leasing: Option<bool>,
+    /// The hub has an understudy while it gathers at least this share, if any is given.
+    pub understudy_from_share: Option<f64>,
     /// How often traffic is reported to the hub, and the busy ranges announced.
     pub placement_interval: Duration,
     /// A leaf that several instances touch this often, and that is written, is busy.
@@ -59,6 +61,7 @@ impl Default for Settings {
             forwarding: true,
             gathering: true,
             leasing: None,
+            understudy_from_share: Some(1.0),
             placement_interval: Duration::from_millis(250),
             busy_touches_per_second: 25,
             reclaim_interval: Duration::from_secs(10),

@@ -30,7 +30,7 @@ const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
 # A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering, leasing,
-# scrub_interval_hours and scrub_rate.
+# understudy, scrub_interval_hours and scrub_rate.
 
 ";
 
@@ -65,6 +65,8 @@ pub struct Tuning {
     pub forwarding: Option<bool>,
     /// Whether the other transactions are sent there too, while it has room for all their pages.
     pub gathering: Option<bool>,
+    /// Whether another instance then keeps copies of those pages, to take over at once.
+    pub understudy: Option<bool>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.
     pub scrub_interval_hours: Option<u16>,
     /// How much of the files the background scrub checks each second.

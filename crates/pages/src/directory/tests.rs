@@ -32,7 +32,7 @@ impl Scene {
 
     fn request(&mut self, from: u16, mode: Mode, age: u64) -> Vec<(u16, ToHolder)> {
         let holds = self.directory.holders_of(PAGE).all.contains(NodeId(from));
-        self.hear(from, ToDirectory::Request { mode, age: Age::of(age), holds })
+        self.hear(from, ToDirectory::Request { mode, age: Age::of(age), holds, shadow: None })
     }
 
     fn adopt(&mut self, generation: u64, nodes: &[u16]) -> Vec<(u16, Message)> {
@@ -51,7 +51,7 @@ fn to_holders(sent: Vec<(u16, Message)>) -> Vec<(u16, ToHolder)> {
 }
 
 fn send_to(node: u16, mode: Mode, age: u64) -> ToHolder {
-    ToHolder::Recall(Demand::Send(NodeId(node), mode), Age::of(age))
+    ToHolder::Recall(Demand::Send(NodeId(node), mode, None), Age::of(age))
 }
 
 #[test]

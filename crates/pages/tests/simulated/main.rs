@@ -7,3 +7,4 @@ mod faults;
 mod leases;
 mod rig;
 mod scenarios;
+mod understudies;

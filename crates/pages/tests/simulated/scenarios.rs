@@ -25,7 +25,7 @@ pub async fn change(rig: &Rig, node: u16, page: PageId) -> Result<(), Error> {
     .await
 }
 
-async fn change_all(rig: &Rig, node: u16) {
+pub async fn change_all(rig: &Rig, node: u16) {
     for index in 0..rig.workload.page_count {
         change(rig, node, rig.workload.page(index)).await.unwrap();
     }

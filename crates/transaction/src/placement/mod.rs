@@ -20,10 +20,12 @@
 mod busy;
 mod crowds;
 mod gathering;
+mod succession;
 mod traffic;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use conclave_cluster::{Membership, View};
@@ -38,6 +40,7 @@ use serde::{Deserialize, Serialize};
 use self::busy::{BusyRanges, Census};
 use self::crowds::Crowds;
 use self::gathering::{Gathered, Gathering, Load, better_hub};
+use self::succession::{Succession, Understudy, successor};
 use self::traffic::{LeafTraffic, Sampler, Writers};
 use crate::database::Counters;
 use crate::forward::Forwarder;
@@ -63,6 +66,7 @@ struct Report {
     load: Load,
     leaves: Vec<LeafTraffic>,
     writers: Writers,
+    is_ready_to_stand_in: bool,
 }
 
 /// Of two live members that both think they are the hub, the smaller of these is.
@@ -81,6 +85,7 @@ struct Routes {
     gathered: Gathered,
     /// Whether origins fetch the quiet leaves of what they forward, and lease them to the hub.
     is_leasing: bool,
+    understudy: Option<Understudy>,
 }
 
 /// What only the hub knows.
@@ -89,12 +94,14 @@ struct Judge {
     census: Census,
     loads: BTreeMap<Member, Load>,
     gathering: Gathering,
+    succession: Succession,
 }
 
 impl Judge {
     fn hear(&mut self, from: Member, report: Report) {
         self.census.count(report.leaves);
         self.loads.insert(from, report.load);
+        self.succession.hear(from, report.is_ready_to_stand_in);
         self.gathering.note_writers(report.writers);
     }
 }
@@ -111,6 +118,7 @@ pub(crate) struct Placement {
     routes: RwLock<Routes>,
     crowds: Crowds,
     judge: Mutex<Judge>,
+    is_leaving: AtomicBool,
 }
 
 impl Placement {
@@ -135,6 +143,7 @@ impl Placement {
             routes: RwLock::default(),
             crowds: Crowds::new(),
             judge: Mutex::default(),
+            is_leaving: AtomicBool::new(false),
         });
         let weak = Arc::downgrade(&placement);
         membership.mesh().serve(Channel::Placement, move |from, message| {
@@ -156,7 +165,9 @@ impl Placement {
     /// The hub, or else the member that is about to be.
     pub fn keeper_of_queues(&self) -> Member {
         let view = self.membership.view();
-        self.hub().filter(|&hub| view.is_on_duty(hub)).unwrap_or_else(|| successor(&view).member)
+        let Routes { hub, understudy, .. } = *self.routes.read();
+        let hub = hub.filter(|hub| view.is_on_duty(hub.member));
+        hub.unwrap_or_else(|| successor(&view, understudy)).member
     }
 
     pub fn gathered_share(&self) -> f64 {
@@ -261,9 +272,12 @@ impl Placement {
             view = next;
             let mut routes = self.routes.write();
             if let Some(hub) = routes.hub.filter(|hub| !view.is_on_duty(hub.member)) {
-                routes.hub = Some(successor(&view));
+                let understudy = routes.understudy.take();
+                routes.hub = Some(successor(&view, understudy));
                 if view.contains(hub.member) {
                     self.runtime.probe("placement: the hub drained");
+                } else if understudy.is_some_and(|it| it.is_ready && view.is_on_duty(it.member)) {
+                    self.runtime.probe("placement: the hub died, and its understudy was ready");
                 } else {
                     self.runtime.probe("placement: the hub died");
                     // All instances together rebuild the lost pages sooner than one would.
@@ -288,12 +302,13 @@ impl Placement {
             }
             let earlier = std::mem::replace(&mut total, self.total_load());
             let (leaves, writers) = self.sampler.take_report();
-            let report = Report { load: total.since(earlier), leaves, writers };
+            let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_understudy());
+            let report = Report { load, leaves, writers, is_ready_to_stand_in };
             let view = self.membership.view();
             let hub = {
                 let mut routes = self.routes.write();
                 if routes.hub.is_none() && intervals >= INTERVALS_OF_LISTENING {
-                    routes.hub = Some(successor(&view));
+                    routes.hub = Some(successor(&view, None));
                 }
                 routes.hub
             };
@@ -351,10 +366,11 @@ impl Placement {
         if gathered.share > 0.0 && !gathered.trees.is_empty() {
             self.runtime.probe("placement: quiet transactions were gathered");
         }
+        let understudy = self.name_understudy(judge, gathered.share, view);
         let fits = self.forest.pages().capacity() <= own_load.cache_capacity;
         let is_called_for = judge.gathering.calls_for_leases(was_leasing, own_load, fits);
         let is_leasing = self.settings.leasing.unwrap_or(is_called_for);
-        Routes { hub: Some(hub), ranges, gathered, is_leasing }
+        Routes { hub: Some(hub), ranges, gathered, is_leasing, understudy }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {
@@ -365,15 +381,6 @@ impl Placement {
 
     fn send(&self, to: Member, message: &[u8]) {
         self.membership.mesh().send(to, Channel::Placement, |buffer| buffer.extend(message));
-    }
-}
-
-/// The last member, because the first is usually the control node: one death should not cost both.
-fn successor(view: &View) -> Hub {
-    Hub {
-        since: view.epoch,
-        precedence: 0,
-        member: view.on_duty().next_back().expect("somebody is on duty"),
     }
 }
 

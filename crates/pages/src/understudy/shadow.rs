@@ -1,0 +1,160 @@
+//! What an understudy knows of the pages that its principal has changed. It does no I/O.
+
+use std::sync::Arc;
+
+use conclave_redo::LogPosition;
+use conclave_types::HashMap;
+
+use crate::entry::{self, Change};
+use crate::image;
+use crate::page::{Apply, BLANK, PageCopy, PageId, Version};
+
+/// Stands for all the entries of one page in the part of a log that has been followed.
+#[derive(Clone, Default)]
+pub(crate) struct Shadow {
+    /// A durable version of the page, which no entry but those in `pending` is later than.
+    pub copy: Option<PageCopy>,
+    /// The entries that `copy` does not lead to, because the page was changed elsewhere before them.
+    pub pending: Vec<u8>,
+    /// The end of the record with the last entry.
+    pub seen_at: LogPosition,
+}
+
+impl Shadow {
+    /// Every page begins as a blank one.
+    fn version(&self) -> Version {
+        self.copy.as_ref().map_or(Version(0), PageCopy::version)
+    }
+
+    fn absorb(&mut self, apply: Apply, change: Change) {
+        if change.version <= self.version() {
+            return;
+        }
+        if !change.is_image && change.version != self.version().next() {
+            return self.pending.extend_from_slice(change.encoded);
+        }
+        let blank = || PageCopy::new(change.page, Version(0), &BLANK);
+        let copy = self.copy.get_or_insert_with(blank);
+        copy.version = change.version;
+        if change.is_image {
+            image::unpack(change.bytes, &mut copy.body);
+            self.pending = Vec::new();
+        } else {
+            apply(&mut copy.body, change.bytes);
+        }
+    }
+
+    fn seed(&mut self, apply: Apply, copy: PageCopy) {
+        if copy.version > self.version() {
+            self.copy = Some(copy);
+            let pending = std::mem::take(&mut self.pending);
+            entry::changes(&pending).for_each(|change| self.absorb(apply, change));
+        }
+    }
+}
+
+/// How much a set of shadows holds.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Size {
+    pub pages: usize,
+    /// Those with pending entries, and how long these are.
+    pub unseeded: usize,
+    pub pending_bytes: usize,
+}
+
+impl std::iter::Sum for Size {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), |sum, size| Self {
+            pages: sum.pages + size.pages,
+            unseeded: sum.unseeded + size.unseeded,
+            pending_bytes: sum.pending_bytes + size.pending_bytes,
+        })
+    }
+}
+
+/// The shadows of one share. Whoever has a clone of one keeps it as it was.
+#[derive(Default)]
+pub(super) struct Shadows {
+    pub all: HashMap<PageId, Arc<Shadow>>,
+    unseeded: usize,
+    pending_bytes: usize,
+}
+
+impl Shadows {
+    pub fn size(&self) -> Size {
+        Size { pages: self.all.len(), unseeded: self.unseeded, pending_bytes: self.pending_bytes }
+    }
+
+    /// Takes the next entry of the log. Returns whether its page has just come to need a seed.
+    pub fn absorb(&mut self, apply: Apply, change: Change, position: LogPosition) -> bool {
+        let (before, after) = self.change(change.page, |shadow| {
+            shadow.seen_at = position;
+            shadow.absorb(apply, change);
+        });
+        before == 0 && after > 0
+    }
+
+    /// Takes a durable copy from elsewhere. Returns whether its page still needs a seed.
+    pub fn seed(&mut self, apply: Apply, copy: PageCopy) -> bool {
+        self.change(copy.page, |shadow| shadow.seed(apply, copy)).1 > 0
+    }
+
+    pub fn remove(&mut self, page: PageId) {
+        let pending = self.all.remove(&page).map_or(0, |shadow| shadow.pending.len());
+        self.account(pending, 0);
+    }
+
+    /// Drops the shadows whose entries all end by `position`.
+    pub fn forget_until(&mut self, position: LogPosition) {
+        let old = self.all.iter().filter(|(_, shadow)| shadow.seen_at <= position);
+        Vec::from_iter(old.map(|(&page, _)| page)).into_iter().for_each(|page| self.remove(page));
+    }
+
+    /// Returns the length of the page's pending entries, before and after.
+    fn change(&mut self, page: PageId, change: impl FnOnce(&mut Shadow)) -> (usize, usize) {
+        let shadow = Arc::make_mut(self.all.entry(page).or_default());
+        let before = shadow.pending.len();
+        change(shadow);
+        let after = shadow.pending.len();
+        self.account(before, after);
+        (before, after)
+    }
+
+    fn account(&mut self, before: usize, after: usize) {
+        self.pending_bytes = self.pending_bytes + after - before;
+        self.unseeded = self.unseeded + usize::from(after > 0) - usize::from(before > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE: PageId = PageId(7);
+    const COUNT: Apply = |body, _| body[0] += 1;
+
+    fn absorb(shadows: &mut Shadows, version: u64) -> bool {
+        let mut record = Vec::new();
+        entry::append_change(&mut record, PAGE, Version(version), b"");
+        shadows.absorb(COUNT, entry::changes(&record).next().unwrap(), LogPosition(version))
+    }
+
+    fn seed(shadows: &mut Shadows, version: u8) -> bool {
+        let mut copy = PageCopy::new(PAGE, Version(version.into()), &BLANK);
+        copy.body[0] = version;
+        shadows.seed(COUNT, copy)
+    }
+
+    #[test]
+    fn entries_after_a_gap_wait_for_a_copy_that_leads_to_them() {
+        let mut shadows = Shadows::default();
+        let needs_seed = [1, 2, 5, 6].map(|version| absorb(&mut shadows, version));
+        assert_eq!(needs_seed, [false, false, true, false]);
+        assert!(seed(&mut shadows, 3));
+        assert!(!seed(&mut shadows, 5));
+        assert!(!seed(&mut shadows, 4) && !absorb(&mut shadows, 7));
+        let copy = shadows.all[&PAGE].copy.as_ref().unwrap();
+        assert_eq!((copy.version, copy.body[0]), (Version(7), 7));
+        assert_eq!((shadows.size().unseeded, shadows.size().pending_bytes), (0, 0));
+    }
+}

@@ -1,0 +1,139 @@
+//! Members that follow each other's logs, while pages move, rounds cut, and members die.
+
+use std::time::Duration;
+
+use conclave_cluster::testing::Shape;
+use conclave_pages::testing::Setup;
+use conclave_pages::{Event, Mode, Observation};
+use conclave_runtime::Bug;
+use conclave_simulator::{Mayhem, World, catch_bug, simulate};
+
+use crate::common::Workload;
+use crate::rig::{Rig, SECOND};
+use crate::scenarios::{change_all, quiet};
+
+/// Every member changes every page, which is the worst case: shadows are always out of date.
+async fn start(world: &World) -> Rig {
+    let shape = Shape::new(world.random_in(2..5) as u16, 3);
+    let mut setup = Setup::varied(world, *world.choose(&[150, 1000]));
+    setup.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25, 200]));
+    let pages = *world.choose(&[12, 60, 300]);
+    let workload = Workload::new(pages, 1, *world.choose(&[1, 5]), *world.choose(&[0, 200]));
+    let rig = Rig::start(world, shape, setup, workload).await;
+    rig.run_clients();
+    rig
+}
+
+/// Has each member follow the next, for ever.
+async fn cast(rig: &Rig) {
+    loop {
+        for life in (1..=rig.cluster.nodes().len()).filter_map(|it| rig.cluster.life(it as u16)) {
+            life.runtime.clone().spawn(async move {
+                let (pages, membership) = (&life.layers, life.layers.membership());
+                let members = &membership.view().members;
+                let next = members.iter().find(|&&it| it > membership.me()).or(members.first());
+                pages.understudy(next.copied());
+            });
+        }
+        rig.world.sleep(SECOND / 5).await;
+    }
+}
+
+async fn with_understudies(rig: &Rig, faults: impl Future<Output = ()>) {
+    tokio::select! {
+        biased;
+        () = faults => {}
+        () = cast(rig) => {}
+    }
+    rig.heal_and_verify().await;
+}
+
+/// Some deaths come during the recovery from the last, or with a return that interrupts it.
+async fn deaths(world: World) {
+    let rig = start(&world).await;
+    let faults = async {
+        for _ in 0..6 {
+            world.sleep(world.random_duration(SECOND / 2..3 * SECOND)).await;
+            for _ in 0..*world.choose(&[1, 1, 2, 3]) {
+                drop(world.choose(&rig.cluster.nodes()).restart());
+                world.sleep(world.random_duration(Duration::ZERO..SECOND / 5)).await;
+            }
+        }
+    };
+    with_understudies(&rig, faults).await;
+}
+
+#[test]
+fn an_understudy_recovers_its_principal_and_loses_nothing() {
+    simulate(0..24, deaths).assert_reached(&[
+        "pages: an understudy recovered its principal",
+        "pages: a lost page was rebuilt from its shadow",
+        "pages: a shadow spared a page's transfer",
+        "pages: old shadows were dropped",
+    ]);
+}
+
+#[test]
+fn understudies_come_through_any_faults() {
+    simulate(0..12, |world| async move {
+        let rig = start(&world).await;
+        let victims = [rig.cluster.nodes(), rig.cluster.disks()].concat();
+        let mayhem = Mayhem::new(&victims);
+        with_understudies(&rig, mayhem.run(&world, 15 * SECOND)).await;
+    });
+}
+
+/// Node 3 has changed every page, and node 2 is ready to take its place.
+async fn rehearsed(world: &World) -> Rig {
+    let rig = quiet(world, Setup::small(1000)).await;
+    let (understudy, principal) = (rig.life(2).layers, rig.life(3).layers.membership().me());
+    change_all(&rig, 1).await;
+    understudy.understudy(Some(principal));
+    world.sleep(SECOND).await;
+    change_all(&rig, 3).await;
+    world.sleep(SECOND).await;
+    assert!(understudy.understudy(Some(principal)));
+    rig
+}
+
+#[test]
+fn a_ready_understudy_reads_no_page_from_disk() {
+    simulate(0..4, |world| async move {
+        let rig = rehearsed(&world).await;
+        let before = rig.life(2).layers.statistics().pages_read;
+        rig.cluster.node(3).kill();
+        world.sleep(SECOND).await;
+        rig.verify_on(1).await;
+        let after = rig.life(2).layers.statistics();
+        assert_eq!((after.rebuilt_pages, after.pages_read), (rig.workload.page_count, before));
+    });
+}
+
+/// The pages are changed elsewhere and come back. Those changes are cut, but the principal dies
+/// before it has cut its own, earlier ones.
+async fn a_cut_overtakes_the_shadows(world: World) {
+    let rig = rehearsed(&world).await;
+    change_all(&rig, 1).await;
+    rig.on(3, |pages, workload| async move {
+        let all = (0..workload.page_count).map(|index| (workload.page(index), Mode::Exclusive));
+        pages.claim(pages.age_now()).acquire(&Vec::from_iter(all)).await.unwrap();
+    })
+    .await;
+    let principal = rig.cluster.node(3);
+    world.observe(move |origin, observation: &Observation| {
+        if matches!(observation.event, Event::Cut { .. }) && origin.process == principal {
+            principal.pause();
+        }
+    });
+    rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
+    rig.cluster.node(3).kill();
+    world.sleep(SECOND).await;
+    assert_eq!(world.probe_count("pages: an understudy recovered its principal"), 1);
+    rig.verify_on(1).await;
+}
+
+#[test]
+fn a_shadow_is_not_trusted_past_a_cut() {
+    simulate(0..4, a_cut_overtakes_the_shadows);
+    assert!(catch_bug(Bug::TrustOldShadows, 0..4, a_cut_overtakes_the_shadows).contains("stale"));
+}

@@ -1,0 +1,97 @@
+//! Who is to be the hub next.
+//!
+//! A hub that gathers has nearly all the pages and redo, so it names an understudy, which keeps
+//! copies of them (see `conclave_pages`). If that is ready when the hub dies or drains, the work
+//! stays gathered and merely goes to another address.
+
+use std::sync::atomic::Ordering;
+
+use conclave_cluster::View;
+use conclave_types::Member;
+use serde::{Deserialize, Serialize};
+
+use super::{Hub, Judge, Placement, Routes};
+
+/// A new hub has enough to do for this many intervals, without lending an understudy its pages.
+const INTERVALS_OF_SETTLING: u32 = 12;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Understudy {
+    pub member: Member,
+    pub is_ready: bool,
+}
+
+/// What the hub remembers of its understudy.
+#[derive(Default)]
+pub(super) struct Succession {
+    intervals: u32,
+    understudy: Option<Understudy>,
+}
+
+impl Succession {
+    pub fn hear(&mut self, from: Member, is_ready: bool) {
+        if let Some(understudy) = self.understudy.as_mut().filter(|it| it.member == from) {
+            understudy.is_ready = is_ready;
+        }
+    }
+}
+
+/// The understudy, or else the last member. The first is usually the control node, and one death
+/// should not cost both.
+pub(super) fn successor(view: &View, understudy: Option<Understudy>) -> Hub {
+    let named = understudy.map(|it| it.member).filter(|&it| view.is_on_duty(it));
+    let member = named.or(view.on_duty().next_back()).expect("somebody is on duty");
+    Hub { since: view.epoch, precedence: 0, member }
+}
+
+impl Placement {
+    pub fn understudy(&self) -> Option<Member> {
+        self.routes.read().understudy.filter(|it| it.is_ready).map(|it| it.member)
+    }
+
+    /// For an instance that is about to drain: waits until it is no hub, or can be done without.
+    pub async fn await_understudy(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        self.forest.pages().hurry_understudy();
+        loop {
+            let view = self.membership.view();
+            let is_needed = self.hub() == Some(self.membership.me())
+                && self.calls_for_understudy(self.gathered_share())
+                && view.on_duty().any(|member| member != self.membership.me());
+            if !is_needed || self.understudy().is_some_and(|it| view.is_on_duty(it)) {
+                return;
+            }
+            self.runtime.sleep(self.settings.placement_interval / 4).await;
+        }
+    }
+
+    fn calls_for_understudy(&self, gathered_share: f64) -> bool {
+        self.settings.understudy_from_share.is_some_and(|least| gathered_share >= least)
+    }
+
+    pub(super) fn name_understudy(
+        &self,
+        Judge { succession, .. }: &mut Judge,
+        gathered_share: f64,
+        view: &View,
+    ) -> Option<Understudy> {
+        succession.intervals = succession.intervals.saturating_add(1);
+        let has_settled =
+            succession.intervals > INTERVALS_OF_SETTLING || self.is_leaving.load(Ordering::Relaxed);
+        let another = || {
+            let member = view.on_duty().rfind(|&member| member != self.membership.me())?;
+            Some(Understudy { member, is_ready: false })
+        };
+        let understudy = succession.understudy.filter(|it| view.is_on_duty(it.member));
+        let is_called_for = has_settled && self.calls_for_understudy(gathered_share);
+        succession.understudy = understudy.or_else(another).filter(|_| is_called_for);
+        succession.understudy
+    }
+
+    /// Follows the hub if it has named this instance. Returns whether this is ready to replace it.
+    pub(super) fn play_understudy(&self) -> bool {
+        let Routes { hub, understudy, .. } = *self.routes.read();
+        let is_named = understudy.is_some_and(|it| it.member == self.membership.me());
+        self.forest.pages().understudy(hub.filter(|_| is_named).map(|hub| hub.member))
+    }
+}
