@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
+use conclave_pages::EmptyCache;
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 
@@ -126,13 +127,14 @@ impl Instance {
 
     async fn live(&self, runtime: Runtime) -> Result<()> {
         tracing::info!("joining");
+        let cache = EmptyCache::new(&self.settings.pages);
         let membership = conclave_cluster::join(&runtime, &self.cluster, self.node).await?;
         let (member, joined) = (membership.me(), runtime.now());
         self.enter(Phase::Opening(membership.clone()));
         let opened = tokio::select! {
             biased;
             () = membership.evicted() => None,
-            opened = Stack::open(runtime.clone(), membership.clone(), self.settings.clone()) => Some(opened),
+            opened = Stack::open(runtime.clone(), membership.clone(), cache, self.settings.clone()) => Some(opened),
         };
         match opened {
             Some(Ok(stack)) => {

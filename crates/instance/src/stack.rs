@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
-use conclave_pages::Pages;
+use conclave_pages::{EmptyCache, Pages};
 use conclave_runtime::Runtime;
 use conclave_sql::Engine;
 use conclave_storage::DiskGroup;
@@ -85,16 +85,17 @@ impl Stack {
     pub(crate) async fn open(
         runtime: Runtime,
         membership: Membership,
+        cache: EmptyCache,
         settings: Settings,
     ) -> Result<Self> {
         // Nothing slow may come before the pages: a share of the lock directory is waiting for them.
         let group = DiskGroup::open(&runtime, &membership, settings.storage)
             .await
             .context("cannot open the disk group")?;
-        let pages =
-            Pages::open(&runtime, &membership, &group, settings.pages, conclave_tree::apply)
-                .await
-                .context("cannot open the database's pages")?;
+        let apply = conclave_tree::apply;
+        let pages = Pages::open_with(&runtime, &membership, &group, cache, settings.pages, apply)
+            .await
+            .context("cannot open the database's pages")?;
         let backups = conclave_backup::Service::start(&pages, &group);
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;

@@ -126,6 +126,16 @@ pub async fn format(group: &DiskGroup) -> Result<(), Error> {
     Ok(())
 }
 
+/// The frames of a cache. Making those of a large one takes a good part of a second, for which the
+/// other members must not be kept waiting.
+pub struct EmptyCache(cache::Cache);
+
+impl EmptyCache {
+    pub fn new(settings: &Settings) -> Self {
+        Self(cache::Cache::new(settings.frame_count()))
+    }
+}
+
 /// One incarnation's view of the database's pages. A cheap handle.
 #[derive(Clone)]
 pub struct Pages(Arc<Instance>);
@@ -186,11 +196,23 @@ impl Pages {
         settings: Settings,
         apply: Apply,
     ) -> Result<Self, Error> {
+        Self::open_with(runtime, membership, group, EmptyCache::new(&settings), settings, apply)
+            .await
+    }
+
+    /// The same, with a cache that was made for these `settings` before the member joined.
+    pub async fn open_with(
+        runtime: &Runtime,
+        membership: &Membership,
+        group: &DiskGroup,
+        EmptyCache(cache): EmptyCache,
+        settings: Settings,
+        apply: Apply,
+    ) -> Result<Self, Error> {
         let redo =
             Redo::open(runtime.clone(), membership.clone(), group.clone(), settings.redo.clone());
         let (redo, file) = tokio::join!(biased; redo, group.open_file(DATA_FILE));
         let me = membership.me();
-        let cache = cache::Cache::new(settings.frame_count());
         let nobody = Arc::new(Roster::default());
         let directory = |share| Mutex::new(Directory::new(share, me.node, nobody.clone()));
         let instance = Arc::new(Instance {

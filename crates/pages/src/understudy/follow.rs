@@ -26,8 +26,9 @@ const HURRIED_SEED_PAGES: usize = 128;
 /// An understudy that is so many chunks from the end has caught up.
 const CHUNKS_BEHIND_MAX: u64 = 16;
 
-/// It takes so many polls to see which pages are in use.
-const POLLS_BEFORE_READY: u32 = 40;
+/// It takes so long to see which pages are in use.
+const INTERVALS_BEFORE_READY: u32 = 40;
+const HASTE: u32 = 8;
 
 /// The pause after a failure, or after memory has run out.
 const REST: Duration = Duration::from_secs(1);
@@ -75,21 +76,24 @@ impl Instance {
 
     /// Returns when the principal has gone.
     async fn follow(self: &Arc<Self>, study: &Arc<Study>) {
-        let mut polls = 0_u32;
+        let mut is_first = true;
+        let ready_from =
+            self.runtime.now() + self.settings.follow_interval * INTERVALS_BEFORE_READY;
         while let Some(cue) = self.ask_for_cue(study.principal).await {
-            let tick = self.runtime.sleep(self.settings.follow_interval);
-            if polls == 0 {
+            // Every page that a leaving principal changes after the last look has to be sent whole.
+            let haste = if cue.is_leaving { HASTE } else { 1 };
+            let tick = self.runtime.sleep(self.settings.follow_interval / haste);
+            if std::mem::take(&mut is_first) {
                 // Every round that has already been let through began before this.
                 let mut state = study.state.lock();
                 state.trusted_after = state.trusted_after.max(cue.end);
             }
-            polls = polls.saturating_add(1);
             let Some(behind) = self.read_on(study, cue).await else { return };
             if !self.make_room(study, cue.durable.start) {
                 return self.rest_without_room(study).await;
             }
             let (size, chunk_bytes) = (study.size(), self.follow_chunk_bytes() as u64);
-            let is_ready = polls >= POLLS_BEFORE_READY
+            let is_ready = self.runtime.now() >= ready_from
                 && behind <= CHUNKS_BEHIND_MAX * chunk_bytes
                 && size.unseeded * UNSEEDED_PART <= size.pages;
             if !std::mem::replace(&mut study.state.lock().is_ready, is_ready) && is_ready {
