@@ -23,6 +23,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [40. Redo: rings, and finding the end of a dead log](40-redo-rings.md)
 - [41. Group commit: when to write](41-group-commit.md)
 - [42. A third copy of the logs](42-a-third-copy-of-the-logs.md)
+- [43. Writing round a slow disk](43-sidings.md)
 - [44. Global locks: one owner, one operation at a time, and a census for whatever is in doubt](44-global-locks.md)
 - [45. Keeping pages for a transaction: ages, patience and cohorts](45-claims.md)
 - [46. Checkpoints: rounds that close, and neighbours gathered from their owners](46-checkpoints.md)
