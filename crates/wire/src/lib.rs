@@ -19,6 +19,8 @@
 //! 6. The long requests of all roles that ask for too much, and floods of logins, together get
 //!    half of the threads. (`throttle`)
 
+#![recursion_limit = "256"] // A connection's future nests those of all the layers below.
+
 mod connection;
 mod decode;
 mod encode;

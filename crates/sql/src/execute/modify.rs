@@ -47,7 +47,8 @@ impl Modify {
     }
 
     fn name(&self) -> &'static str {
-        self.outcome(0).verb.trim_end_matches(" 0")
+        let verb = self.outcome(0).verb;
+        verb.strip_suffix(" 0").unwrap_or(verb)
     }
 
     pub(super) fn old_row<'f>(&self, frame: &'f Frame) -> &'f [Value] {

@@ -5,10 +5,11 @@
 //! across the cluster, and they grow while it is busy.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_runtime::Instant;
+use conclave_runtime::{Instant, Watched};
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Intent, Transaction, TreeId};
 use conclave_types::HashMap;
@@ -24,19 +25,39 @@ use crate::stop::{Flow, Stop, error, fail};
 
 const ROW_KEY: &[u8] = &[0];
 const RUN_MAX: i64 = 1 << 14;
+/// Once runs are this long, the next is taken before it is needed.
+const RUN_TO_TAKE_AHEAD: i64 = 32;
 /// A run that is used up sooner is followed by one twice as long.
 const BUSY_RUN_TIME: Duration = Duration::from_millis(50);
 
 /// The values that this instance has taken and not yet handed out, by the sequences' trees.
 #[derive(Default)]
-pub(crate) struct Stocks(Mutex<HashMap<TreeId, Arc<tokio::sync::Mutex<Stock>>>>);
+pub(crate) struct Stocks(Mutex<HashMap<TreeId, Stock>>);
 
 #[derive(Default)]
 struct Stock {
-    next: i128,
-    left: i64,
+    /// The next value of each run, and how many are left of it.
+    runs: VecDeque<(i128, i64)>,
+    /// From when this many are left of the last run, another is taken.
+    low_mark: i64,
     run_length: i64,
     taken_at: Option<Instant>,
+    /// There while a run is being taken. Those who wait for it are all woken at once: a queue behind
+    /// a lock that is handed from task to task would never end.
+    refilled: Option<Watched<bool>>,
+}
+
+impl Stock {
+    /// Also says whether the next run is now due.
+    fn take(&mut self, increment: i64) -> Option<(i64, bool)> {
+        let is_last_run = self.runs.len() == 1;
+        let (next, left) = self.runs.front_mut()?;
+        let value = i64::try_from(*next).expect("a run lies within the sequence's limits");
+        let is_low = is_last_run && *left == self.low_mark;
+        (*next, *left) = (*next + i128::from(increment), *left - 1);
+        self.runs.pop_front_if(|(_, left)| *left == 0);
+        Some((value, is_low))
+    }
 }
 
 /// What `currval` and `lastval` answer from.
@@ -238,32 +259,65 @@ impl Executor<'_> {
     }
 }
 
-async fn draw(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<i64> {
-    let stock = engine.stocks().0.lock().entry(sequence.tree).or_default().clone();
-    let mut stock = stock.lock().await;
-    if stock.left == 0 {
-        let now = engine.runtime().now();
-        let is_busy = stock.taken_at.is_some_and(|at| now.duration_since(at) < BUSY_RUN_TIME);
-        let wanted = if is_busy {
-            stock.run_length.saturating_mul(2).min(RUN_MAX)
-        } else {
-            stock.run_length / 4
-        };
-        let wanted = wanted.max(sequence.cache);
-        let mut transaction = engine.database().begin();
-        let (next, left) = loop {
-            match take_run(engine, &mut transaction, sequence, wanted, is_fresh).await {
-                Err(Stop::Conflict) => transaction.restart().await?,
-                // It was dropped, so the transaction that still sees it is out of date.
-                taken => break taken?.ok_or(Stop::Conflict)?,
-            }
-        };
-        *stock = Stock { next, left, run_length: wanted, taken_at: Some(engine.runtime().now()) };
+impl Stocks {
+    fn with<R>(&self, sequence: &Sequence, work: impl FnOnce(&mut Stock) -> R) -> R {
+        work(self.0.lock().entry(sequence.tree).or_default())
     }
-    let value = i64::try_from(stock.next).expect("a run lies within the sequence's limits");
-    stock.next += i128::from(sequence.increment);
-    stock.left -= 1;
-    Ok(value)
+}
+
+/// A value from the stock, if there is one.
+fn draw_at_once(engine: &Engine, sequence: &Arc<Sequence>, is_fresh: bool) -> Option<i64> {
+    let (value, is_low) = engine.stocks().with(sequence, |stock| stock.take(sequence.increment))?;
+    if is_low {
+        let (own, sequence) = (engine.clone(), sequence.clone());
+        engine.runtime().probe("sql: took a run of a sequence ahead of need");
+        // If this fails, whoever finds the stock empty tries again, and hears why.
+        engine.runtime().spawn(async move { drop(refill(&own, &sequence, is_fresh).await) });
+    }
+    Some(value)
+}
+
+async fn draw(engine: &Engine, sequence: &Arc<Sequence>, is_fresh: bool) -> Flow<i64> {
+    loop {
+        match draw_at_once(engine, sequence, is_fresh) {
+            Some(value) => return Ok(value),
+            None => refill(engine, sequence, is_fresh).await?,
+        }
+    }
+}
+
+/// Adds a run to the stock, or waits for whoever is already doing so.
+async fn refill(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<()> {
+    let (is_first, refilled, run_length, taken_at) = engine.stocks().with(sequence, |stock| {
+        let is_first = stock.refilled.is_none();
+        (is_first, stock.refilled.get_or_insert_default().clone(), stock.run_length, stock.taken_at)
+    });
+    if !is_first {
+        refilled.wait_until(|&is_over| is_over).await;
+        return Ok(());
+    }
+    scopeguard::defer! {
+        engine.stocks().with(sequence, |stock| stock.refilled = None);
+        refilled.set(true);
+    }
+    let is_busy = taken_at.is_some_and(|at| engine.runtime().now() - at < BUSY_RUN_TIME);
+    let wanted = if is_busy { run_length.saturating_mul(2).min(RUN_MAX) } else { run_length / 4 };
+    let wanted = wanted.max(sequence.cache);
+    let mut transaction = engine.database().begin();
+    let (first, length) = loop {
+        match take_run(engine, &mut transaction, sequence, wanted, is_fresh).await {
+            Err(Stop::Conflict) => transaction.restart().await?,
+            // It was dropped, so the transaction that still sees it is out of date.
+            taken => break taken?.ok_or(Stop::Conflict)?,
+        }
+    };
+    engine.stocks().with(sequence, |stock| {
+        (stock.run_length, stock.taken_at) = (wanted, Some(engine.runtime().now()));
+        stock.runs.push_back((first, length));
+        let is_long = length >= RUN_TO_TAKE_AHEAD && wanted > sequence.cache;
+        stock.low_mark = if is_long { length * 3 / 4 } else { 0 };
+    });
+    Ok(())
 }
 
 /// Returns the run's first value and its length, or nothing if the sequence no longer exists.
