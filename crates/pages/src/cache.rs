@@ -25,9 +25,15 @@ const LEASED: u64 = NEVER - 1;
 /// it would be waiting out of page order, and could be part of a deadlock.
 const LATCH_RECHECK: Duration = Duration::from_millis(1);
 
-/// A latch is held for a few microseconds, and waking a thread takes longer than that. A sleeper
-/// also keeps the latches that it has, so one sleeper makes more. Hence waiters first spin this often.
+/// A latch is held for a few microseconds, and waking a thread can take a hundred. A sleeper is
+/// handed the latch before it is awake, so if waiters went to sleep sooner than that, each sleeper
+/// would make more, for good. Hence they first spin so often,
 const LATCH_SPINS: u32 = 1000;
+/// and then offer their processor so often, which together takes over a millisecond.
+const LATCH_YIELDS: u32 = 4000;
+
+/// A latch is contended if its writers wait more than once in so many times.
+const WRITES_PER_WAIT: i8 = 16;
 
 /// A frame's place in the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +53,8 @@ pub(crate) struct Frame {
     credit: AtomicU8,
     /// Changes since the page was last written, or its image was logged. Under the exclusive latch.
     changes_unsaved: AtomicU16,
+    /// Rises when a writer has to wait for the latch, and falls when one does not.
+    contention: AtomicU8,
     /// The earliest round in which a change was made that no write has picked up. Changes only
     /// under the exclusive latch.
     dirty_since: AtomicU64,
@@ -83,6 +91,7 @@ impl Frame {
             referenced: AtomicBool::new(false),
             credit: AtomicU8::new(UNSEEN),
             changes_unsaved: AtomicU16::new(0),
+            contention: AtomicU8::new(0),
             dirty_since: AtomicU64::new(NEVER),
             writing_since: AtomicU64::new(NEVER),
             contents: RwLock::default(),
@@ -205,11 +214,20 @@ impl Frame {
     /// The exclusive latch, if the frame holds `page` and it may be changed.
     pub fn write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
         let try_write = || if self.contents.is_locked() { None } else { self.contents.try_write() };
-        let mut guard = self.contents.try_write().or_else(|| spin(try_write));
+        let at_once = self.contents.try_write();
+        let had_to_wait = at_once.is_none();
+        let mut guard = at_once.or_else(|| spin(try_write));
         while guard.is_none() && self.page() == Some(page) {
             guard = self.contents.try_write_for(LATCH_RECHECK);
         }
+        let change = if had_to_wait { WRITES_PER_WAIT } else { -1 };
+        self.contention.store(self.contention.load(Relaxed).saturating_add_signed(change), Relaxed);
         guard.filter(|_| self.allows(page, Mode::Exclusive))
+    }
+
+    /// Whether writers have often had to wait, since this last said so.
+    pub fn take_contention(&self) -> bool {
+        self.contention.load(Relaxed) == u8::MAX && self.contention.swap(0, Relaxed) > 0
     }
 
     pub fn try_write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
@@ -223,9 +241,13 @@ impl Frame {
 }
 
 fn spin<Guard>(try_latch: impl Fn() -> Option<Guard>) -> Option<Guard> {
-    (0..LATCH_SPINS).find_map(|_| {
+    (0..LATCH_SPINS + LATCH_YIELDS).find_map(|round| {
         try_latch().or_else(|| {
-            std::hint::spin_loop();
+            if round < LATCH_SPINS {
+                std::hint::spin_loop()
+            } else {
+                std::thread::yield_now()
+            }
             None
         })
     })

@@ -2,10 +2,13 @@
 
 use conclave_redo::LogPosition;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
+use prefetch_index::prefetch_index;
 
 use crate::Pages;
 use crate::cache::{Contents, Frame};
-use crate::page::{Body, PageId, Version};
+use crate::page::{Body, Mode, PageId, Version};
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Keeps a page here and unchanged.
 pub struct ReadLatch<'a> {
@@ -49,6 +52,13 @@ macro_rules! latch_accessors {
 latch_accessors!(ReadLatch);
 latch_accessors!(WriteLatch);
 
+impl WriteLatch<'_> {
+    /// Whether the page's writers have often had to wait for each other, since this last said so.
+    pub fn take_contention(&self) -> bool {
+        self.frame.take_contention()
+    }
+}
+
 impl Drop for WriteLatch<'_> {
     fn drop(&mut self) {
         let sound = !self.unlogged || std::thread::panicking();
@@ -59,6 +69,17 @@ impl Drop for WriteLatch<'_> {
 /// Latches are taken in rising order of page, each page once. While a thread holds any, it must not
 /// await, nor use or drop a [`Claim`](crate::Claim).
 impl Pages {
+    /// Whether `page` seems to be cached here in `mode`. If so, the processor starts to load the
+    /// first `bytes` of it, so that the misses of several pages overlap.
+    pub fn warm(&self, page: PageId, mode: Mode, bytes: usize) -> bool {
+        let Some(frame) = self.0.cache.find(page) else { return false };
+        // A page that is being written is warm enough.
+        if let Some(contents) = frame.contents.try_read().filter(|_| frame.allows(page, mode)) {
+            (0..bytes).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(contents.body(), at));
+        }
+        frame.allows(page, mode)
+    }
+
     /// Latches `page` for reading, if it is cached here under a global lock.
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
         let frame = self.0.cache.find(page)?;

@@ -73,7 +73,9 @@ pub(crate) struct Outbox {
 
 impl Forest {
     pub(crate) fn announce(&self, news: News) {
-        self.0.hints.hear(&news);
+        if self.0.hints.hear(&news) {
+            self.0.chores.hurry();
+        }
         let mut unsent = self.0.outbox.news.lock();
         if unsent.len() < self.0.settings.upkeep_backlog {
             unsent.push(news);
@@ -86,7 +88,7 @@ impl Forest {
         let hints = self.0.hints.clone();
         self.pages().membership().mesh().serve(Channel::Tree, move |from, message| {
             match codec::decode::<Vec<News>>(message) {
-                Ok(news) => news.iter().for_each(|news| hints.hear(news)),
+                Ok(news) => news.iter().for_each(|news| _ = hints.hear(news)),
                 Err(error) => tracing::warn!(%from, %error, "news of the trees was ignored"),
             }
         });

@@ -18,6 +18,9 @@ use crate::{Error, Forest, Leaf, Result, TreeId};
 /// Links followed without waiting, before a lookup counts as a miss.
 const MAX_CACHED_LINKS: usize = 16;
 
+/// A typical leaf's header, fences and slots.
+const WARMED_BYTES: usize = 512;
+
 /// How long a lookup that the hints cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
 
@@ -146,6 +149,19 @@ impl Forest {
     /// The page that probably holds the wanted leaf, by the hints alone.
     pub fn guess(&self, want: Want) -> Option<PageId> {
         self.0.hints.guess(want.tree, want.level, want.place())
+    }
+
+    /// Whether the hints say that `tree` has a few hundred leaves at most.
+    pub fn is_small(&self, tree: TreeId) -> bool {
+        self.0.hints.get(tree.root).is_some_and(|root| root.node().level() == 1)
+    }
+
+    /// Notes in each want where the hints say that its leaf is, and returns whether all those pages
+    /// are here. It waits for no latch and looks at no page, so it is far cheaper than `acquire`.
+    pub fn warm(&self, wants: &mut [Want]) -> bool {
+        wants.iter_mut().for_each(|want| want.near = self.guess(*want));
+        let warm = |page, mode| self.pages().warm(page, mode, WARMED_BYTES);
+        wants.iter().all(|want| want.near.is_some_and(|page| warm(page, want.mode)))
     }
 
     /// Brings the wanted leaves here under `claim`, in one wave if the hints are good, and notes in

@@ -170,18 +170,20 @@ impl Hints {
         turn.lock_owned().await
     }
 
-    /// Brings the hints up to date with `news`, which may be late, early or repeated.
-    pub fn hear(&self, news: &News) {
+    /// Brings the hints up to date with `news`, which may be late, early or repeated. Returns
+    /// whether a hint has outgrown its page, and so can take few more splits until that is split too.
+    pub fn hear(&self, news: &News) -> bool {
         let _writer = self.writer.lock();
         match news {
             News::Grew { tree, level, child } => {
                 self.put(tree.root, Arc::new(Hint::above(*tree, *level, *child)));
             }
             News::Split { boundary, left, right } => {
-                self.add_child(boundary, *right);
+                let is_outgrown = self.add_child(boundary, *right);
                 if boundary.level > 0 {
                     self.divide(boundary, *left, *right);
                 }
+                return is_outgrown;
             }
             News::Joined { boundary, left, right } => {
                 self.remove_child(boundary);
@@ -189,13 +191,16 @@ impl Hints {
                 self.remove(*right);
             }
         }
+        false
     }
 
-    fn add_child(&self, boundary: &Boundary, child: PageId) {
+    fn add_child(&self, boundary: &Boundary, child: PageId) -> bool {
+        let mut size = 0;
         self.change_parent(boundary, |hint| {
             let (node, value) = (hint.node(), child_value(child));
             let suffix = Key { prefix: &[], suffix: &boundary.fence[node.prefix().len()..] };
-            if node.size() + entry_size(suffix.len(), value.len()) > HINT_SIZE {
+            size = node.size() + entry_size(suffix.len(), value.len());
+            if size > HINT_SIZE {
                 // Dropping a full hint would lose the way to the start of the links as well.
                 return None;
             }
@@ -207,6 +212,7 @@ impl Hints {
                 node::insert(body, index.unwrap_or_else(|index| index), Cell::parse(&cell));
             }))
         });
+        size > BODY_SIZE
     }
 
     fn remove_child(&self, boundary: &Boundary) {

@@ -171,9 +171,11 @@ impl Latched<'_> {
         let mut splits = Vec::new();
         for (page, range) in groups {
             let (node, edits) = (Node::new(self.latches.body(page)), &edits[range]);
-            match changes.add(page, |output| edit_in_place(node, edits, output)) {
+            let cut = self.cut_for_contention(page, node, edits);
+            let edit = || changes.add(page, |output| edit_in_place(node, edits, output));
+            match cut.is_none().then(edit).flatten() {
                 Some(size) => effects.note_size(node, size),
-                None => splits.push((page, Split::new(node, edits))),
+                None => splits.push((page, Split::new(node, edits, cut))),
             }
         }
 
@@ -196,6 +198,23 @@ impl Latched<'_> {
         supplies.spares.spend(spare_pages);
         effects.publish(forest);
         Ok(position)
+    }
+
+    /// Where to cut a leaf whose writers keep waiting for each other. Cuts beside the rows that they
+    /// update soon leave each of the busiest alone on its leaf.
+    fn cut_for_contention(&self, page: PageId, node: Node, edits: &[Edit]) -> Option<usize> {
+        let [Edit { key, value: Some(_) }] = edits else { return None };
+        let runtime = &self.forest.0.runtime;
+        let on_a_whim = || {
+            runtime.buggify("tree: a leaf is taken for contended") && runtime.random_in(0..16) == 0
+        };
+        let is_contended = self.latches.take_contention(page) || on_a_whim();
+        if !is_contended || node.level() > 0 || node.count() < 2 || node.tree() == TreeId::ROOT {
+            return None;
+        }
+        let index = node.search(key).ok()?;
+        runtime.probe("tree: a contended leaf was split");
+        Some(index.max(1))
     }
 
     /// The edits in order of page and key, and the range of them that belongs to each page.

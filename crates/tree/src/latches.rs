@@ -64,6 +64,11 @@ impl<'a> Latches<'a> {
         require_written(page, self.state(page).1)
     }
 
+    /// See [`WriteLatch::take_contention`].
+    pub fn take_contention(&self, page: PageId) -> bool {
+        matches!(&self.held[self.index_of(page)].1, Latch::Write(latch) if latch.take_contention())
+    }
+
     /// Makes `changes`, logs them together with `note` (unless it is empty), and lets go. Just before
     /// that it tells `logged` where the record ends.
     pub fn commit(

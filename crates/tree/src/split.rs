@@ -64,18 +64,21 @@ pub(crate) struct Split<'a> {
 }
 
 impl<'a> Split<'a> {
-    pub fn new(node: Node<'a>, edits: &'a [Edit<'a>]) -> Self {
+    /// Cuts the node as its size demands, and also before the entry at `first_cut`, if given.
+    pub fn new(node: Node<'a>, edits: &'a [Edit<'a>], first_cut: Option<usize>) -> Self {
         let (entries, run_end) = edited_entries(node, edits);
         let mut sums = vec![0];
         for (index, (suffix, value)) in entries.iter().enumerate() {
             sums.push(sums[index] + entry_size(suffix.len(), value.len()));
         }
         let mut split = Self { node, edits, entries, sums, pieces: vec![(0, node.low().to_vec())] };
-        let mut start = 0;
-        while split.size(start, split.entries.len()) > BODY_SIZE {
-            start = match run_end {
-                Some(run_end) => split.cut_for_run(start, run_end),
-                None => split.cut_evenly(start),
+        let (mut start, mut first_cut) =
+            (0, first_cut.filter(|&cut| split.size(0, cut) <= BODY_SIZE));
+        while first_cut.is_some() || split.size(start, split.entries.len()) > BODY_SIZE {
+            start = match (first_cut.take(), run_end) {
+                (Some(cut), _) => cut,
+                (None, Some(run_end)) => split.cut_for_run(start, run_end),
+                (None, None) => split.cut_evenly(start),
             };
             split.pieces.push((start, [node.prefix(), split.fence(start)].concat()));
         }
@@ -249,7 +252,7 @@ mod tests {
             let mut changes = vec![Vec::new()];
             let size = edit_in_place(node, &edits, &mut changes[0]);
             if size.is_none() {
-                let split = Split::new(node, &edits);
+                let split = Split::new(node, &edits, None);
                 let pages = vec![PageId(9); split.piece_count()];
                 changes.resize(pages.len(), Vec::new());
                 split.shrink(&pages, &mut changes[0]);

@@ -4,9 +4,10 @@ mod ledger;
 
 use std::time::Duration;
 
+use conclave_pages::Mode;
 use conclave_pages::testing::Setup;
 use conclave_runtime::Runtime;
-use conclave_tree::{Forest, Settings};
+use conclave_tree::{Forest, Settings, Side, Want};
 use futures::future::try_join_all;
 use ledger::{Ledger, parties, scatter};
 
@@ -49,4 +50,35 @@ fn many_threads_on_two_instances_lose_no_row_and_no_page() {
         assert_eq!(forests[0].check_all().await.unwrap().problems, Vec::<String>::new());
     };
     Runtime::run(6, test).unwrap();
+}
+
+#[test]
+fn rows_whose_writers_keep_meeting_on_a_leaf_are_parted() {
+    const ROWS: u8 = 8;
+    let directory = tempfile::tempdir().unwrap();
+    let test = async |runtime: Runtime| {
+        let sizes = (Setup::small(2048), Settings::small());
+        let (forests, _disks) = ledger::start(&runtime, directory.path(), 1, sizes).await;
+        let (forest, tree) = (&forests[0], forests[0].create_tree().await.unwrap());
+        let update = move |forest: Forest, row: u8| async move {
+            for count in 0_u64.. {
+                forest.write(tree, &[(&[row], Some(&count.to_be_bytes()))]).await.unwrap();
+                let want = Want::new(tree, &[], Side::At, Mode::Shared);
+                if forest.read(want, |leaf| leaf.high().is_some()) == Some(true) {
+                    return;
+                }
+                forest.pages().runtime().yield_now().await;
+            }
+        };
+        for row in 0..ROWS {
+            forest.write(tree, &[(&[row], Some(&[0; 8]))]).await.unwrap();
+        }
+        let tasks = (0..ROWS).map(|row| runtime.spawn_owned(update(forest.clone(), row)));
+        runtime.timeout(Duration::from_secs(300), try_join_all(tasks)).await.unwrap().unwrap();
+        assert_eq!(forest.check(tree).await.unwrap().entries, u64::from(ROWS));
+    };
+    // Threads that take turns on few cores would hardly ever meet.
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8) {
+        Runtime::run(6, test).unwrap();
+    }
 }
