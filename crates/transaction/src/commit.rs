@@ -14,6 +14,9 @@ use crate::transaction::Attempt;
 use crate::turns::Blocker;
 use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result, Transaction, Wait};
 
+/// A reader with a longer reply waits with it, and so stays within the limits on its memory.
+const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
+
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
 /// Where the last fetch found each wanted leaf, which the hints may not know. Empty until then.
@@ -27,8 +30,8 @@ enum Goal<'a> {
 }
 
 /// What an answer must wait for.
-struct Happened {
-    logged_at: LogPosition,
+pub(crate) struct Happened {
+    pub logged_at: LogPosition,
     stamp: Stamp,
 }
 
@@ -71,9 +74,20 @@ pub(crate) struct Commit {
 
 impl Database {
     /// Waits until a client may hear of what happened.
-    async fn await_release(&self, &Happened { logged_at, stamp }: &Happened) -> Result<()> {
+    pub(crate) async fn await_release(
+        &self,
+        &Happened { logged_at, stamp }: &Happened,
+    ) -> Result<()> {
         self.0.pages.durable(logged_at).await?;
         self.0.snapshots.may_answer(stamp).await;
+        Ok(())
+    }
+
+    /// What a reader needs in place of a write to the log.
+    pub(crate) async fn confirm_membership(&self) -> Result<()> {
+        if !self.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
+            self.0.pages.confirm().await?;
+        }
         Ok(())
     }
 
@@ -144,9 +158,17 @@ impl Transaction {
     /// before then, so the caller must tell nobody. `reply` also goes into the redo record, so that
     /// the origin gets it even if this instance dies. Keep it short.
     pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
+        if !self.has_writes() && !self.is_on_snapshot() && reply.len() <= LEFT_REPLY_BYTES_MAX {
+            let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
+            self.stopwatch.leave_waiting(Wait::Membership);
+            self.database.0.replies.of_reads.owe(happened, ticket, reply, self.stopwatch.clone());
+            return Ok(());
+        }
         match self.commit_noting(&ticket.note(reply)).await? {
             Some(commit) => {
-                self.database.0.replies.owe(commit, ticket, reply, self.stopwatch.clone())
+                self.stopwatch.leave_waiting(Wait::Redo);
+                let replies = &self.database.0.replies;
+                replies.of_commits.owe(commit, ticket, reply, self.stopwatch.clone());
             }
             None => self.database.0.forwarder.send_reply(ticket, reply),
         }

@@ -132,7 +132,8 @@ impl Database {
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().spill_old_rows());
         runtime.spawn(database.clone().stop_keeping_last_writes());
-        runtime.spawn(database.clone().send_owed_replies());
+        runtime.spawn(database.clone().reply_to_commits());
+        runtime.spawn(database.clone().reply_to_reads());
         database
     }
 

@@ -1,8 +1,8 @@
 //! Running the transactions that other instances have sent here.
 //!
 //! They come hundreds at a time. A task for each would overflow the scheduler's queues, which are
-//! then no longer first in, first out. So they wait in one queue, and some workers each take a few at a time and see them through to
-//! their commits.
+//! then no longer first in, first out. So they wait in one queue, and some workers each take a few
+//! at a time and see them through to their commits.
 //!
 //! This instance's own clients have a task each, and would crowd those few workers out. So while
 //! the queue is long, their transactions wait in it too.
@@ -21,7 +21,7 @@ use tokio::sync::{Notify, oneshot};
 const HELPING: usize = 8;
 
 /// More would settle more on quiet rows, but only get in each other's way on busy ones.
-const WORKERS_MAX: usize = 8;
+const WORKERS_MAX: usize = 12;
 
 /// A queue that is no longer than this may be passed.
 const SHORT_QUEUE: usize = 64;

@@ -71,6 +71,10 @@ enum Header {
         number: u64,
         durable: LogPosition,
     },
+    /// It only read, and a failure has kept its answer from leaving.
+    Blocked {
+        number: u64,
+    },
 }
 
 #[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
@@ -199,6 +203,10 @@ impl Forwarder {
                 (Header::Reply { number, durable }, reply) => {
                     forwarder.receive_reply(from, number, durable, reply);
                 }
+                (Header::Blocked { number }, _) => {
+                    let entry = forwarder.state.lock().unanswered.remove(&number);
+                    drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
+                }
                 (Header::Request { number, weight, parcel_bytes }, rest) => {
                     let (parcel, request) = rest.split_at(parcel_bytes);
                     let leased = forwarder.pages.take_lease(from, parcel);
@@ -218,14 +226,22 @@ impl Forwarder {
     }
 
     pub fn send_reply(&self, ticket: Ticket, reply: &[u8]) {
+        let header =
+            Header::Reply { number: ticket.number, durable: self.pages.durable_position() };
+        self.answer(ticket, &header, reply);
+    }
+
+    pub fn send_blocked(&self, ticket: Ticket) {
+        self.answer(ticket, &Header::Blocked { number: ticket.number }, &[]);
+    }
+
+    fn answer(&self, ticket: Ticket, header: &Header, reply: &[u8]) {
         // An evicted hub could only say "unknown". Its log will say more.
         if self.membership.is_evicted() {
             return;
         }
-        let header =
-            Header::Reply { number: ticket.number, durable: self.pages.durable_position() };
         self.membership.mesh().send(ticket.origin, Channel::Forward, |buffer| {
-            codec::encode_into(&header, buffer);
+            codec::encode_into(header, buffer);
             buffer.extend_from_slice(reply);
         });
     }

@@ -196,9 +196,14 @@ impl Transaction {
             let is_there = |page| self.database.0.forest.read_at(page, *want, |_| ()).is_some();
             want.near = self.leased.pages().iter().copied().find(|&page| is_there(page));
         }
-        let waiting = self.stopwatch.wait(Wait::PageTransfer);
-        let acquired = self.database.0.forest.acquire(&mut self.claim, &mut wants).await;
-        self.blame_delay(waiting);
+        let forest = &self.database.0.forest;
+        let mut acquired = Ok(());
+        // One that has lost its leaves before must keep them, which only a claim does.
+        if self.conflicts > 1 || !self.leased.pages().is_empty() || !forest.warm(&mut wants) {
+            let waiting = self.stopwatch.wait(Wait::PageTransfer);
+            acquired = Box::pin(forest.acquire(&mut self.claim, &mut wants)).await;
+            self.blame_delay(waiting);
+        }
         match acquired {
             // The footprint came from an old catalog, which the transaction is about to find out.
             Err(conclave_tree::Error::Destroyed(_)) => Ok(()),

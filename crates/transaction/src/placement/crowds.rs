@@ -2,14 +2,22 @@
 //!
 //! The hub's census counts transactions that got their leaves. When thousands want the same leaf
 //! from one moment to the next, hardly any do, and the census would see nothing.
+//!
+//! A crowd in a small tree stands for the whole tree, until the census has had time to judge. Its
+//! leaves are splitting fast, and each instance would otherwise send a few after every new one.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use conclave_pages::PageId;
+use conclave_tree::TreeId;
+use parking_lot::RwLock;
 use smallvec::SmallVec;
 
 /// So many waiting for one leaf on one instance are a crowd.
 const CROWD: u32 = 4;
+
+/// For how many of the census's intervals a small tree counts as crowded.
+const CROWDED_INTERVALS: u32 = 4;
 
 /// Pages share counters. There are enough that chance seldom makes a crowd.
 const COUNTERS: usize = 1 << 16;
@@ -18,6 +26,8 @@ pub(super) struct Crowds {
     waiting: Box<[AtomicU32]>,
     /// The sum of `waiting`, to spare the lookups when it is small.
     total: AtomicU32,
+    /// Each with the intervals that it has left.
+    trees: RwLock<Vec<(TreeId, u32)>>,
 }
 
 /// One transaction's presence among those who wait. It ends when dropped.
@@ -29,16 +39,36 @@ pub(super) struct Waiting<'a> {
 impl Crowds {
     pub fn new() -> Self {
         let waiting = std::iter::repeat_with(AtomicU32::default).take(COUNTERS).collect();
-        Self { waiting, total: AtomicU32::new(0) }
+        Self { waiting, total: AtomicU32::new(0), trees: RwLock::default() }
     }
 
-    pub fn any_at(&self, mut pages: impl Iterator<Item = PageId>) -> bool {
-        self.total.load(Ordering::Relaxed) >= CROWD
-            && pages.any(|page| self.counter(page).load(Ordering::Relaxed) >= CROWD)
+    /// The tree of the first of `leaves` that has a crowd.
+    pub fn find(&self, mut leaves: impl Iterator<Item = (TreeId, PageId)>) -> Option<TreeId> {
+        if self.total.load(Ordering::Relaxed) < CROWD {
+            return None;
+        }
+        let is_crowded = |page| self.counter(page).load(Ordering::Relaxed) >= CROWD;
+        leaves.find_map(|(tree, page)| is_crowded(page).then_some(tree))
     }
 
-    pub fn join(&self, pages: impl Iterator<Item = PageId>) -> Waiting<'_> {
-        let mut pages: SmallVec<_> = pages.collect();
+    pub fn any_in(&self, mut trees: impl Iterator<Item = TreeId>) -> bool {
+        let crowded = self.trees.read();
+        trees.any(|tree| crowded.iter().any(|it| it.0 == tree))
+    }
+
+    pub fn note_tree(&self, tree: TreeId) {
+        self.trees.write().push((tree, CROWDED_INTERVALS));
+    }
+
+    pub fn close_interval(&self) {
+        self.trees.write().retain_mut(|(_, left)| {
+            *left -= 1;
+            *left > 0
+        });
+    }
+
+    pub fn join(&self, leaves: impl Iterator<Item = (TreeId, PageId)>) -> Waiting<'_> {
+        let mut pages: SmallVec<_> = leaves.map(|(_, page)| page).collect();
         pages.sort_unstable();
         pages.dedup();
         for &page in &pages {

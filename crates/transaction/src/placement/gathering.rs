@@ -133,7 +133,9 @@ impl Gathering {
         let is_wanted = commits >= LEAST_COMMITS_PER_SECOND * interval.as_secs_f64()
             && sum(|load| load.readers) <= MOST_READERS_PER_COMMIT * commits;
         let reads_disks = sum(|load| load.pages_read) > MOST_PAGES_READ_PER_COMMIT * commits;
-        let moves_pages = sum(|load| load.transfers) >= LEAST_TRANSFERS_PER_COMMIT * commits;
+        let commits_elsewhere = (commits - own.commits as f64).max(1.0);
+        let moves_pages =
+            sum(|load| load.transfers) >= LEAST_TRANSFERS_PER_COMMIT * commits_elsewhere;
         let would_fit = cached <= (1.0 - ROOM_FOR_GROWTH) * own.cache_capacity as f64;
         self.unwanted_for = if is_wanted { Duration::ZERO } else { self.unwanted_for + interval };
 

@@ -32,7 +32,7 @@ use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_pages::{LogPosition, Mode, PageId};
 use conclave_runtime::Runtime;
-use conclave_tree::{Forest, Latched, Want};
+use conclave_tree::{Forest, Latched, TreeId, Want};
 use conclave_types::{Epoch, Member, NodeId, codec};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -181,7 +181,10 @@ impl Placement {
     /// What the footprint will write, apart from the leaves that belong on the hub.
     pub fn quiet_writes(&self, footprint: &Footprint) -> Footprint {
         let routes = self.routes.read();
-        let is_crowded = |want: &Want| self.crowds.any_at(self.forest.guess(*want).into_iter());
+        let is_crowded = |want: &Want| {
+            let leaf = self.forest.guess(*want).map(|page| (want.tree, page));
+            self.crowds.find(leaf.into_iter()).is_some()
+        };
         footprint.filter(|want| {
             want.mode == Mode::Exclusive && !routes.ranges.contain(want) && !is_crowded(want)
         })
@@ -209,7 +212,20 @@ impl Placement {
         let chance = || self.runtime.random() as f64 / u64::MAX as f64;
         let is_gathered = share >= 1.0 || (share > 0.0 && chance() < share);
         let is_busy = || self.hub_of_busy_rows(footprint).is_some();
-        (is_gathered || is_busy() || self.crowds.any_at(self.pages_of(footprint))).then_some(hub)
+        (is_gathered || is_busy() || self.meets_a_crowd(footprint)).then_some(hub)
+    }
+
+    fn meets_a_crowd(&self, footprint: &Footprint) -> bool {
+        let written = footprint.wants().filter(|want| want.mode == Mode::Exclusive);
+        if self.crowds.any_in(written.map(|want| want.tree)) {
+            return true;
+        }
+        let Some(tree) = self.crowds.find(self.pages_of(footprint)) else { return false };
+        if self.forest.is_small(tree) {
+            self.runtime.probe("placement: a small tree was crowded");
+            self.crowds.note_tree(tree);
+        }
+        true
     }
 
     /// Returns the hub once the footprint's leaves, which are being waited for, turn out to be busy.
@@ -233,9 +249,9 @@ impl Placement {
     }
 
     /// The leaves that the footprint will probably write.
-    fn pages_of(&self, footprint: &Footprint) -> impl Iterator<Item = PageId> {
+    fn pages_of(&self, footprint: &Footprint) -> impl Iterator<Item = (TreeId, PageId)> {
         let written = footprint.wants().filter(|want| want.mode == Mode::Exclusive);
-        written.filter_map(|want| self.forest.guess(want))
+        written.filter_map(|want| Some((want.tree, self.forest.guess(want)?)))
     }
 
     /// Takes note of a transaction's leaves, now and then.
@@ -300,6 +316,7 @@ impl Placement {
             if self.membership.is_evicted() {
                 return;
             }
+            self.crowds.close_interval();
             let earlier = std::mem::replace(&mut total, self.total_load());
             let (leaves, writers) = self.sampler.take_report();
             let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_understudy());

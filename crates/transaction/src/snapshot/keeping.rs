@@ -12,7 +12,7 @@ use conclave_runtime::{Runtime, Watched};
 use conclave_tree::{Leaf, TreeId};
 use conclave_types::{Epoch, codec};
 use futures::future::{Either, Ready, ready};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::old_rows::OldRows;
@@ -21,6 +21,10 @@ use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
 use crate::{Database, Settings};
 
 const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
+
+/// The inbox is emptied when it holds this much. If that falls far behind, commits do it themselves.
+const INBOX_BYTES: usize = 16 << 10;
+const MOST_INBOXES_BEHIND: usize = 64;
 
 /// The least that is read back of a spill, and so what one entry in memory stands for.
 const SPILL_BLOCK_BYTES: usize = 16 << 10;
@@ -39,6 +43,9 @@ pub(super) struct Keeping {
     hold_from: AtomicU64,
     /// Wakes the held answers whenever `hold_from` may have risen.
     releases: Watched<()>,
+    /// Commits leave their old rows here, in order, so that none waits under its latches for `state`.
+    inbox: Mutex<Vec<u8>>,
+    inbox_is_full: Notify,
     state: Mutex<State>,
 }
 
@@ -56,31 +63,41 @@ struct Open {
     released: bool,
 }
 
-/// Takes one commit's old rows. It is held under that commit's latches.
+/// An old row on its way to `State::old_rows`: its stamp, tree, key and value.
+type Arrival<'a> = (Stamp, TreeId, &'a [u8], Option<&'a [u8]>);
+
+/// Takes one commit's old rows. It must be dropped under that commit's latches.
 pub(crate) struct Keeper<'a> {
     keeping: &'a Keeping,
-    state: MutexGuard<'a, State>,
     stamp: Stamp,
+    encoded: Vec<u8>,
 }
 
 impl Keeper<'_> {
     /// Keeps the row `key` as it is in `leaf`, if a snapshot may need it.
     pub fn keep(&mut self, tree: TreeId, key: &[u8], leaf: &Leaf) {
-        let needs =
-            |open: &Open| open.first_era <= self.stamp.era() && open.coverage.includes(tree);
-        if !self.state.open.values().any(needs) {
-            return;
+        codec::encode_into::<Arrival>(&(self.stamp, tree, key, leaf.get(key)), &mut self.encoded);
+        if self.encoded.len() > self.keeping.inbox_bytes() {
+            self.hand_in();
         }
-        self.state.old_rows.keep(self.stamp, tree, key, || leaf.get(key));
-        if self.keeping.should_spill(&self.state.old_rows) {
-            self.keeping.spill_is_due.notify_one();
+    }
+
+    fn hand_in(&mut self) {
+        let (keeping, mut inbox) = (self.keeping, self.keeping.inbox.lock());
+        inbox.append(&mut self.encoded);
+        let bytes = inbox.len();
+        drop(inbox);
+        if bytes > MOST_INBOXES_BEHIND * keeping.inbox_bytes() {
+            keeping.file_arrivals(&mut keeping.state.lock());
+        } else if bytes > keeping.inbox_bytes() {
+            keeping.inbox_is_full.notify_one();
         }
-        while self.state.old_rows.memory_bytes() > self.keeping.memory_bytes {
-            self.keeping.runtime.probe("snapshot: given up for lack of memory");
-            let oldest = self.state.open.values().map(|open| open.first_era).min();
-            self.state.open.retain(|_, open| Some(open.first_era) != oldest);
-            self.keeping.publish(&mut self.state);
-        }
+    }
+}
+
+impl Drop for Keeper<'_> {
+    fn drop(&mut self) {
+        self.hand_in();
     }
 }
 
@@ -101,6 +118,8 @@ impl Keeping {
             keep_from: AtomicU64::new(NEVER.start().0),
             hold_from: AtomicU64::new(NEVER.start().0),
             releases: Watched::new(()),
+            inbox: Mutex::default(),
+            inbox_is_full: Notify::new(),
             state: Mutex::default(),
         });
         let weak = Arc::downgrade(&keeping);
@@ -113,12 +132,48 @@ impl Keeping {
             async { codec::encode(&reply.await) }
         });
         runtime.spawn(keeping.clone().follow_membership());
+        runtime.spawn(keeping.clone().keep_filing());
         keeping
     }
 
     pub fn keeper(&self, stamp: Stamp) -> Option<Keeper<'_>> {
         let needed = stamp.0 >= self.keep_from.load(Ordering::SeqCst);
-        needed.then(|| Keeper { keeping: self, state: self.state.lock(), stamp })
+        needed.then(|| Keeper { keeping: self, stamp, encoded: Vec::with_capacity(512) })
+    }
+
+    fn inbox_bytes(&self) -> usize {
+        INBOX_BYTES.min(self.memory_bytes / 4 / MOST_INBOXES_BEHIND)
+    }
+
+    async fn keep_filing(self: Arc<Self>) {
+        loop {
+            self.inbox_is_full.notified().await;
+            self.file_arrivals(&mut self.state.lock());
+        }
+    }
+
+    /// Empties the inbox, and keeps what an open snapshot may need.
+    fn file_arrivals(&self, state: &mut State) {
+        let arrivals = std::mem::take(&mut *self.inbox.lock());
+        let mut rest = &arrivals[..];
+        while !rest.is_empty() {
+            let ((stamp, tree, key, value), after): (Arrival, _) =
+                codec::decode_prefix(rest).expect("it was encoded here");
+            rest = after;
+            let needs = |open: &Open| open.first_era <= stamp.era() && open.coverage.includes(tree);
+            if state.open.values().any(needs) {
+                state.old_rows.keep(stamp, tree, key, || value);
+            }
+        }
+        if self.should_spill(&state.old_rows) {
+            self.spill_is_due.notify_one();
+        }
+        while state.old_rows.memory_bytes() > self.memory_bytes {
+            self.runtime.probe("snapshot: given up for lack of memory");
+            let oldest = state.open.values().map(|open| open.first_era).min();
+            state.open.retain(|_, open| Some(open.first_era) != oldest);
+            self.publish(state);
+        }
     }
 
     pub fn holds_back(&self, stamp: Stamp) -> bool {
@@ -144,6 +199,7 @@ impl Keeping {
         request: Request,
     ) -> Either<Ready<Reply>, impl Future<Output = Reply> + use<>> {
         let mut state = self.state.lock();
+        self.file_arrivals(&mut state);
         // A new member keeps no old rows, and can change no page until this one has heard of it.
         let members_since = self.membership.view().members_since;
         let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since)
@@ -222,7 +278,8 @@ impl Keeping {
         coverage: Coverage,
     ) -> Era {
         // A commit takes its stamp and then looks at these. So one that misses the zeros has a
-        // stamp no higher than the reading below, and one that sees them waits for `publish`.
+        // stamp no higher than the reading below, and the rows of one that sees them are filed
+        // only after `publish`.
         self.keep_from.store(0, Ordering::SeqCst);
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Stamp(self.pages.clock().now()).era();

@@ -1,6 +1,7 @@
 //! Transactions on simulated clusters.
 
 mod fairness;
+mod forwarded_reads;
 mod ledger;
 mod rows;
 mod snapshots;
