@@ -46,4 +46,5 @@ growth is refused with a clear error, while deleting still works.
 
 **Room for more.** The allocator reads disks and pairs from the current view, so a new pair is used at
 once. Moving data off a disk needs one more record, which replaces a lane's runs. It can reuse the
-resync's watched copy, and the quarantine for the old runs. That is not built.
+resync's watched copy, and the quarantine for the old runs. That was built later, and took
+four records: see journal 34.

@@ -15,11 +15,14 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [21. Settling an epoch, and recognising an old disk](21-settling-and-stamps.md)
 - [22. When to evict, and whom](22-when-to-evict.md)
 - [23. Confirming membership for every read](23-confirming-membership.md)
+- [24. Moving a vote](24-moving-a-vote.md)
 - [30. Extent maps are stripes, so all metadata is small](30-extent-maps-and-the-metadata-log.md)
 - [31. Resync: dirty maps in memory, and copies that take no lock](31-resync.md)
 - [32. Plain files take turns; database files do not](32-plain-files-and-quarantine.md)
 - [33. Damage that looked sound](33-damage-that-looked-sound.md)
+- [34. Moving data while it is written](34-moving-data.md)
 - [35. An independent review of disk, cluster, storage and redo](35-review-of-the-lower-layers.md)
+- [36. One disk more or fewer, when disks come in pairs](36-one-disk-more-or-fewer.md)
 - [40. Redo: rings, and finding the end of a dead log](40-redo-rings.md)
 - [41. Group commit: when to write](41-group-commit.md)
 - [42. A third copy of the logs](42-a-third-copy-of-the-logs.md)

@@ -48,10 +48,10 @@ impl Control {
         let _reshaping = self.reshaping.lock().await;
         let view = node.disks.catch_up().await?;
         let before = self.goal();
-        let leaving = before.as_ref().map(|goal| goal.leaving.clone()).unwrap_or_default();
         let copies =
             self.list().iter().map(|file| file.options.copies).fold(view.log_copies, u8::max);
-        let (leaving, geometry) = request.outcome(&view, extent_size, leaving, copies.into())?;
+        let (leaving, geometry) =
+            request.outcome(&view, extent_size, before.as_ref(), copies.into())?;
         let pairs = geometry.pairs.clone();
         let to_move = self.rehearse(geometry, request.remove.is_some()).await?;
         if request.dry_run {

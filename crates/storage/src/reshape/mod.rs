@@ -124,15 +124,16 @@ impl Goal {
 }
 
 impl Reshape {
-    /// The disks that are to leave and the shape of the rest, given those that are `leaving` already
+    /// The disks that are to leave and the shape of the rest, given the `goal` so far
     /// and the most `copies` that any file has. Whether the data fits is for a [`Census`] to say.
     pub(crate) fn outcome(
         &self,
         view: &View,
         extent_size: u64,
-        mut leaving: BTreeSet<DiskId>,
+        goal: Option<&Goal>,
         copies: usize,
     ) -> Result<(BTreeSet<DiskId>, Geometry), Mistake> {
+        let mut leaving = goal.map(|goal| goal.leaving.clone()).unwrap_or_default();
         leaving.retain(|disk| view.disks.contains_key(disk) && Some(*disk) != self.keep);
         if let Some(disk) = self.keep.filter(|disk| !view.disks.contains_key(disk)) {
             return Err(absent(view, disk));
@@ -156,9 +157,17 @@ impl Reshape {
         disks.retain(|disk, shape| !leaving.contains(disk) && shape.extents > 0);
         check_spread(&disks, copies)?;
         let mut after = Geometry { extent_size, disks, pairs: Vec::new() };
-        after.pairs = pairs::after(&before.pairs, &after, &online);
+        let goal = goal.filter(|_| self.keep.is_none());
+        let old = goal.map_or(&before.pairs, |goal| &goal.pairs);
+        let old = Vec::from_iter(old.iter().map(|pair| pair.map(|disk| self.successor_of(disk))));
+        after.pairs = pairs::after(&old, &after, &online);
         votes_after(view, &after, &online).ok_or(Mistake::Votes)?;
         Ok((leaving, after))
+    }
+
+    /// A replacement takes the very place of the old disk, so that no other data has to move.
+    fn successor_of(&self, disk: DiskId) -> DiskId {
+        self.add.as_ref().filter(|_| self.remove == Some(disk)).map_or(disk, |new| new.id)
     }
 }
 

@@ -9,8 +9,8 @@ use crate::metadata::layout::Geometry;
 /// Gives each disk of `geometry`, which has two failure groups or more, a partner in another group.
 ///
 /// The `old` pairs are kept where they can be, since their data need not move. A disk that has no
-/// partner left gets another such disk, as when a replacement meets the mirror of what it replaces.
-/// An odd one out shares the two disks of some pair, until a later change finds it a partner.
+/// partner left gets another such disk. An odd one out shares the two disks of some pair, until a
+/// later change finds it a partner.
 pub(super) fn after(
     old: &[[DiskId; 2]],
     geometry: &Geometry,
@@ -72,7 +72,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replacement_takes_the_place_of_what_it_replaces() {
+    fn a_new_disk_meets_one_that_has_lost_its_partner() {
         assert_eq!(pairs(&[[1, 2], [3, 4]], &[2, 3, 4, 5]), [[3, 4], [2, 5]]);
     }
 

@@ -117,9 +117,12 @@ impl Cluster {
     }
 }
 
+/// The steps that are waited for, and whom to tell of the process that has come to one.
+type Trap = (Vec<&'static str>, oneshot::Sender<Process>);
+
 /// Pauses the control node when it comes to one of the [`STEPS`].
 #[derive(Clone, Default)]
-struct Ambush(Arc<Mutex<Option<(Vec<&'static str>, oneshot::Sender<Process>)>>>);
+struct Ambush(Arc<Mutex<Option<Trap>>>);
 
 impl Ambush {
     fn new(world: &World) -> Self {
@@ -284,6 +287,14 @@ fn a_new_disk_gets_its_share_at_the_rate_asked_for() {
         let used = BTreeSet::from_iter(used);
         assert!(used.last().unwrap() - used.first().unwrap() < CAPACITY / 20, "{used:?}");
         assert!(read_all(&cluster.file(2, "file").await).await == data);
+        for old in 1..=5 {
+            let estimate =
+                cluster.reshape(&Reshape { dry_run: true, ..replace(old, 6) }).await.unwrap();
+            assert!(
+                estimate < used.last().unwrap() * 11 / 10,
+                "disk {old}: {estimate} of {used:?}"
+            );
+        }
         assert_sound(&cluster).await;
     });
 }
@@ -301,6 +312,12 @@ fn mistakes_are_refused_and_change_nothing() {
         group.create("big", CAPACITY * 7 / 4, Options::plain()).await.unwrap();
         assert!(matches!(cluster.mistake(remove(1)).await, Mistake::NoRoom { .. }));
         group.delete("big").await.unwrap();
+
+        // Disk 4 is the only one that could take the vote of disk 1.
+        cluster.disk(4).kill();
+        world.sleep(3 * SECOND).await;
+        assert_eq!(cluster.mistake(remove(1)).await, Mistake::Votes);
+        cluster.disk(4).restart();
 
         let [one, mirror] = cluster.view().await.mirror_sets[0][..] else { panic!("a pair") };
         cluster.disk(mirror.0).kill();
