@@ -40,7 +40,7 @@ continues the old one's numbers.
 ## What testing found
 
 In the simulator an observer records every change of every page. Each backup must equal a prefix of that record, and
-restored ones enter the ledger's history as reports. Seeds 0 to 400 passed just before 2a99fc2. The backup itself
+restored ones enter the ledger's history as reports. Seeds 0 to 400 passed just before 2a99fc2, and 400 to 520 at b3737b4. The backup itself
 never failed a seed. The restore did, 2 times in 276, in older code: if the last step of a format was decided but on no disk when
 all disks restarted, neither a formatter nor a node could ever be admitted. A formatter now can be, and completes it.
 Two other seeds were the test's mistake: it demanded a snapshot within 20 ms while delays were still being injected.
@@ -60,9 +60,11 @@ So there a backup about doubled the latency, and the rate was kept. Those backup
 included. Verifying 548 MiB ran at 599 MiB/s (one run), and restoring it onto four disks at 238, 364 and 273 MiB/s, in
 240 MB of memory. A backup took up to 1.0 GB. One of 47 s, through a kill -9 of the control node under load, restored to books that verified.
 
-**The first version cost far more.** At 40,000 a second (7688d6a, load 21 to 31) p99 was 1.6 to 2.4 s with a backup on
+At 40,000 a second (load 41 to 53) the machine was at its limit either way: p99 was 893, 938 and 22 ms without, and 520, 477 and
+1,057 ms with, and the last run settled only 35,000 a second. That says little, except that no run with a backup was within 25 ms.
+
+**The first version.** At 40,000 a second (7688d6a, load 21 to 31) p99 was 1.6 to 2.4 s with a backup on
 the cluster's own device, against 16 ms, 21 ms and 1.1 s without; into memory, 0.4 and 1.1 s against 70 and 110 ms. It flushed 128 MiB at once, and read through whichever
-instance answered first, which can be the hub. Now it flushes every 4 MiB and avoids the hub. Neither change was measured by itself, and
-40,000 a second was not measured again.
+instance answered first, which can be the hub. Now it flushes every 4 MiB and avoids the hub. Neither change was measured by itself.
 
 **Not shown:** the cost on separate machines, and any database above 1.1 GiB. That memory stays bounded at 12 TB is reasoned.

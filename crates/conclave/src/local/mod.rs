@@ -97,8 +97,10 @@ pub async fn borrow_disks(
     let mut borrowed = BorrowedDisks(Vec::new());
     if disks.iter().all(is_local) {
         let status = status::gather(runtime, directory, deployment).await?;
-        for (disk, _) in disks.into_iter().zip(status.disks).filter(|it| it.1.unreachable.is_some())
-        {
+        let answers = |disk: &Process| {
+            status.disks.iter().any(|it| it.address == disk.address && it.unreachable.is_none())
+        };
+        for disk in disks.into_iter().filter(|disk| !answers(disk)) {
             borrowed.0.extend(disk.start()?.map(|child| (disk, child)));
         }
     }
