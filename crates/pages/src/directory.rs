@@ -96,8 +96,8 @@ pub(crate) struct Directory {
     doubtful: PageSet,
     /// Pages that, if they have no owner, may have changes that exist only in the logs.
     suspect: PageSet,
-    /// The suspects that had an owner in the last census, until the others have been recovered.
-    claimed: Vec<PageId>,
+    /// What the last census found held of the suspects, until the others have been recovered.
+    claimed: Vec<Holding>,
 }
 
 impl Directory {
@@ -343,8 +343,7 @@ impl Directory {
                 self.suspect = PageSet { everything: false, pages: suspects.into_iter().collect() };
             }
             ToShare::Holdings(holdings) => {
-                let owned = holdings.iter().filter(|it| it.is_owner).map(|it| it.page);
-                self.claimed.extend(owned.filter(|&page| self.suspect.contains(page)));
+                self.claimed.extend(holdings.iter().filter(|it| self.suspect.contains(it.page)));
                 holdings.into_iter().for_each(|it| self.note(from, it));
             }
             ToShare::Recovered(pages) => {
@@ -378,7 +377,7 @@ impl Directory {
         suspects
     }
 
-    pub fn take_claimed(&mut self) -> Vec<PageId> {
+    pub fn take_claimed(&mut self) -> Vec<Holding> {
         std::mem::take(&mut self.claimed)
     }
 }

@@ -91,7 +91,7 @@ pub(crate) struct Loaded<'a> {
 pub(crate) struct Holder {
     roster: Arc<Roster>,
     slots: HashMap<PageId, Slot>,
-    /// Lost pages that are owned here, under a shared lock, but have yet to be rebuilt. With each
+    /// Lost pages that are owned here, but have yet to be rebuilt. With each
     /// are the entries that the logs have for it.
     backlog: HashMap<PageId, LostRedo>,
 }
@@ -174,7 +174,8 @@ impl<'a> Visit<'a> {
     fn begin_rebuild(&mut self, activity: &mut Activity, redo: &LostRedo) {
         if !activity.is_loading && self.find_frame(activity) {
             activity.is_loading = true;
-            self.held.lock = Some(Mode::Shared);
+            let mode = if redo.is_unshared { Mode::Exclusive } else { Mode::Shared };
+            self.held.lock = Some(mode);
             self.held.is_owner = true;
             self.instance.loads.push((self.page, Job::Rebuild(redo.clone())));
         }

@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::directory::Outbox;
 use crate::gather::Tally;
-use crate::message::{Call, Envelope, Message, Post, Selection, ToDirectory, ToMember};
-use crate::page::PageId;
+use crate::message::{Call, Envelope, Holding, Message, Post, Selection, ToDirectory, ToMember};
 use crate::roster::{NodeSet, Roster, Share};
 use crate::understudy::Cover;
 use crate::{Instance, Pages};
@@ -57,7 +56,7 @@ pub(crate) struct Pass {
     pub needs_another: bool,
     /// The understudies that offer to recover. The first does.
     pub covers: BTreeMap<NodeId, Cover>,
-    pub claimed: HashMap<Share, Vec<PageId>>,
+    pub claimed: HashMap<Share, Vec<Holding>>,
     pub scanned: NodeSet,
     /// Runs of entries for this instance's shares, in no order.
     pub found: HashMap<Share, Vec<Vec<u8>>>,

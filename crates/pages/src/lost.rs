@@ -27,6 +27,8 @@ pub(crate) struct LostRedo {
     shadow: Option<Arc<Shadow>>,
     /// Whether the logs hold all that is later than the shadow.
     is_trusted: bool,
+    /// Whether it is known that no member has a copy, so that the heir may lock it exclusively.
+    pub is_unshared: bool,
 }
 
 impl LostRedo {
@@ -53,12 +55,10 @@ impl LostRedo {
                 offset += change.encoded.len();
             }
         }
-        let found = Arc::new(Found { runs, places });
+        let (found, nothing) = (Arc::new(Found { runs, places }), Self::default());
         ranges
             .into_iter()
-            .map(|(page, places)| {
-                (page, Self { found: found.clone(), places, shadow: None, is_trusted: false })
-            })
+            .map(|(page, places)| (page, Self { found: found.clone(), places, ..nothing.clone() }))
             .collect()
     }
 

@@ -142,8 +142,8 @@ pub(crate) enum ToMember {
         needs_another: bool,
         cover: Option<Cover>,
     },
-    /// To the understudy that recovers this share: the suspects that the census found owners for.
-    Claimed(u32, Share, Vec<PageId>),
+    /// To the understudy that recovers this share: what the census found held of its suspects.
+    Claimed(u32, Share, Vec<Holding>),
     /// All that the sender found in its part of this pass has been delivered.
     Scanned {
         pass: u32,

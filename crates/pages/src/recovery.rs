@@ -30,6 +30,8 @@ use crate::{Error, Instance, Pages};
 /// The pause before a log that could not be read is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+const GENTLE_SWEEP_PAGES: usize = 32;
+
 type Lost = Vec<(PageId, LostRedo)>;
 
 /// One pass over the logs, as the members have agreed on it.
@@ -111,8 +113,11 @@ impl Instance {
                 break;
             }
             self.runtime.probe("pages: recovery took another pass");
-            self.sweep().await;
+            self.sweep(usize::MAX).await;
         }
+        // An understudy's pages come back as fast as its processors allow, which the backlog of
+        // transactions needs more.
+        let sweep_pages = if offer.is_some() { GENTLE_SWEEP_PAGES } else { usize::MAX };
         drop(offer);
         self.end_study_of_departed(roster);
         self.last_opened.set(Some(roster.generation));
@@ -120,7 +125,7 @@ impl Instance {
         if !dead_logs.is_empty() {
             self.membership.note_recovery(roster.generation, self.runtime.now() - started);
         }
-        self.sweep().await;
+        self.sweep(sweep_pages).await;
         Ok(())
     }
 
@@ -229,9 +234,9 @@ impl Instance {
     }
 
     /// Rebuilds every lost page that is owned here, in order so that neighbours are read together.
-    async fn sweep(self: &Arc<Self>) {
+    async fn sweep(self: &Arc<Self>, most_at_once: usize) {
         let started = self.runtime.now();
-        let limit = self.settings.sweep_pages.min(self.cache.capacity() / 8);
+        let limit = self.settings.sweep_pages.min(most_at_once).min(self.cache.capacity() / 8);
         let permits = Arc::new(Semaphore::new(limit));
         let mut pages: Vec<_> = Share::all().flat_map(|it| self.holder_of(it).backlog()).collect();
         pages.sort_unstable();

@@ -36,7 +36,7 @@ pub(crate) use self::follow::Cue;
 pub(crate) use self::shadow::Shadow;
 use self::shadow::{Shadows, Size};
 use crate::lost::LostRedo;
-use crate::message::Selection;
+use crate::message::{Holding, Selection};
 use crate::page::PageId;
 use crate::queue::Queue;
 use crate::roster::{Roster, Share};
@@ -142,17 +142,19 @@ impl Study {
     /// The lost pages of `share` that the logs mention, with their redo. `found` is what the rest of
     /// the logs holds, and the principal's begins at `start`.
     ///
-    /// A page that any member `claimed` in the census is not lost, even if it has no owner by now.
+    /// A page that any member `claimed` to own in the census is not lost, even if it has no owner by now.
     /// It may have been changed since the logs were measured, and only the disk would show that.
     pub fn lost_pages(
         &self,
-        (share, suspects, claimed): (Share, Selection, Vec<PageId>),
+        (share, suspects, claimed): (Share, Selection, Vec<Holding>),
         found: Vec<(PageId, LostRedo)>,
         start: LogPosition,
     ) -> Vec<(PageId, LostRedo)> {
         let trusted_after = self.state.lock().trusted_after;
         let shadows = self.share(share);
-        let (mut found, claimed) = (HashMap::from_iter(found), HashSet::from_iter(claimed));
+        let mut found = HashMap::from_iter(found);
+        let held = HashSet::from_iter(claimed.iter().map(|it| it.page));
+        let owned = HashSet::from_iter(claimed.iter().filter(|it| it.is_owner).map(|it| it.page));
         let suspects = match suspects {
             Selection::Pages(pages) => pages,
             Selection::Everything => {
@@ -166,9 +168,12 @@ impl Study {
             let is_mentioned = shadow.is_some_and(|shadow| shadow.seen_at > start);
             let redo = found.or_else(|| is_mentioned.then(|| nothing.clone()))?;
             let is_trusted = shadow.is_some_and(|shadow| shadow.seen_at > trusted_after);
-            Some((page, redo.with_shadow(shadow.cloned(), is_trusted)))
+            let mut redo = redo.with_shadow(shadow.cloned(), is_trusted);
+            // Otherwise each page would have to be asked for again before it could be changed.
+            redo.is_unshared = !held.contains(&page);
+            Some((page, redo))
         };
-        suspects.into_iter().filter(|page| !claimed.contains(page)).filter_map(redo_of).collect()
+        suspects.into_iter().filter(|page| !owned.contains(page)).filter_map(redo_of).collect()
     }
 }
 
