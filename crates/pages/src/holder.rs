@@ -136,7 +136,7 @@ impl<'a> Visit<'a> {
         fill(contents.body_mut());
         contents.version = version;
         contents.logged_at = LogPosition::default();
-        self.instance.arrivals.fetch_add(1, Ordering::Relaxed);
+        self.instance.arrivals.fetch_add((version > Version(0)).into(), Ordering::Relaxed);
         if let Some(round) = dirty_since {
             self.frame().mark_dirty(round);
         }

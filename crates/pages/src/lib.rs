@@ -266,7 +266,7 @@ impl Pages {
         Ok(self.0.membership.confirm().await?)
     }
 
-    /// Grows before any page that is new to this cache can be latched.
+    /// Grows before any page that is new to this cache, and not blank, can be latched.
     pub fn arrivals(&self) -> u64 {
         self.0.arrivals.load(Ordering::Relaxed)
     }

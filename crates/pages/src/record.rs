@@ -44,6 +44,11 @@ impl Pages {
         Ok(self.0.redo.durable(position).await?)
     }
 
+    /// Has the log up to `position` written at once, at the cost of a smaller group of commits.
+    pub fn hurry(&self, position: LogPosition) {
+        self.0.redo.hurry(position);
+    }
+
     /// How far the log is durable now.
     pub fn durable_position(&self) -> LogPosition {
         self.0.redo.durable_position()

@@ -220,6 +220,11 @@ impl Redo {
         self.0.log.append(reservation, record)
     }
 
+    /// Has the records up to `position` written without waiting for others to join them.
+    pub fn hurry(&self, position: LogPosition) {
+        self.0.log.hurry(position);
+    }
+
     /// The end of the last record appended, or else the start of the log.
     pub fn end(&self) -> LogPosition {
         self.0.log.end()

@@ -75,6 +75,8 @@ pub(crate) struct Appended {
     pub(crate) wake_from: Option<Instant>,
     /// The place of this block is being mended, so the log must stop short of it.
     pub(crate) held_at: Option<u64>,
+    /// What is in the tail should not wait for the pace.
+    pub is_hurried: bool,
 }
 
 struct Space {
@@ -131,6 +133,7 @@ impl Log {
                 tail: Tail::new(start),
                 wake_from: None,
                 held_at: None,
+                is_hurried: false,
             }),
             work: Notify::new(),
             durable: AtomicU64::new(start.0),
@@ -207,6 +210,18 @@ impl Log {
 
     pub(crate) fn end(&self) -> LogPosition {
         self.appended.lock().tail.end()
+    }
+
+    pub(crate) fn hurry(&self, position: LogPosition) {
+        let mut appended = self.appended.lock();
+        if position > self.durable_position()
+            && position.block() >= appended.tail.first()
+            && appended.tail.blocks() > 0
+        {
+            appended.is_hurried = true;
+            drop(appended);
+            self.work.notify_one();
+        }
     }
 
     pub(crate) fn durable_position(&self) -> LogPosition {

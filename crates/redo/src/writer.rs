@@ -125,7 +125,8 @@ impl Writer {
             return Next::Wait;
         }
         let (due, blocks) = (self.pacer.due(awaited), appended.tail.blocks());
-        if blocks > log.write_blocks() || (blocks > 0 && now >= due) {
+        if blocks > log.write_blocks() || (blocks > 0 && (now >= due || appended.is_hurried)) {
+            appended.is_hurried = false;
             return Next::Take(appended.tail.take(room.min(log.write_blocks())));
         }
         // With nothing waiting there is no timer, so even an early append must wake this task.

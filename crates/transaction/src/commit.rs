@@ -132,6 +132,10 @@ impl Transaction {
         let asked = (!is_proved && !shared.runtime.planted(Bug::NoMembershipCheckOnReads))
             .then(|| shared.membership.confirm());
         if let Some(happened) = &happened {
+            // A busy row changes hands once for each write of the log, so it sets the pace.
+            if self.places.as_ref().is_some_and(|places| places.has_waited) {
+                shared.pages.hurry(happened.logged_at);
+            }
             let _waiting = self.stopwatch.wait(Wait::Redo);
             database.unless_blocked(database.await_release(happened)).await?;
         }

@@ -67,6 +67,8 @@ pub(crate) struct Places {
     held: SmallVec<[RowHash; 4]>,
     /// Outlasts the future that waits, so that the next can go on from the same place.
     wait: Option<Wait>,
+    /// So others are probably waiting for it in their turn.
+    pub has_waited: bool,
 }
 
 struct Wait {
@@ -167,6 +169,7 @@ impl Places {
             keepers,
             held,
             wait: None,
+            has_waited: false,
         })
     }
 
@@ -207,6 +210,7 @@ impl Places {
             Ok(Ok(Verdict::Deadlock)) => runtime.probe("queue: a deadlock was avoided"),
             // Being told, being forgotten and tiring of it all come to the same.
             Ok(Ok(Verdict::Granted)) => self.wait = None,
+            Ok(Ok(Verdict::HandedOn)) => (self.wait, self.has_waited) = (None, true),
             Ok(Err(_)) | Err(_) => {}
         }
         self.stop_waiting();

@@ -27,6 +27,8 @@ pub(super) type Address = (Member, u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Verdict {
     Granted,
+    /// Granted, after a wait.
+    HandedOn,
     /// Waiting would have been a deadlock, so go on without the row.
     Deadlock,
     /// To one who would not wait.
@@ -162,7 +164,7 @@ impl Table {
         let party = self.party(next.owner);
         party.awaited = None;
         party.held.push(row);
-        verdicts.push((next.address, Verdict::Granted));
+        verdicts.push((next.address, Verdict::HandedOn));
     }
 
     fn stop_waiting(&mut self, owner: Owner) {
