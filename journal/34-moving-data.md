@@ -50,10 +50,14 @@ The books verified and `check` passed each time.
 | payments/s, load | no change | add | replace | remove | replace a dead disk |
 |---|---|---|---|---|---|
 | 10,000, 17 to 20 | 7.1, 9.4, 8.3 | 7.3 | 17.9 | 9.3 | |
+| 20,000, 16 to 21 | 6.4, 6.4, 36, 8.5, 9.7, 18 | **51**, 15, 8.0 | **635**, 8.8, 16 | 6.6, 8.9, 23 | 5.9, 6.4, 7.9 |
 | 20,000, 35 to 52 | 212, 157, 48, 791, 3,195, 25 | 32, 198, 2,073 | 313, 69, 737 | 512, 93, 22 | 393, 13, 19 |
 | 20,000, 75 to 113 | 226, 404, 946, 151, 49, 41 | 549, 508, 54 | 356, 502, 81 | 37, 114, 42 | 537, 1,319, 83 |
 
-Only the first row says anything about moves: in the others the machine missed 50 ms without them too.
+In the last two rows the machine missed 50 ms without any move. To see whether the 635 was ours, ten replacements then
+alternated with ten runs without, at a load of 20 to 31. With: 7.4, 7.5, 7.8, 9.2, 9.5, 12, 37, **123, 128, 191**. Without: 6.0, 6.8,
+7.6, 8.4, 9.7, 13, 13, 19, **688, 1,090**. The three misses came at loads above 27. So a move usually costs little, and stalls of that size
+come without one too; but these runs cannot show that moves never cause any. At `--rate 1GiB`, 288 MiB took 1.3 to 2.1 s, with p99 of 7.3 to 19.
 It has not been measured at 40,000 a second, nor on separate machines.
 
 ## Not done
