@@ -71,6 +71,9 @@ fn requests_that_are_long_by_nature_have_no_deadline() {
         let [mut first, mut second] =
             [connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap()];
         assert_eq!(code(&ask(&mut first, "SELECT 1 FROM pg_sleep(30)").await), None);
+        first.copy_data = (1000..1080).map(|id| format!("{id}\t0\t{:4990}\n", "")).collect();
+        first.copy_pause = Some((world.runtime(), 150 * MILLISECOND));
+        assert_eq!(code(&ask(&mut first, "COPY counts FROM STDIN").await), None);
         let lock = "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE";
         ask(&mut first, lock).await;
         let holder = async {

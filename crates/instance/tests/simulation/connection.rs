@@ -1,6 +1,7 @@
 //! A client's end of PostgreSQL's protocol, for statements whose values are all integers.
 
 use std::io;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -61,6 +62,8 @@ pub struct Connection {
     prepared: Vec<String>,
     /// What to send when the server starts a `COPY FROM STDIN`.
     pub copy_data: String,
+    /// How long to wait after each piece of it.
+    pub copy_pause: Option<(Runtime, Duration)>,
     pub in_transaction: bool,
 }
 
@@ -79,6 +82,7 @@ impl Connection {
             output: Vec::new(),
             prepared: Vec::new(),
             copy_data: String::new(),
+            copy_pause: None,
             in_transaction: false,
         };
         let options = format!(
@@ -185,7 +189,13 @@ impl Connection {
                 (b'E', body) => reply.error = Some(error_of(&body)),
                 (b'G', _) => {
                     let data = std::mem::take(&mut self.copy_data);
-                    data.as_bytes().chunks(5000).for_each(|chunk| self.send(b'd', &[chunk]));
+                    for chunk in data.as_bytes().chunks(5000) {
+                        self.send(b'd', &[chunk]);
+                        if let Some((runtime, pause)) = &self.copy_pause {
+                            self.stream.write_all(&std::mem::take(&mut self.output)).await?;
+                            runtime.sleep(*pause).await;
+                        }
+                    }
                     self.send(b'c', &[]);
                 }
                 (b'Z', status) => {

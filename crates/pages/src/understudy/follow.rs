@@ -77,8 +77,6 @@ impl Instance {
     /// Returns when the principal has gone.
     async fn follow(self: &Arc<Self>, study: &Arc<Study>) {
         let mut is_first = true;
-        let ready_from =
-            self.runtime.now() + self.settings.follow_interval * INTERVALS_BEFORE_READY;
         while let Some(cue) = self.ask_for_cue(study.principal).await {
             // Every page that a leaving principal changes after the last look has to be sent whole.
             let haste = if cue.is_leaving { HASTE } else { 1 };
@@ -87,13 +85,15 @@ impl Instance {
                 // Every round that has already been let through began before this.
                 let mut state = study.state.lock();
                 state.trusted_after = state.trusted_after.max(cue.end);
+                state.watching_since = self.runtime.now();
             }
             let Some(behind) = self.read_on(study, cue).await else { return };
             if !self.make_room(study, cue.durable.start) {
                 return self.rest_without_room(study).await;
             }
             let (size, chunk_bytes) = (study.size(), self.follow_chunk_bytes() as u64);
-            let is_ready = self.runtime.now() >= ready_from
+            let watched_for = self.runtime.now() - study.state.lock().watching_since;
+            let is_ready = watched_for >= self.settings.follow_interval * INTERVALS_BEFORE_READY
                 && behind <= CHUNKS_BEHIND_MAX * chunk_bytes
                 && size.unseeded * UNSEEDED_PART <= size.pages;
             if !std::mem::replace(&mut study.state.lock().is_ready, is_ready) && is_ready {
@@ -124,7 +124,10 @@ impl Instance {
         if cue.is_leaving && rest.bytes() > CHUNKS_BEHIND_MAX * self.follow_chunk_bytes() as u64 {
             // A drain needs only the pages that are in use, which the end of the log will show.
             self.runtime.probe("pages: an understudy skipped to the end of the log");
-            study.state.lock().has_holes = true;
+            {
+                let mut state = study.state.lock();
+                (state.has_holes, state.watching_since) = (true, self.runtime.now());
+            }
             *study.followed_to.lock().await.as_mut()? = rest.end;
             return Some(0);
         }

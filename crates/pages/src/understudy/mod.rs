@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_redo::{LogPosition, LogSpan};
-use conclave_runtime::{Bug, Watched};
+use conclave_runtime::{Bug, Instant, Watched};
 use conclave_types::{HashMap, HashSet, Member};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,8 @@ struct State {
     next_trusted_after: LogPosition,
     /// Whether some entries that may yet be needed are in no shadow.
     has_holes: bool,
+    /// Since when the log has been followed without a jump.
+    watching_since: Instant,
     is_ready: bool,
     is_hurried: bool,
     /// How far the log had been followed when a recovery first asked.

@@ -492,6 +492,8 @@ impl<'a> Executor<'a> {
         wait: for<'c> fn(&'c mut dyn Client) -> BoxFuture<'c, Result<T, Disconnected>>,
     ) -> Flow<T> {
         let (engine, started) = (self.engine, self.engine.runtime().now());
+        // From now on it goes at the client's pace.
+        self.identity()?.deadline.lift();
         let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
         loop {
             let (deadline, origin) = (self.next_look(), self.origin()?);
