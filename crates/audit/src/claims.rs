@@ -37,10 +37,13 @@ claims! {
     Schema: "A change of schema is atomic, and is seen by all instances at once",
     OneSide: "Only the rightful side serves, and the other refuses everything (promise 3)",
     Files: "A change to a file is whole or absent, and no extent has two owners (promise 4)",
+    Backup: "A restored backup is the database at one instant, after the backup began (promise 6)",
+    Planned: "A drain, a backup or a change of instances or disks leaves no outcome unknown",
+    Mended: "A scrub mends every damaged copy, and a disk that is swapped under its server stops it",
     Answered: "Every request is answered, and with no error that it did not earn",
     Recovers: "No process crashes, and after each repair all serve again by themselves (promise 5)",
     Sound: "Afterwards `conclave check` finds everything sound",
-    Exercised: "The run did enough of every kind of work for the above to mean something",
+    Exercised: "The run did enough of every kind of work, and took the paths that it was meant to",
 }
 
 /// The evidence against each claim.

@@ -13,11 +13,14 @@
 //!
 //! 1. **A finding is a proof.** A request's recorded span covers its real one, on a single clock, and
 //!    one of unknown outcome may or may not have taken effect. So a slow machine cannot make an
-//!    answer look wrong. Only giving up, after 45 s for an answer or 90 s for a recovery, is timed.
+//!    answer look wrong. Only giving up, after 45 s for an answer or 90 s for a recovery, is timed,
+//!    and a machine so slow that it evicts an instance spoils an operation that was to have no failure.
 //! 2. **Every write can be told from every other,** even from another attempt at the same payment.
 //!    What is in the database at the end therefore shows exactly which requests took effect.
 //! 3. **Doing nothing does not pass.** Every instance must settle payments before and after each
-//!    fault, the survivors during it, and every kind of transaction must commit in every form.
+//!    fault, the survivors during it, and every kind of transaction must commit in every form. Each
+//!    fault waits for its round's [`Placement`], and the processes' probes must show that one which is
+//!    aimed at a rare path took it. Only a program built with `planted-bugs` tells of its probes.
 
 #![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
 
@@ -30,6 +33,7 @@ pub mod scenarios;
 mod session;
 mod stage;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
 use std::path::Path;
@@ -54,14 +58,24 @@ use self::record::Record;
 
 const MIB: u64 = 1 << 20;
 
+/// Where the quiet rows are worked on when the faults come. Busy ones are always on the hub.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Placement {
+    /// Caches are small, and pages move between them
+    Spread,
+    /// Caches are small, and a transaction leases its quiet leaves to the hub
+    Leased,
+    /// The hub holds everything, and its understudy is ready
+    Gathered,
+}
+
 /// Some faults, one after another, on a new cluster of this machine.
 #[derive(Clone, Debug)]
 pub struct Round {
     pub faults: Vec<Fault>,
     /// At least four.
     pub instances: u16,
-    /// Whether caches hold all the data. The hub may then gather quiet rows as well as busy ones.
-    pub large_caches: bool,
+    pub placement: Placement,
     pub load: Load,
     /// For showing that the audit can fail. The program must have been built with them.
     pub bugs: Vec<Bug>,
@@ -72,7 +86,7 @@ impl Round {
         Self {
             faults: faults.to_vec(),
             instances: 4,
-            large_caches: false,
+            placement: Placement::Leased,
             load: Load::default(),
             bugs: Vec::new(),
         }
@@ -81,20 +95,35 @@ impl Round {
     pub fn run(&self, program: &Path) -> Verdict {
         stage::perform(program, self.cluster(), self.load, |stage| {
             for fault in &self.faults {
+                stage.await_placement(self.placement);
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
             }
+            let paths = BTreeSet::from_iter(stage.cluster.trail());
+            if !paths.contains("sql: an interactive transaction moved to the hub") {
+                stage.crowd.object(Claim::Exercised, "no interactive transaction ran on the hub");
+            }
+            stage.remarks.push(format!(
+                "{:?} work took {} rare paths.",
+                self.placement,
+                paths.len()
+            ));
         })
     }
 
     /// Small caches and frequent checkpoints mean that faults find pages on
-    /// their way to and from the disks, and logs being cut.
+    /// their way to and from the disks, and logs being cut. Old rows spill early.
     fn cluster(&self) -> Options {
         let has = |fault| self.faults.contains(&fault);
         Options {
             instances: self.instances,
-            cache: if self.large_caches { 512 * MIB } else { 16 * MIB },
+            cache: if self.placement == Placement::Gathered { 512 * MIB } else { 16 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
-            tuning: Tuning { redo_target: Some(ByteSize(48 * MIB)), ..Tuning::default() },
+            tuning: Tuning {
+                redo_target: Some(ByteSize(48 * MIB)),
+                snapshot_memory: Some(ByteSize(2 * MIB)),
+                leasing: (self.placement == Placement::Spread).then_some(false),
+                ..Tuning::default()
+            },
             threads: Some(3),
             cuttable: true,
             traps: has(Fault::KillWhileSealing) || has(Fault::FullLog),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand, ValueEnum};
-use conclave_audit::{Fault, Load, Round, Verdict, scenarios};
+use conclave_audit::{Fault, Load, Placement, Round, Verdict, scenarios};
 use conclave_bench::Target;
 use conclave_instance::Directory;
 use conclave_runtime::Bug;
@@ -20,7 +20,7 @@ const FAULTS_PER_ROUND: usize = 10;
 /// if one was broken. Stalls are measured against their bounds, but fail nothing.
 #[derive(Parser)]
 struct Arguments {
-    /// The `conclave` to test [default: the one beside this program]
+    /// The `conclave` to test. `faults` needs one built with planted-bugs [default: the one beside this program]
     #[arg(long, global = true)]
     program: Option<PathBuf>,
     #[command(subcommand)]
@@ -36,9 +36,9 @@ enum Command {
         faults: Vec<Fault>,
         #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=16))]
         instances: u16,
-        /// Give each instance room for all the data [default: in some rounds, if no faults are named]
-        #[arg(long)]
-        large_caches: bool,
+        /// [default: leased if faults are named, and otherwise each in turn]
+        #[arg(long, value_enum)]
+        placement: Option<Placement>,
         /// Plant a bug, in a program built with the feature planted-bugs
         #[arg(long, value_parser = |name: &str| Bug::named(name).context("there is no such bug"))]
         bug: Vec<Bug>,
@@ -90,10 +90,14 @@ fn main() -> Result<ExitCode> {
     let program = program
         .map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("conclave")), Ok)?;
     let passed = match command {
-        Command::Faults { faults, instances, large_caches, bug, load } => {
-            let template = Round { faults, instances, large_caches, load: load.into(), bugs: bug };
-            let rounds =
-                if template.faults.is_empty() { all_rounds(&template) } else { vec![template] };
+        Command::Faults { faults, instances, placement: chosen, bug, load } => {
+            let placement = chosen.unwrap_or(Placement::Leased);
+            let template = Round { faults, instances, placement, load: load.into(), bugs: bug };
+            let rounds = if template.faults.is_empty() {
+                all_rounds(&template, chosen)
+            } else {
+                vec![template]
+            };
             rounds.iter().filter(|round| !announce(&round.run(&program))).count() == 0
         }
         Command::Observe { dir, url, duration, patience, record, load } => {
@@ -115,17 +119,26 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// The faults that need a slowed or shrunken cluster go together, so as not to skew the others' stalls.
-fn all_rounds(template: &Round) -> Vec<Round> {
-    let special = [Fault::KillWhileSealing, Fault::ClockJumps, Fault::FullLog, Fault::FullDisks];
-    let mut faults = Fault::value_variants().to_vec();
-    faults.retain(|fault| !special.contains(fault));
-    faults.shuffle(&mut rand::rng());
-    let round = |(index, faults): (usize, &[Fault])| {
-        let large_caches = template.large_caches || index % 2 == 1;
-        Round { faults: faults.to_vec(), large_caches, ..template.clone() }
+/// Every fault once, and those that matter most to leases and to an understudy again.
+fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
+    use Fault::*;
+    let apart = [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_UNDERSTUDY].concat();
+    let shuffled = |faults: &[Fault]| {
+        let mut faults = faults.to_vec();
+        faults.shuffle(&mut rand::rng());
+        faults
     };
-    faults.chunks(FAULTS_PER_ROUND).chain([&special[..]]).enumerate().map(round).collect()
+    let mut plain = shuffled(Fault::value_variants());
+    plain.retain(|fault| !apart.contains(fault));
+    let placements = Placement::value_variants().iter().cycle().map(|&it| chosen.unwrap_or(it));
+    let groups = plain.chunks(FAULTS_PER_ROUND).chain([Fault::SLOWING, Fault::RESHAPING]);
+    let again = [KillHub, PauseHub, KillOne, PauseOne, Mute, DrainHub, KillDuringRecovery];
+    let of_the_understudy = [&again, Fault::OF_THE_UNDERSTUDY].concat();
+    let aimed = [(&again[..], Placement::Leased), (&of_the_understudy, Placement::Gathered)];
+    let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
+    let round =
+        |(faults, placement)| Round { faults: shuffled(faults), placement, ..template.clone() };
+    groups.zip(placements).chain(aimed).map(round).collect()
 }
 
 fn announce(verdict: &Verdict) -> bool {

@@ -17,6 +17,7 @@ pub type Item = u32;
 pub const OPENING_BALANCE: i64 = 1_000_000_000_000;
 
 pub const NOT_SERVING: &str = "57P03";
+pub const DRAINED: &str = "57P01";
 pub const DUPLICATE_KEY: &str = "23505";
 pub const CHECK_VIOLATED: &str = "23514";
 pub const DISKS_FULL: &str = "53100";
@@ -26,6 +27,7 @@ pub struct Record {
     pub exchanges: Vec<Exchange>,
     pub episodes: Vec<Episode>,
     pub filings: Vec<Filing>,
+    pub backups: Vec<Backup>,
     /// Absent if the database could not be read at the end.
     pub remains: Option<Remains>,
     /// What was wrong on its face, and needed no judge.
@@ -127,7 +129,7 @@ pub struct Totals {
     pub transfers: i64,
 }
 
-/// The whole database, read after the last fault.
+/// The whole database, read while nothing changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Remains {
     pub lists: BTreeMap<List, Vec<Item>>,
@@ -161,6 +163,14 @@ pub struct Filing {
     pub found: Option<u64>,
 }
 
+/// What was restored from a backup, and when the command that made it ran.
+#[derive(Clone, Debug)]
+pub struct Backup {
+    pub began: Moment,
+    pub ended: Moment,
+    pub restored: Remains,
+}
+
 /// One fault, from its start until the cluster was whole again.
 #[derive(Clone, Debug, Default)]
 pub struct Episode {
@@ -172,6 +182,8 @@ pub struct Episode {
     /// The instances that could not be expected to serve.
     pub victims: Vec<u16>,
     pub victims_sleep: bool,
+    /// An operator did it, and nothing failed.
+    pub is_planned: bool,
     /// From when the victims were known to be evicted, if that was before the repair.
     pub evicted: Option<Moment>,
     /// The longest that the others' clients should have waited.
@@ -195,7 +207,7 @@ impl Outcome {
         match self {
             Self::Committed => false,
             Self::Refused { code, .. } => {
-                ["40001", "40P01", NOT_SERVING, DISKS_FULL].contains(&code.as_str())
+                ["40001", "40P01", NOT_SERVING, DRAINED, DISKS_FULL].contains(&code.as_str())
             }
             Self::Abandoned | Self::Unknown | Self::Unanswered => true,
         }
@@ -243,6 +255,9 @@ impl Record {
         self.exchanges.iter().try_for_each(|exchange| writeln!(file, "{exchange}"))?;
         for (list, items) in self.remains.iter().flat_map(|remains| &remains.lists) {
             writeln!(file, "at the end {list:?} held {items:?}")?;
+        }
+        for Backup { began, ended, restored } in &self.backups {
+            writeln!(file, "from {began:?} to {ended:?} a backup took {restored:?}")?;
         }
         file.flush()
     }

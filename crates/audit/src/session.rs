@@ -6,7 +6,7 @@ use std::time::Duration;
 use conclave_bench::{Connection, Dialer, Failure};
 use conclave_runtime::Runtime;
 
-use crate::record::{Form, NOT_SERVING, Outcome};
+use crate::record::{DRAINED, Form, NOT_SERVING, Outcome};
 
 /// A result, as text.
 pub type Rows = Vec<Vec<String>>;
@@ -51,11 +51,13 @@ pub struct Request {
     pub statements: Vec<Statement>,
     /// Whether an interactive transaction ends with `ROLLBACK`.
     pub rolls_back: bool,
+    /// Makes it `READ ONLY`, and has it wait so long between two statements.
+    pub dwell: Option<Duration>,
 }
 
 impl Request {
     pub fn new(form: Form, statements: Vec<Statement>) -> Self {
-        Self { form, statements, rolls_back: false }
+        Self { form, statements, rolls_back: false, dwell: None }
     }
 
     pub fn script(sql: impl Into<String>) -> Self {
@@ -111,7 +113,7 @@ impl Session {
         patience: Duration,
     ) -> (Outcome, Vec<Rows>) {
         self.may_commit = false;
-        let outcome = match runtime.timeout(patience, self.send(request)).await {
+        let outcome = match runtime.timeout(patience, self.send(runtime, request)).await {
             Ok(Ok(())) if request.rolls_back => Outcome::Abandoned,
             Ok(Ok(())) => Outcome::Committed,
             Ok(Err(Mishap::Error { code, .. })) if code == "08007" => Outcome::Unknown,
@@ -131,7 +133,7 @@ impl Session {
         (outcome, results)
     }
 
-    async fn send(&mut self, request: &Request) -> Result<(), Mishap> {
+    async fn send(&mut self, runtime: &Runtime, request: &Request) -> Result<(), Mishap> {
         let statements = &request.statements;
         match request.form {
             Form::Routine | Form::Pipeline => {
@@ -149,8 +151,11 @@ impl Session {
                 self.query(&texts.join("; ")).await
             }
             Form::Interactive => {
-                self.control("BEGIN").await?;
-                for statement in statements {
+                self.control(request.dwell.map_or("BEGIN", |_| "BEGIN READ ONLY")).await?;
+                for (index, statement) in statements.iter().enumerate() {
+                    if let Some(dwell) = request.dwell.filter(|_| index > 0) {
+                        runtime.sleep(dwell).await;
+                    }
                     self.query(&statement.with_literals()).await?;
                 }
                 self.may_commit = !request.rolls_back;
@@ -241,7 +246,7 @@ fn mishap(fields: &[u8]) -> Mishap {
     };
     let code = field(b'C');
     // A server that hangs up is not speaking of the request, unless it says that it is not serving.
-    if field(b'S') != "ERROR" && code != NOT_SERVING {
+    if field(b'S') != "ERROR" && ![NOT_SERVING, DRAINED].contains(&code.as_str()) {
         return Mishap::Lost;
     }
     Mishap::Error { code, message: field(b'M') }

@@ -1,7 +1,8 @@
 //! A cluster with clients at work on it, and the notes of what is done to it.
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -15,9 +16,10 @@ use conclave_testbed::{Options, Process, Testbed};
 use rand::seq::IndexedRandom;
 
 use crate::clients::{Crowd, Load};
+use crate::faults::restore;
 use crate::judge::Faults;
 use crate::record::{Episode, Moment, Outcome};
-use crate::{Claim, Verdict};
+use crate::{Claim, Placement, Verdict};
 
 /// Between two faults: long enough for the busy rows to be found again, and for anything left over
 /// from the last fault to have ended.
@@ -25,6 +27,12 @@ const CALM: Duration = Duration::from_secs(2);
 
 /// Before a fault, each instance must settle so many payments.
 const PAYMENTS_MIN: u64 = 50;
+
+/// At a fault that takes its rare path only if the timing is right.
+const ATTEMPTS_MAX: usize = 10;
+
+/// The longest that a drain should make the other instances' clients wait.
+const DRAIN_STALL_BOUND: Duration = Duration::from_millis(250);
 
 pub const BALLAST_ROW_BYTES: usize = 1000;
 pub const BALLAST_ROWS_AT_ONCE: u64 = 500;
@@ -34,6 +42,11 @@ pub struct Stage<'a> {
     pub crowd: Arc<Crowd>,
     episodes: Vec<Episode>,
     has_forwarded: bool,
+    /// The length of the cluster's trail when the last fault came.
+    trail_mark: usize,
+    last_disk: u16,
+    /// Where each backup is, and when it was taken. They are restored after the last fault.
+    pub backups: Vec<(PathBuf, Range<Moment>)>,
     /// Measurements for the verdict.
     pub remarks: Vec<String>,
 }
@@ -65,6 +78,9 @@ pub fn perform_on(
         crowd: crowd.clone(),
         episodes: Vec::new(),
         has_forwarded: false,
+        trail_mark: 0,
+        last_disk: cluster.disks().len() as u16,
+        backups: Vec::new(),
         remarks: Vec::new(),
     };
     let guarded = |claim, work: &mut dyn FnMut()| {
@@ -89,7 +105,14 @@ pub fn perform_on(
         crowd.object(Claim::Exercised, "no transaction was forwarded to a hub");
     }
     guarded(Claim::Sound, &mut || drop(cluster.succeed(["check"])));
+    let mut backups = Vec::new();
+    for (path, span) in &stage.backups {
+        guarded(Claim::Backup, &mut || {
+            backups.push(restore(cluster.program(), path, span.clone()))
+        });
+    }
     let mut record = crowd.finish();
+    record.backups = backups;
     record.episodes = stage.episodes;
     let mut verdict = Verdict::on(&record, Faults::Known, stage.remarks);
     if !verdict.findings.is_empty() && !is_meant_to_fail {
@@ -111,8 +134,26 @@ impl Stage<'_> {
         self.await_calm();
     }
 
+    /// Ends this episode and begins another like it, with no calm between them.
+    pub fn repeat(&mut self) {
+        self.await_whole();
+        self.current().whole = self.crowd.now();
+        let name = self.current().name.clone();
+        self.episodes.push(Episode { name, ..Episode::default() });
+        self.strike(&[], None);
+    }
+
+    /// Notes that an operator's command comes now, which drains the victims and fails nothing.
+    pub fn plan(&mut self, victims: &[u16]) {
+        self.strike(victims, None);
+        let episode = self.current();
+        episode.is_planned = true;
+        episode.stall_bound = victims.first().map(|_| DRAIN_STALL_BOUND);
+    }
+
     /// Notes that the fault comes now.
     pub fn strike(&mut self, victims: &[u16], stall_bound_seconds: Option<u64>) {
+        self.trail_mark = self.cluster.trail().len();
         let (now, episode) = (self.crowd.now(), self.current());
         (episode.began, episode.repaired, episode.whole) = (now, Duration::MAX, Duration::MAX);
         episode.victims = victims.to_vec();
@@ -126,9 +167,14 @@ impl Stage<'_> {
             let mut members = status.instances.iter().filter(|it| it.member);
             status.settled && !members.any(|it| victims.contains(&it.id.0))
         });
+        self.forbid_victims();
+        self.await_survivors();
+    }
+
+    /// Notes that the victims must serve nothing from now until the repair.
+    pub fn forbid_victims(&mut self) {
         let now = self.crowd.now();
         self.current().evicted.get_or_insert(now);
-        self.await_survivors();
     }
 
     /// Names the victims of a fault whose time was noted before they were known.
@@ -186,6 +232,51 @@ impl Stage<'_> {
     }
 }
 
+/// Making sure that a fault finds what it is aimed at.
+impl Stage<'_> {
+    pub fn await_placement(&self, placement: Placement) {
+        match placement {
+            Placement::Spread => {}
+            Placement::Leased => {
+                let mark = self.cluster.trail().len();
+                self.cluster.await_until("leaves are leased to the hub", || {
+                    let trail = self.cluster.trail();
+                    trail[mark..]
+                        .iter()
+                        .any(|it| it == "pages: a page was taken on lease")
+                        .then_some(())
+                });
+            }
+            Placement::Gathered => drop(self.understudy()),
+        }
+    }
+
+    /// Whether any process has reached `probe` since the fault came.
+    pub fn has_reached(&self, probe: &str) -> bool {
+        self.cluster.trail()[self.trail_mark..].iter().any(|it| it == probe)
+    }
+
+    pub fn await_probe(&self, probe: &str) {
+        let what = format!("a process reaches {probe:?}");
+        self.cluster.await_until(&what, || self.has_reached(probe).then_some(()));
+    }
+
+    /// Inflicts `fault` until it has led to `probe`. Every attempt is judged.
+    pub fn aim_at(&mut self, probe: &str, mut fault: impl FnMut(&mut Self)) {
+        for attempt in 0..ATTEMPTS_MAX {
+            if attempt > 0 {
+                self.await_calm();
+                self.repeat();
+            }
+            fault(self);
+            if self.has_reached(probe) {
+                return;
+            }
+        }
+        self.crowd.object(Claim::Exercised, format!("no process reached {probe:?}"));
+    }
+}
+
 /// Finding victims, and other chores.
 impl Stage<'_> {
     pub fn instances(&self) -> impl Iterator<Item = u16> + use<> {
@@ -203,6 +294,14 @@ impl Stage<'_> {
         self.cluster.await_until("there is a hub", || hub(self.cluster.status())).node.0
     }
 
+    /// Waits until one is ready.
+    pub fn understudy(&self) -> u16 {
+        let ready = |status: Status| {
+            status.instances.into_iter().find_map(|it| it.activity?.transactions.understudy)
+        };
+        self.cluster.await_until("an understudy is ready", || ready(self.cluster.status())).node.0
+    }
+
     /// Neither the control node nor the hub.
     pub fn ordinary(&self) -> u16 {
         self.any_but(&[self.control(), self.hub()])
@@ -213,8 +312,14 @@ impl Stage<'_> {
     }
 
     pub fn any_disk(&self, votes: bool) -> u16 {
-        let disks = self.cluster.deployment().config.disks.iter().filter(|disk| disk.vote == votes);
+        let disks = self.cluster.config().disks.into_iter().filter(|disk| disk.vote == votes);
         any(&Vec::from_iter(disks.map(|disk| disk.id.0)))
+    }
+
+    /// An id that the cluster has never had.
+    pub fn new_disk(&mut self) -> u16 {
+        self.last_disk += 1;
+        self.last_disk
     }
 
     /// Rewrites one batch of wide rows entirely.

@@ -25,6 +25,8 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
         Fault::OldDisk,
         Fault::CorruptBlocks,
         Fault::KillEverything,
+        Fault::DrainHub,
+        Fault::BackUp,
     ]));
     println!("{verdict}");
     assert!(verdict.findings.is_empty());

@@ -60,6 +60,9 @@ impl Settings {
         if let Some(gathering) = tuning.gathering {
             settings.transaction.gathering = gathering;
         }
+        if let Some(memory) = tuning.snapshot_memory {
+            settings.transaction.snapshot_memory_bytes = memory.0 as usize;
+        }
         settings.transaction.leasing = tuning.leasing;
         settings
     }

@@ -43,6 +43,10 @@ pub use watched::Watched;
 /// process at that very step.
 pub const TRAPS_VARIABLE: &str = "CONCLAVE_TRAPS";
 
+/// Names a file to which a program built with `planted-bugs` appends the [probes](Runtime::probe)
+/// that it reaches, one to a line.
+pub const TRAIL_VARIABLE: &str = "CONCLAVE_TRAIL";
+
 /// A cheap handle to one process's view of the world.
 #[derive(Clone)]
 pub struct Runtime {

@@ -1,10 +1,38 @@
 //! What an operator does to instances.
 
-use conclave_instance::status::InstanceState;
+use std::process::{Child, ExitStatus};
 
-use crate::{Process, Testbed};
+use conclave_instance::status::InstanceState;
+use rustix::process::Signal;
+
+use crate::{Process, Testbed, signal};
+
+/// An instance that has been sent SIGTERM.
+pub struct Drain<'a> {
+    testbed: &'a Testbed,
+    process: Process,
+    child: Child,
+}
+
+impl Drain<'_> {
+    pub fn finish(mut self) -> ExitStatus {
+        self.testbed.await_end(self.process, &mut self.child)
+    }
+
+    pub fn kill(mut self) {
+        self.child.kill().expect("a child can be killed");
+        self.finish();
+    }
+}
 
 impl Testbed {
+    pub fn start_drain(&self, id: u16) -> Drain<'_> {
+        let process = Process::Instance(id);
+        let child = self.children.lock().remove(&process).expect("it is not running");
+        signal(child.id(), Signal::TERM);
+        Drain { testbed: self, process, child }
+    }
+
     /// Drains an instance with SIGTERM, starts it again, and waits until it serves. Its clients get
     /// 57P01, which means "no effect", or 57014 if their statement outlasts the drain's grace.
     pub fn drain_and_restart(&self, id: u16) {

@@ -48,6 +48,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 pub use self::disks::Reshaping;
+pub use self::instances::Drain;
 use self::network::{Network, Route};
 
 /// How long anything may take that should take a few seconds. It is generous because the machine
@@ -248,6 +249,22 @@ impl Testbed {
         fs::read_to_string(self.log_path(process)).unwrap_or_default()
     }
 
+    /// The [probes](Runtime::probe) that the processes have reached, oldest first. It is empty unless
+    /// the program was built with `planted-bugs`.
+    pub fn trail(&self) -> Vec<String> {
+        let text = fs::read_to_string(self.root.path().join("trail")).unwrap_or_default();
+        text.lines().map(String::from).collect()
+    }
+
+    pub fn program(&self) -> &Path {
+        &self.program
+    }
+
+    /// A path for the test's own use, which is removed with the testbed.
+    pub fn scratch_path(&self, name: &str) -> PathBuf {
+        self.directory().join(name)
+    }
+
     /// Keeps the logs when the testbed is dropped, and says where they are.
     pub fn keep_logs(&self) -> PathBuf {
         self.keeps_logs.store(true, Ordering::Relaxed);
@@ -270,6 +287,7 @@ impl Testbed {
         if let (Process::Instance(_), Some(_)) = (process, &self.network) {
             command.env("CONCLAVE_DIR", self.root.path().join(process.to_string()));
         }
+        command.env(conclave_runtime::TRAIL_VARIABLE, self.root.path().join("trail"));
         if self.options.traps {
             command.env(conclave_runtime::TRAPS_VARIABLE, self.root.path());
         }
@@ -318,10 +336,22 @@ impl Testbed {
         self.end(&[process], Signal::TERM)[0]
     }
 
+    /// Asks a process to stop without handing anything over, and waits until it has.
+    pub fn interrupt(&self, process: Process) -> ExitStatus {
+        self.end(&[process], Signal::INT)[0]
+    }
+
     /// Waits for a process that is expected to end by itself.
     pub fn await_exit(&self, process: Process) -> ExitStatus {
         let mut child = self.children.lock().remove(&process).expect("it is not running");
-        self.await_until(&format!("{process} ends"), || child.try_wait().ok().flatten())
+        self.await_end(process, &mut child)
+    }
+
+    fn await_end(&self, process: Process, child: &mut Child) -> ExitStatus {
+        let status =
+            self.await_until(&format!("{process} ends"), || child.try_wait().ok().flatten());
+        self.network.iter().for_each(|network| network.set_alive(process, false));
+        status
     }
 
     /// Stops an instance so that the caller can join in its place, and be reached by the others.

@@ -13,6 +13,9 @@ use crate::session::{Request, Rows, Statement};
 pub const ACCOUNTS: i64 = 40_000;
 const BUSY_ACCOUNTS: i64 = 8;
 
+/// Well within the time that a drain allows an open transaction.
+const DWELL_MAX: Duration = Duration::from_secs(3);
+
 /// Settles one payment after another, and sends each again until it has an answer. So the time
 /// between two answers is a time for which some rows could not be written.
 pub async fn settle(mut client: Client, is_busy: bool) {
@@ -65,26 +68,37 @@ fn request_for(Transfer { key: (bank, reference), payer, payee, amount }: Transf
     Request::new(form, statements)
 }
 
-/// Sums two whole tables in one transaction, which is long enough to need a snapshot.
 pub async fn report(mut client: Client) {
-    let crowd = client.crowd.clone();
-    while client.rest(Duration::from_millis(300) * crowd.instances().into()).await {
-        let statements = [
-            "SELECT count(*), sum(balance), sum(entries) FROM audit_accounts",
-            "SELECT count(*) FROM audit_transfers",
-        ];
+    while client.rest(Duration::from_millis(300) * client.crowd.instances().into()).await {
         let form = any_of(&[Form::Pipeline, Form::Message, Form::Interactive]);
-        let request = Request::new(form, statements.map(|sql| Statement::new(sql, &[])).to_vec());
-        let describe = |results: &[Rows]| {
-            let [sums, count] = results else { return Work::Report(None) };
-            let Some(([accounts, money, entries], [transfers])) =
-                only_row(sums).zip(only_row(count))
-            else {
-                crowd.object(Claim::Snapshot, format!("a report gave {results:?}"));
-                return Work::Report(None);
-            };
-            Work::Report(Some(Totals { accounts, money, entries, transfers }))
-        };
-        client.ask(&request, describe).await;
+        let dwells = form == Form::Interactive && random_bool(0.5);
+        let dwell = dwells.then(|| random_range(Duration::ZERO..DWELL_MAX));
+        report_once(&mut client, form, dwell).await;
     }
+}
+
+/// Sums two whole tables in one transaction, which is long enough to need a snapshot. If it dwells
+/// between them, the accounts have moved on by the time that it reads them.
+pub async fn report_once(client: &mut Client, form: Form, dwell: Option<Duration>) -> Outcome {
+    let crowd = client.crowd.clone();
+    let mut statements = [
+        "SELECT count(*), sum(balance), sum(entries) FROM audit_accounts",
+        "SELECT count(*) FROM audit_transfers",
+    ];
+    let turn = usize::from(dwell.is_some());
+    statements.rotate_left(turn);
+    let statements = statements.map(|sql| Statement::new(sql, &[])).to_vec();
+    let describe = |results: &[Rows]| {
+        if results.len() != 2 {
+            return Work::Report(None);
+        }
+        let Some(([accounts, money, entries], [transfers])) =
+            only_row(&results[turn]).zip(only_row(&results[1 - turn]))
+        else {
+            crowd.object(Claim::Snapshot, format!("a report gave {results:?}"));
+            return Work::Report(None);
+        };
+        Work::Report(Some(Totals { accounts, money, entries, transfers }))
+    };
+    client.ask(&Request { dwell, ..Request::new(form, statements) }, describe).await
 }

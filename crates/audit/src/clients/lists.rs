@@ -23,7 +23,10 @@ const BUSY_WINDOW: i64 = 3;
 const STEPS_PER_SLIDE: i64 = 160;
 
 /// Every change of schema appends to this list, in the same transaction.
-const SCHEMA_LIST: List = List(Shape::Text, -1);
+pub const SCHEMA_LIST: List = List(Shape::Text, -1);
+
+/// Both must be the last item of that list.
+pub const GENERATIONS: &str = "generation, audit_generation() FROM audit_shifting";
 
 const WIDE_ITEM_DIGITS: usize = 400;
 
@@ -125,8 +128,7 @@ pub async fn shift_schema(mut client: Client) {
         }
         let steps = vec![Step::Read(SCHEMA_LIST, Vec::new())];
         let mut request = request_for(Form::Pipeline, &steps);
-        let look = "SELECT generation, audit_generation() FROM audit_shifting";
-        request.statements.push(Statement::new(look, &[]));
+        request.statements.push(Statement::new(format!("SELECT {GENERATIONS}"), &[]));
         let describe = |results: &[Rows]| {
             if let [list, schema] = results
                 && let Ok(items) = items_of(Shape::Text, list)

@@ -28,6 +28,9 @@ use crate::{Claim, alongside};
 
 const THREADS: usize = 4;
 
+/// Of the schema, and of files, in one run.
+const CHANGES_MIN: usize = 3;
+
 /// Between two attempts at an instance that is not serving.
 const RETRY_PERIOD: Duration = Duration::from_millis(20);
 
@@ -80,8 +83,15 @@ impl Crowd {
         deployment: Option<Deployment>,
         load: Load,
     ) -> Result<Arc<Self>> {
+        let crowd = Self::new(target, deployment, load)?;
+        crowd.as_client(1, tables::create)?;
+        Ok(crowd)
+    }
+
+    /// For a database that has the tables already.
+    pub fn new(target: Target, deployment: Option<Deployment>, load: Load) -> Result<Arc<Self>> {
         let instances = target.hosts.len() as u16;
-        let crowd = Arc::new(Self {
+        Ok(Arc::new(Self {
             dialer: Arc::new(Dialer::new(target)?),
             deployment,
             load,
@@ -91,9 +101,7 @@ impl Crowd {
             next_client: AtomicU32::new(1),
             settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
             lists: lists::Shared::default(),
-        });
-        crowd.as_client(1, tables::create)?;
-        Ok(crowd)
+        }))
     }
 
     /// Has the clients work while `meanwhile` runs, and until their last requests have ended.
@@ -113,8 +121,22 @@ impl Crowd {
         alongside(clients, meanwhile)
     }
 
-    /// Reads the whole database through the first and the last instance, and gives up the record.
+    /// Gives up the record of the work, with the database as that left it.
     pub fn finish(self: &Arc<Self>) -> Record {
+        let mut record = self.read_back();
+        let changes = record.remains.as_ref().and_then(|it| it.lists.get(&lists::SCHEMA_LIST));
+        if self.load.changes_schema && changes.map_or(0, Vec::len) < CHANGES_MIN {
+            record.findings.note(Claim::Exercised, "the schema hardly changed");
+        }
+        let filed = record.filings.iter().filter(|filing| filing.outcome.is_ok()).count();
+        if self.deployment.is_some() && filed < CHANGES_MIN {
+            record.findings.note(Claim::Exercised, "files hardly changed");
+        }
+        record
+    }
+
+    /// Reads the whole database through the first and the last instance.
+    pub fn read_back(self: &Arc<Self>) -> Record {
         let read = |instance| self.as_client(instance, tables::read_back);
         match read(1).and_then(|first| Ok((read(self.instances())? == first, first))) {
             Ok((agree, remains)) => {
@@ -132,6 +154,13 @@ impl Crowd {
     pub fn attempt(self: &Arc<Self>, instance: u16, sql: &str) -> (Outcome, Vec<Rows>) {
         let request = Request::script(sql);
         self.as_client(instance, async |client| client.attempt(&request, CHORE_PATIENCE).await)
+    }
+
+    /// Records one report that keeps its snapshot open for so long.
+    pub fn report_slowly(self: &Arc<Self>, instance: u16, dwell: Duration) -> Outcome {
+        let report =
+            async |client: &mut _| books::report_once(client, Form::Interactive, Some(dwell)).await;
+        self.as_client(instance, report)
     }
 
     pub fn now(&self) -> Moment {

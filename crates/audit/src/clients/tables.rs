@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::lists::{QUIET_LISTS, first_watched, items_of, table_of};
-use super::{ACCOUNTS, Client, numbers};
+use super::lists::{GENERATIONS, QUIET_LISTS, SCHEMA_LIST, first_watched, items_of, table_of};
+use super::{ACCOUNTS, Client, numbers, only_row};
+use crate::Claim;
 use crate::record::{Account, Entry, List, OPENING_BALANCE, Remains, Shape, Transfer, Work};
 use crate::session::{Request, Rows};
 
@@ -89,6 +90,11 @@ pub async fn read_back(client: &mut Client) -> Result<Remains> {
                 Err(claim) => client.crowd.object(claim, format!("list {list} ended as {rows:?}")),
             }
         }
+    }
+    let last = remains.lists.get(&SCHEMA_LIST).and_then(|items| items.last());
+    let (last, schema) = (last.map_or(0, |&item| item.into()), select(client, GENERATIONS).await?);
+    if only_row(&schema) != Some([last, last]) {
+        client.crowd.object(Claim::Schema, format!("change {last} ended beside {schema:?}"));
     }
     for row in select(client, "id, balance, entries FROM audit_accounts").await? {
         let [id, balance, entry_count] = numbers(&row).context("an account is garbled")?;

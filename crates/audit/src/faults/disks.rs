@@ -1,21 +1,17 @@
-//! Disks that die, pause, forget, or rot.
+//! Disks that die, pause, or forget.
 
-use std::fs::{self, OpenOptions};
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
 
 use conclave_instance::status::DiskState;
-use conclave_storage::Kind;
 use conclave_testbed::Process;
-use conclave_types::BLOCK_SIZE;
 use rand::random_range;
 
 use super::{LINGER, OUTAGE, sleep_up_to};
-use crate::stage::{Stage, any, list_files};
-
-const BLOCKS_TO_CORRUPT: usize = 500;
+use crate::Claim;
+use crate::stage::{Stage, list_files};
 
 /// What a disk holds when it comes back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,31 +23,49 @@ pub enum Return {
 
 fn outlast(stage: &mut Stage, disk: u16) {
     stage.cluster.await_status("the disk is offline", |status| {
-        status.disks[usize::from(disk - 1)].state == DiskState::Offline
+        status.disks.iter().any(|it| it.id.0 == disk && it.state == DiskState::Offline)
     });
     stage.await_survivors();
     sleep(LINGER);
     stage.repair();
 }
 
+/// The disk that shares its pages.
+pub fn mirror_of(stage: &Stage, disk: u16) -> u16 {
+    let files = list_files(stage.cluster);
+    let extents = files.iter().flat_map(|file| file.extents());
+    let mut pairs = extents.map(|copies| Vec::from_iter(copies.iter().map(|copy| copy.disk.0)));
+    let pair = pairs.find(|disks| disks.len() == 2 && disks.contains(&disk));
+    let mirror = pair.into_iter().flatten().find(|&other| other != disk);
+    mirror.expect("every disk has a mirror")
+}
+
 fn image_path(stage: &Stage, disk: u16) -> PathBuf {
     stage.cluster.disk_path(disk).with_extension("old")
 }
 
-/// For a disk that is to come back old: copies it at one instant, and lets it go out of date.
+fn copy(from: &Path, to: &Path) {
+    let copied = Command::new("cp").arg("--sparse=always").args([from, to]).status();
+    assert!(copied.is_ok_and(|status| status.success()), "{from:?} cannot be copied");
+}
+
+/// Copies a disk at one instant.
+pub fn take_image(stage: &Stage, disk: u16) {
+    stage.cluster.pause(Process::Disk(disk));
+    copy(&stage.cluster.disk_path(disk), &image_path(stage, disk));
+    stage.cluster.resume(Process::Disk(disk));
+}
+
+/// For a disk that is to come back old: copies it, and lets it go out of date.
 fn photograph(stage: &Stage, disk: u16, returns: Return) {
     if returns == Return::Old {
-        stage.cluster.pause(Process::Disk(disk));
-        let paths = [stage.cluster.disk_path(disk), image_path(stage, disk)];
-        let copied = Command::new("cp").arg("--sparse=always").args(paths).status();
-        assert!(copied.is_ok_and(|status| status.success()), "disk {disk} cannot be copied");
-        stage.cluster.resume(Process::Disk(disk));
+        take_image(stage, disk);
         sleep_up_to(5000);
         stage.await_whole();
     }
 }
 
-fn swap(stage: &Stage, disk: u16, returns: Return) {
+pub fn swap(stage: &Stage, disk: u16, returns: Return) {
     let path = stage.cluster.disk_path(disk);
     match returns {
         Return::Intact => {}
@@ -131,37 +145,19 @@ pub fn kill_during_recovery(stage: &mut Stage, instance: u16, disk: u16) {
     stage.cluster.launch(Process::Instance(instance));
 }
 
-/// Damages pages and redo on one disk just after every instance has died, so that recovery and
-/// every later read must meet the damage. What is left is then for `check --repair` to mend.
-pub fn corrupt(stage: &mut Stage, disk: u16) {
-    let (cluster, files) = (stage.cluster, list_files(stage.cluster));
-    let files = files.iter().filter(|file| file.options.kind == Kind::Database);
-    let copies = files.flat_map(|file| file.extents()).flatten().filter(|copy| copy.disk.0 == disk);
-    let extents = Vec::from_iter(copies.map(|copy| u64::from(copy.extent)));
-    stage.strike(&Vec::from_iter(stage.instances()), None);
-    cluster.kill_all(&cluster.instances());
-
-    let extent_size = conclave_storage::Settings::default().extent_size;
-    let device = OpenOptions::new().read(true).write(true).open(cluster.disk_path(disk));
-    let (device, mut block, mut damaged) = (device.expect("a disk"), [0; BLOCK_SIZE], 0);
-    while damaged < BLOCKS_TO_CORRUPT {
-        let within = random_range(0..extent_size / BLOCK_SIZE as u64) * BLOCK_SIZE as u64;
-        let position = conclave_disk::RESERVED_BYTES + any(&extents) * extent_size + within;
-        device.read_exact_at(&mut block, position).expect("a disk can be read");
-        if block != [0; BLOCK_SIZE] {
-            match damaged % 3 {
-                0 => block[random_range(0..BLOCK_SIZE)] ^= 1 << random_range(0..8),
-                1 => rand::fill(&mut block[..]),
-                _ => block.fill(0),
-            }
-            device.write_all_at(&block, position).expect("a disk can be written");
-            damaged += 1;
-        }
+/// The server has answered for the newer contents, so it must not go on with the older.
+pub fn swap_under_server(stage: &mut Stage, disk: u16) {
+    let (cluster, server) = (stage.cluster, Process::Disk(disk));
+    photograph(stage, disk, Return::Old);
+    stage.strike(&[], Some(3));
+    if rand::random() {
+        swap(stage, disk, Return::Old);
+    } else {
+        copy(&image_path(stage, disk), &cluster.disk_path(disk));
     }
-    device.sync_all().expect("a disk can be flushed");
-
-    stage.repair();
-    cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
-    stage.await_whole();
-    cluster.succeed(["check", "--repair"]);
+    if cluster.await_exit(server).success() {
+        stage.crowd.object(Claim::Mended, format!("{server} ended as if nothing were wrong"));
+    }
+    outlast(stage, disk);
+    cluster.launch(server);
 }

@@ -19,7 +19,7 @@ fn outlast(stage: &mut Stage, victims: &[u16]) {
     stage.repair();
 }
 
-fn relaunch(stage: &mut Stage, victims: &[u16]) {
+pub fn relaunch(stage: &mut Stage, victims: &[u16]) {
     outlast(stage, victims);
     processes(victims).into_iter().for_each(|victim| stage.cluster.launch(victim));
 }
@@ -64,13 +64,6 @@ pub fn restart_at_once(stage: &mut Stage, victim: u16) {
     stage.repair();
 }
 
-pub fn stop_cleanly(stage: &mut Stage, victim: u16) {
-    stage.strike(&[victim], Some(2));
-    let status = stage.cluster.terminate(Process::Instance(victim));
-    assert!(status.success(), "instance {victim} did not stop cleanly: {status}");
-    relaunch(stage, &[victim]);
-}
-
 pub fn pause(stage: &mut Stage, victims: &[u16]) {
     stage.strike(victims, Some(4));
     stage.excuse_victims();
@@ -94,13 +87,29 @@ pub fn pause_briefly(stage: &mut Stage) {
 
 pub fn kill_during_recovery(stage: &mut Stage, first: u16) {
     let second = stage.any_but(&[first]);
-    let victims = [first, second, stage.any_but(&[first, second])];
-    stage.strike(&victims, None);
-    for victim in processes(&victims) {
+    kill_in_turn(stage, &[first, second, stage.any_but(&[first, second])]);
+}
+
+pub fn kill_in_turn(stage: &mut Stage, victims: &[u16]) {
+    stage.strike(victims, None);
+    for victim in processes(victims) {
         stage.cluster.kill(victim);
         sleep_up_to(150);
     }
-    relaunch(stage, &victims);
+    relaunch(stage, victims);
+}
+
+/// The understudy's copies are then out of date, and it must not take them for current.
+pub fn kill_ahead_of_understudy(stage: &mut Stage) {
+    stage.aim_at("pages: an understudy recovered its principal", |stage| {
+        let (understudy, hub) = (Process::Instance(stage.understudy()), stage.hub());
+        stage.strike(&[hub], None);
+        stage.cluster.pause(understudy);
+        sleep_up_to(1000);
+        stage.cluster.kill(Process::Instance(hub));
+        stage.cluster.resume(understudy);
+        relaunch(stage, &[hub]);
+    });
 }
 
 pub fn kill_while_sealing(stage: &mut Stage, control: u16, hub: u16) {

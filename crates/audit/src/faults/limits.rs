@@ -1,12 +1,14 @@
-//! Space that runs out, and clocks that lie.
+//! Space and memory that run out, and clocks that lie.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
+use std::time::Duration;
 
 use conclave_testbed::Process;
 use rand::random_range;
 
 use super::{LINGER, instances};
+use crate::Claim;
 use crate::record::{DISKS_FULL, Outcome};
 use crate::stage::Stage;
 
@@ -63,6 +65,20 @@ pub fn fill_log(stage: &mut Stage, hub: u16) {
     stage.await_eviction();
     stage.repair();
     cluster.launch(Process::Instance(hub));
+}
+
+pub fn outgrow_snapshot_memory(stage: &mut Stage) {
+    let mut dwell = Duration::ZERO;
+    while dwell < conclave_testbed::PATIENCE / 4 {
+        dwell += Duration::from_secs(4);
+        stage.plan(&[]);
+        let outcome = stage.crowd.report_slowly(stage.any_but(&[]), dwell);
+        stage.repair();
+        if outcome == Outcome::Committed && stage.has_reached("snapshot: old rows were spilled") {
+            return;
+        }
+    }
+    stage.crowd.object(Claim::Exercised, "no report outlasted a spill of its old rows");
 }
 
 pub fn jump_clocks(stage: &mut Stage, hub: u16) {

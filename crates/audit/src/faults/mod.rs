@@ -1,8 +1,13 @@
 //! Everything that the audit does to a cluster. Each fault is repaired before the next.
 
+mod backups;
+mod damage;
 mod disks;
+mod drains;
 mod instances;
 mod limits;
+mod logs;
+mod reshaping;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -10,7 +15,9 @@ use std::time::Duration;
 use clap::ValueEnum;
 use rand::random_range;
 
+pub use self::backups::restore;
 use self::disks::Return;
+use self::reshaping::Mishap;
 use crate::stage::{Stage, any};
 
 /// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
@@ -33,8 +40,26 @@ pub enum Fault {
     KillEverything,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
-    /// The hub is asked to stop
-    StopCleanly,
+    /// The hub gets SIGTERM
+    DrainHub,
+    /// The hub gets SIGINT, and hands nothing over
+    InterruptHub,
+    /// Each instance in turn is drained and started again
+    RollingRestart,
+    /// The hub dies while it drains
+    KillWhileDraining,
+    /// Another instance dies while the hub drains
+    KillHeirWhileDraining,
+    /// The hub is removed from the cluster, and added again
+    RemoveInstance,
+    /// The same once it has died
+    RemoveDeadInstance,
+    /// This needs gathered work
+    KillUnderstudy,
+    /// Both at once, or the understudy while it takes over. This needs gathered work
+    KillHubAndUnderstudy,
+    /// The understudy stops following for a moment, and the hub dies then. This needs gathered work
+    KillHubAheadOfUnderstudy,
     PauseOne,
     PauseControl,
     PauseHub,
@@ -44,7 +69,7 @@ pub enum Fault {
     PauseBriefly,
     /// The hub dies, and others at random moments of its recovery
     KillDuringRecovery,
-    /// The hub dies, and the control node while it seals the hub's log (needs planted-bugs)
+    /// The hub dies, and the control node while it seals the hub's log
     KillWhileSealing,
     /// The hub dies, and a disk during its recovery
     KillDiskDuringRecovery,
@@ -82,17 +107,74 @@ pub enum Fault {
     BlankDiskAtColdStart,
     /// A vote disk is rolled back while every disk is down, and the instances live on
     OldDiskAmongRestarted,
+    /// Everything dies. A disk returns a moment old, and its mirror is late
+    OldDiskWithoutMirror,
+    /// The same with a second disk late, so that nobody may serve
+    OldDiskWithoutTwo,
+    /// The same for only the disk and its mirror, while the instances live on
+    OldDiskRestartsAlone,
+    /// An old copy is put in the place of a disk while its server runs
+    SwapUnderServer,
+    /// A disk answers late, so that redo goes round it
+    SlowDisk,
+    /// The hub dies while its last commits are only in a siding
+    KillBehindSiding,
+    AddDisk,
+    RemoveVoteDisk,
+    ReplaceVoteDisk,
+    ReplaceDeadVoteDisk,
+    /// A disk is being added, and the control node dies
+    AddDiskKillingControl,
+    /// A disk is being removed, and the control node pauses until it is evicted
+    RemoveDiskPausingControl,
+    /// A vote disk is being replaced, and dies for good
+    ReplaceKillingOld,
+    /// A vote disk is being replaced, and its successor restarts
+    ReplaceKillingNew,
+    /// A vote disk is being replaced, and every process dies
+    ReplaceKillingEverything,
+    /// A disk is replaced while it, or its mirror, has blocks that have rotted
+    ReplaceBesideRot,
+    /// A backup is taken, and restored after the last fault
+    BackUp,
+    /// The same while the command, the hub and a disk die
+    BackUpThroughFailures,
+    /// A report stays open until the old rows that it needs have been spilled
+    LongReport,
+    /// Blocks of a running disk are overwritten, and the control node dies during the scrub
+    Scrub,
     /// Blocks of one disk are overwritten, and then everything is read afresh
     CorruptBlocks,
     /// The disk group fills up, and the hub dies then
     FullDisks,
-    /// The hub's log fills up, and it dies then (needs planted-bugs)
+    /// The hub's log fills up, and it dies then
     FullLog,
     /// Wall clocks jump by days, either way, and the hub dies then
     ClockJumps,
 }
 
 impl Fault {
+    /// These need a slowed or shrunken cluster, which would skew the others' stalls.
+    pub const SLOWING: &[Self] =
+        &[Self::KillWhileSealing, Self::ClockJumps, Self::FullLog, Self::FullDisks];
+
+    /// The links of a disk that was added cannot be cut, so no cut may follow one of these.
+    pub const RESHAPING: &[Self] = &[
+        Self::AddDisk,
+        Self::RemoveVoteDisk,
+        Self::ReplaceVoteDisk,
+        Self::ReplaceDeadVoteDisk,
+        Self::AddDiskKillingControl,
+        Self::RemoveDiskPausingControl,
+        Self::ReplaceKillingOld,
+        Self::ReplaceKillingNew,
+        Self::ReplaceKillingEverything,
+        Self::ReplaceBesideRot,
+    ];
+
+    pub const OF_THE_UNDERSTUDY: &[Self] =
+        &[Self::KillUnderstudy, Self::KillHubAndUnderstudy, Self::KillHubAheadOfUnderstudy];
+
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
@@ -113,7 +195,18 @@ impl Fault {
             Self::KillAllInstances => instances::kill(stage, &all),
             Self::KillEverything => instances::kill_everything(stage, 1),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
-            Self::StopCleanly => instances::stop_cleanly(stage, hub),
+            Self::DrainHub => drains::drain(stage, hub),
+            Self::InterruptHub => drains::interrupt(stage, hub),
+            Self::RollingRestart => drains::restart_in_turn(stage),
+            Self::KillWhileDraining => drains::kill_leaver(stage, hub),
+            Self::KillHeirWhileDraining => drains::kill_heir(stage, hub),
+            Self::RemoveInstance => drains::remove(stage, hub),
+            Self::RemoveDeadInstance => drains::remove_dead(stage, hub),
+            Self::KillUnderstudy => instances::kill(stage, &[stage.understudy()]),
+            Self::KillHubAndUnderstudy => {
+                instances::kill_in_turn(stage, &[hub, stage.understudy()])
+            }
+            Self::KillHubAheadOfUnderstudy => instances::kill_ahead_of_understudy(stage),
             Self::PauseOne => instances::pause(stage, &[one]),
             Self::PauseControl => instances::pause(stage, &[control]),
             Self::PauseHub => instances::pause(stage, &[hub]),
@@ -144,7 +237,35 @@ impl Fault {
             Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
             Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),
             Self::BlankDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Blank),
-            Self::CorruptBlocks => disks::corrupt(stage, vote_disk),
+            Self::OldDiskWithoutMirror => logs::start_without_mirror(stage, plain_disk),
+            Self::OldDiskWithoutTwo => logs::start_without_two(stage, plain_disk),
+            Self::OldDiskRestartsAlone => logs::restart_without_mirror(stage, plain_disk),
+            Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
+            Self::SlowDisk => logs::slow_disk(stage),
+            Self::KillBehindSiding => logs::kill_behind_siding(stage),
+            Self::AddDisk => reshaping::add(stage, Mishap::None),
+            Self::RemoveVoteDisk => reshaping::remove(stage, vote_disk, Mishap::None),
+            Self::ReplaceVoteDisk => reshaping::replace(stage, vote_disk, Mishap::None),
+            Self::ReplaceDeadVoteDisk => reshaping::replace_dead(stage, vote_disk),
+            Self::AddDiskKillingControl => reshaping::add(stage, Mishap::ControlDies),
+            Self::RemoveDiskPausingControl => {
+                reshaping::remove(stage, plain_disk, Mishap::ControlPauses)
+            }
+            Self::ReplaceKillingOld => {
+                reshaping::replace(stage, vote_disk, Mishap::DiskDies(vote_disk))
+            }
+            Self::ReplaceKillingNew => {
+                reshaping::replace(stage, vote_disk, Mishap::NewestDiskRestarts)
+            }
+            Self::ReplaceKillingEverything => {
+                reshaping::replace(stage, vote_disk, Mishap::EverythingDies)
+            }
+            Self::ReplaceBesideRot => damage::replace_beside_rot(stage, plain_disk),
+            Self::BackUp => backups::back_up(stage),
+            Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
+            Self::LongReport => limits::outgrow_snapshot_memory(stage),
+            Self::Scrub => damage::scrub(stage, any(&[plain_disk, vote_disk])),
+            Self::CorruptBlocks => damage::corrupt(stage, vote_disk),
             Self::FullDisks => limits::fill_disks(stage, hub),
             Self::FullLog => limits::fill_log(stage, hub),
             Self::ClockJumps => limits::jump_clocks(stage, hub),

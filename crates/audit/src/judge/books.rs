@@ -13,14 +13,14 @@ use crate::{Claim, Findings};
 
 pub fn check(record: &Record, findings: &mut Findings) {
     let Some(remains) = &record.remains else { return };
-    check_accounts(remains, findings);
+    check_accounts(remains, Claim::Books, findings);
     let booked = check_answers(record, remains, findings);
     check_reports(record, &booked, findings);
 }
 
-fn check_accounts(remains: &Remains, findings: &mut Findings) {
+pub fn check_accounts(remains: &Remains, claim: Claim, findings: &mut Findings) {
     if !remains.accounts.keys().copied().eq(0..ACCOUNTS) {
-        findings.note(Claim::Books, format!("there are {} accounts", remains.accounts.len()));
+        findings.note(claim, format!("there are {} accounts", remains.accounts.len()));
     }
     // What the transfers call for, less what the entries give.
     let mut unmatched: HashMap<(TransferKey, i64, i64), i64> = HashMap::default();
@@ -32,23 +32,22 @@ fn check_accounts(remains: &Remains, findings: &mut Findings) {
         let mut balance = OPENING_BALANCE;
         for (entry, number) in account.entries.iter().zip(1..) {
             if (entry.number, entry.balance) != (number, balance + entry.amount) {
-                findings.note(Claim::Books, format!("account {id} has {entry:?} after {balance}"));
+                findings.note(claim, format!("account {id} has {entry:?} after {balance}"));
             }
             balance = entry.balance;
             *unmatched.entry((entry.key, id, entry.amount)).or_default() -= 1;
         }
         if (account.balance, account.entry_count) != (balance, account.entries.len() as i64) {
-            findings.note(Claim::Books, format!("account {id} does not match its entries"));
+            findings.note(claim, format!("account {id} does not match its entries"));
         }
     }
     for ((key, account, _), lacking) in unmatched.into_iter().filter(|(_, count)| *count != 0) {
-        findings
-            .note(Claim::Books, format!("account {account} lacks {lacking} entries of {key:?}"));
+        findings.note(claim, format!("account {account} lacks {lacking} entries of {key:?}"));
     }
 }
 
 /// Returns the attempts that took effect.
-fn check_answers<'a>(
+pub fn check_answers<'a>(
     record: &'a Record,
     remains: &Remains,
     findings: &mut Findings,

@@ -122,7 +122,7 @@ impl<'a> History<'a> {
     }
 }
 
-fn appends(steps: &[Step]) -> impl Iterator<Item = (List, Item)> {
+pub fn appends(steps: &[Step]) -> impl Iterator<Item = (List, Item)> {
     steps.iter().filter_map(|step| match *step {
         Step::Append(list, item) => Some((list, item)),
         Step::Read(..) => None,

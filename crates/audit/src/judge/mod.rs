@@ -1,5 +1,6 @@
 //! Checks a record against the claims. Nothing here touches a cluster or a clock.
 
+mod backups;
 mod books;
 #[cfg(test)]
 mod fixture;
@@ -24,6 +25,7 @@ pub fn judge(record: &Record, faults: Faults) -> Findings {
     let mut findings = record.findings.clone();
     lists::check(record, &mut findings);
     books::check(record, &mut findings);
+    backups::check(record, &mut findings);
     service::check(record, faults, &mut findings);
     service::check_amount_of_work(record, &mut findings);
     findings

@@ -40,6 +40,13 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
             findings.note(Claim::OneSide, format!("during {}: {exchange}", episode.name));
         }
     }
+    for episode in record.episodes.iter().filter(|episode| episode.is_planned) {
+        let span = episode.began..episode.whole;
+        let unknown = record.exchanges.iter().filter(|it| it.outcome == Outcome::Unknown);
+        for exchange in unknown.filter(|it| span.contains(&it.answered)) {
+            findings.note(Claim::Planned, format!("during {}: {exchange}", episode.name));
+        }
+    }
     for Filing { name, before, wanted, outcome, found } in &record.filings {
         let is_right = match outcome {
             Ok(()) => found == wanted,
@@ -113,6 +120,15 @@ mod tests {
         assert_eq!(broken(&of_one(9, Outcome::Committed), Faults::Known), []);
         assert_eq!(broken(&of_one(11, refused("57P03")), Faults::Known), []);
         assert_eq!(broken(&of_one(11, Outcome::Committed), Faults::Known), [Claim::OneSide]);
+    }
+
+    #[test]
+    fn only_a_failure_excuses_an_unknown_outcome() {
+        let mut record = of_one(5, Outcome::Unknown);
+        record.episodes[0].whole = seconds(30);
+        assert_eq!(broken(&record, Faults::Known), []);
+        record.episodes[0].is_planned = true;
+        assert_eq!(broken(&record, Faults::Known), [Claim::Planned]);
     }
 
     #[test]

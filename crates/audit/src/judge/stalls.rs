@@ -10,8 +10,8 @@ use crate::record::{Episode, Exchange, Moment, NOT_SERVING, Outcome, Record, Wor
 
 const REJOIN_BOUND: Duration = Duration::from_secs(10);
 
-/// A blocked request is given up after 10 s, and its answer then has to travel.
-const ANSWER_BOUND: Duration = Duration::from_secs(11);
+/// Even for a request that a failure blocks.
+const ANSWER_BOUND: Duration = Duration::from_secs(10);
 
 const LATE_EXAMPLES_MAX: usize = 3;
 
@@ -124,7 +124,7 @@ impl fmt::Display for Stalls {
             return Ok(());
         }
         let mut row = |name: &str, cells: [String; 7]| {
-            writeln!(formatter, "  {name:<28}{}", cells.map(|cell| format!("{cell:>10}")).concat())
+            writeln!(formatter, "  {name:<36}{}", cells.map(|cell| format!("{cell:>10}")).concat())
         };
         let titles =
             ["bound ", "stall ", "own rows ", "answer ", "refusal ", "rejoin ", "meanwhile "];
@@ -136,7 +136,7 @@ impl fmt::Display for Stalls {
                 (stall.payments, bound),
                 (stall.own_rows, bound),
                 (stall.answer, Some(ANSWER_BOUND)),
-                (stall.refusal, bound),
+                (stall.refusal.filter(|_| !stall.episode.is_planned), bound),
                 (stall.rejoin, Some(REJOIN_BOUND)),
                 (stall.during_return, None),
             ];

@@ -30,7 +30,7 @@ const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
 # A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering, leasing,
-# understudy, scrub_interval_hours and scrub_rate.
+# understudy, snapshot_memory, scrub_interval_hours and scrub_rate.
 
 ";
 
@@ -67,6 +67,8 @@ pub struct Tuning {
     pub gathering: Option<bool>,
     /// Whether another instance then keeps copies of those pages, to take over at once.
     pub understudy: Option<bool>,
+    /// Each instance's memory for the old rows that long reports need. From half of it on they spill.
+    pub snapshot_memory: Option<ByteSize>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.
     pub scrub_interval_hours: Option<u16>,
     /// How much of the files the background scrub checks each second.

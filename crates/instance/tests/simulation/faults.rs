@@ -344,10 +344,10 @@ impl Faults {
 
     /// Instances are stopped in an orderly way, and started again. One may lose its ring between.
     async fn drain(&self) {
-        self.run.expect(Trouble::Drain);
         let count = *self.world.choose(&[1, 1, 1, 2, self.nodes.len()]);
         let restart = async |_| {
             let (id, how) = (self.run.any_instance(), [Stop::Drain, Stop::Drain, Stop::Now]);
+            self.run.expect(Trouble::Drain(id));
             let stop = self.run.cluster.stop(id, *self.world.choose(&how));
             let _ = self.run.runtime.timeout(2 * self.length(), stop).await;
             let node = self.run.cluster.node(id);

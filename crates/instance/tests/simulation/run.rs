@@ -100,8 +100,8 @@ pub enum Trouble {
     FullGroup,
     Corruption,
     ReadErrors,
-    /// A drain cancels the statements that outlast its grace.
-    Drain,
+    /// A drain of this instance cancels those of its clients' statements that outlast its grace.
+    Drain(u16),
 }
 
 /// Cheap to clone.

@@ -8,7 +8,7 @@ use crate::{Cluster, SECOND, commit, read_all, restart, start};
 
 const RECORDS: usize = 40;
 
-/// These tests count and damage every copy of a block, so it must have none in a siding.
+/// For tests that count and damage every copy of a block, which must then have none in a siding.
 fn ring_of(capacity_bytes: u64) -> Settings {
     Settings { detours: false, ..crate::ring_of(capacity_bytes) }
 }
@@ -25,7 +25,7 @@ async fn fill(cluster: &Cluster) -> Vec<(LogPosition, Vec<u8>)> {
 }
 
 /// The blocks that hold a record.
-fn copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
+pub fn copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
     let mut copies = Vec::new();
     for drive in (1..=cluster.shape.disks).map(|disk| cluster.drive(disk)) {
         let holds_it = |&offset: &u64| {
@@ -35,6 +35,11 @@ fn copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
             drive.used_blocks().into_iter().filter(holds_it).map(|offset| (drive.clone(), offset)),
         );
     }
+    copies
+}
+
+fn both_copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
+    let copies = copies_of(cluster, record);
     assert_eq!(copies.len(), 2);
     copies
 }
@@ -45,7 +50,7 @@ fn one_sound_copy_of_each_block_is_enough() {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let written = fill(&cluster).await;
         for (_, record) in &written {
-            let copies = copies_of(&cluster, record);
+            let copies = both_copies_of(&cluster, record);
             let (drive, offset) = world.choose(&copies);
             if world.chance(0.5) {
                 drive.corrupt(*offset)
@@ -67,7 +72,7 @@ fn a_block_lost_on_every_copy_is_an_error_and_not_a_shorter_log() {
         let written = fill(&cluster).await;
         // The loss of the very last block cannot be told from its never having been written.
         let (_, victim) = &written[world.seed() as usize % (RECORDS - 1)];
-        copies_of(&cluster, victim).iter().for_each(|(drive, offset)| drive.corrupt(*offset));
+        both_copies_of(&cluster, victim).iter().for_each(|(drive, offset)| drive.corrupt(*offset));
         cluster.node(2).kill();
         cluster.members([1]).await;
         let redo = cluster.next_life(1).await.layers.redo;
@@ -79,7 +84,7 @@ fn a_block_lost_on_every_copy_is_an_error_and_not_a_shorter_log() {
 #[test]
 fn a_disk_rolled_back_while_everything_was_down_loses_nothing() {
     simulate(0..8, |world| async move {
-        let cluster = start(&world, 2, 3, ring_of(1 << 20)).await;
+        let cluster = start(&world, 2, 3, crate::ring_of(1 << 20)).await;
         let drive = cluster.drive(1 + world.seed() as u16 % 3);
         let before = drive.snapshot();
         let written = fill(&cluster).await;
@@ -106,7 +111,7 @@ fn blocks_beyond_a_torn_write_never_come_back() {
         let written = fill(&cluster).await;
         // One write of five blocks, of which the third reaches neither disk.
         let old = cluster.next_life(2).await.layers.redo;
-        let unwritten = copies_of(&cluster, &written[RECORDS - 1].1).remove(0);
+        let unwritten = both_copies_of(&cluster, &written[RECORDS - 1].1).remove(0);
         let unwritten = unwritten.0.peek(unwritten.1 + BLOCK_SIZE as u64, BLOCK_SIZE);
         let padded =
             |number: u8| [format!("torn record {number}").into_bytes(), vec![0; 4047]].concat();
@@ -114,7 +119,7 @@ fn blocks_beyond_a_torn_write_never_come_back() {
             .map(|number| old.append(old.try_reserve(4060).unwrap(), &padded(number)))
             .collect();
         old.durable(old.end()).await.unwrap();
-        for (drive, offset) in copies_of(&cluster, b"torn record 2") {
+        for (drive, offset) in both_copies_of(&cluster, b"torn record 2") {
             drive.poke(offset, &unwritten);
         }
 
@@ -138,7 +143,7 @@ fn even_the_last_block_is_missed_if_every_copy_of_it_has_rotted() {
     simulate(0..8, |world| async move {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let (_, victim) = fill(&cluster).await.pop().unwrap();
-        for (drive, offset) in copies_of(&cluster, &victim) {
+        for (drive, offset) in both_copies_of(&cluster, &victim) {
             match world.seed() % 2 {
                 0 => drive.corrupt(offset),
                 _ => drive.poke(offset, &world.random_in(1..u64::MAX).to_le_bytes().repeat(512)),
@@ -157,7 +162,7 @@ fn rot_just_beyond_the_end_of_a_log_is_no_error() {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let written = fill(&cluster).await;
         // On one copy, or the same on both, as a resync would spread it.
-        let copies = copies_of(&cluster, &written[RECORDS - 1].1);
+        let copies = both_copies_of(&cluster, &written[RECORDS - 1].1);
         for (drive, offset) in &copies[..=world.seed() as usize % 2] {
             drive.poke(offset + BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]);
         }
@@ -179,7 +184,7 @@ fn a_log_whose_last_blocks_have_turned_to_zeros_is_an_error_and_not_a_shorter_lo
         }
         let written = fill(&cluster).await;
         for (_, record) in &written[RECORDS - [1, 2, 9, RECORDS][world.seed() as usize / 2 % 4]..] {
-            for (drive, offset) in copies_of(&cluster, record) {
+            for (drive, offset) in both_copies_of(&cluster, record) {
                 drive.poke(offset, &[0; BLOCK_SIZE]);
             }
         }
@@ -196,7 +201,7 @@ fn a_directory_that_has_turned_to_zeros_is_an_error_and_not_an_empty_ring() {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let written = fill(&cluster).await;
         cluster.nodes().iter().for_each(|node| node.kill());
-        for (drive, offset) in copies_of(&cluster, &written[0].1) {
+        for (drive, offset) in both_copies_of(&cluster, &written[0].1) {
             drive.poke(offset - 2 * BLOCK_SIZE as u64, &[0; BLOCK_SIZE]);
         }
         cluster.node(1).restart();

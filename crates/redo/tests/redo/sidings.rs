@@ -3,6 +3,7 @@
 use conclave_simulator::{World, simulate};
 use conclave_types::DiskId;
 
+use crate::damage::copies_of;
 use crate::{Cluster, Life, SECOND, commit, read_all, ring_of, start};
 
 /// Enough for a siding to share no disk with the start of the ring.
@@ -59,4 +60,29 @@ fn commits_that_reached_only_a_siding_are_read_and_survive_their_writer() {
         "redo: a reader turns to the sidings",
         "redo: sealing takes blocks from a siding",
     ]);
+}
+
+#[test]
+fn one_sound_copy_of_a_block_in_a_siding_is_enough() {
+    simulate(0..12, |world| async move {
+        let (cluster, writer, disks) = begin(&world).await;
+        let reader = cluster.next_life(1).await.layers.redo;
+        disks.iter().for_each(|disk| world.cut(&cluster.node(2), &cluster.disk(disk.0)));
+        let mut written = Vec::new();
+        for number in 0..10 {
+            let record = format!("record number {number}").into_bytes();
+            written.push((commit(&writer.layers.redo, &record).await.unwrap(), record));
+        }
+        cluster.node(2).cut_power();
+        for (_, record) in &written {
+            let mut copies = copies_of(&cluster, record);
+            assert!(copies.len() >= 3);
+            copies.swap_remove(world.random_in(0..copies.len() as u64) as usize);
+            copies.iter().for_each(|(drive, offset)| drive.corrupt(*offset));
+        }
+        world.repair_network();
+        cluster.members([1]).await;
+        let span = reader.sealed_logs().await.unwrap()[0];
+        assert!(read_all(&reader, span, 8 << 10).await.unwrap()[1..] == written);
+    });
 }

@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where real clocks and threads come from")]
 
 mod device;
+mod trail;
 
 use std::future::poll_fn;
 use std::io;
@@ -21,6 +22,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use self::trail::Trail;
 use crate::host::{Acceptor, Host};
 use crate::network::Socket;
 use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream};
@@ -49,6 +51,7 @@ pub(crate) fn run<F: Future>(
         threads,
         bugs: bugs_from_environment()?,
         trap: trap_from_environment(),
+        trail: Trail::from_environment()?.map(Arc::new),
         thread_lease: None,
     };
     let scope = Runtime::over(Arc::new(host)).scope();
@@ -83,6 +86,7 @@ struct RealHost {
     threads: usize,
     bugs: Vec<Bug>,
     trap: Option<PathBuf>,
+    trail: Option<Arc<Trail>>,
     thread_lease: ThreadLease,
 }
 
@@ -146,6 +150,7 @@ impl Host for RealHost {
             threads: 1,
             bugs: self.bugs.clone(),
             trap: self.trap.clone(),
+            trail: self.trail.clone(),
             thread_lease,
         })
     }
@@ -200,6 +205,9 @@ impl Host for RealHost {
     }
 
     fn probe(&self, name: &'static str) {
+        if let Some(trail) = &self.trail {
+            trail.note(name);
+        }
         if let Some(trap) = &self.trap
             && std::fs::read_to_string(trap).is_ok_and(|wanted| wanted == name)
             && std::fs::remove_file(trap).is_ok()

@@ -1,0 +1,72 @@
+//! Backups that are taken under load, and restored once it has ended.
+
+use std::ffi::OsStr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use conclave_instance::Directory;
+use conclave_testbed::{Options, Process, Testbed};
+
+use super::{instances, sleep_up_to};
+use crate::clients::Crowd;
+use crate::record::{Backup, Moment};
+use crate::stage::Stage;
+use crate::{Claim, Load, MIB};
+
+/// Bytes a second at which a backup lasts through a failure.
+const SLOWLY: u64 = 4 * MIB;
+
+fn next_path(stage: &Stage) -> PathBuf {
+    stage.cluster.scratch_path(&format!("backup-{}", stage.backups.len()))
+}
+
+fn kill_soon(mut command: Child) {
+    sleep_up_to(1000);
+    drop((command.kill(), command.wait()));
+}
+
+pub fn back_up(stage: &mut Stage) {
+    let (path, began) = (next_path(stage), stage.crowd.now());
+    stage.plan(&[]);
+    stage.cluster.back_up(&path);
+    stage.repair();
+    stage.backups.push((path, began..stage.crowd.now()));
+}
+
+pub fn back_up_through_failures(stage: &mut Stage, hub: u16, disk: u16) {
+    let (cluster, path) = (stage.cluster, next_path(stage));
+    kill_soon(cluster.start_backup(&path, SLOWLY));
+    if cluster.verify_backup(&path).is_ok() {
+        stage.crowd.object(Claim::Backup, "a backup that was interrupted passed for whole");
+    }
+    let (began, mut command) = (stage.crowd.now(), cluster.start_backup(&path, SLOWLY));
+    sleep_up_to(1000);
+    cluster.restart(Process::Disk(disk));
+    if command.try_wait().is_ok_and(|status| status.is_some()) {
+        stage.crowd.object(Claim::Exercised, "the backup had ended before the failures");
+    }
+    instances::kill(stage, &[hub]);
+    let output = command.wait_with_output().expect("a child can be waited for");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    stage.backups.push((path, began..stage.crowd.now()));
+}
+
+/// Restores into a cluster of another shape, at the second attempt, and reads all of it.
+pub fn restore(program: &Path, path: &Path, taken: Range<Moment>) -> Backup {
+    let cluster = Testbed::new(program, Options { instances: 2, disks: 4, ..Options::default() });
+    cluster.verify_backup(path).unwrap_or_else(|why| panic!("{why}"));
+    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+    let mut command = cluster.command([OsStr::new("restore"), path.as_os_str()]);
+    command.stdout(Stdio::null()).stderr(Stdio::null());
+    kill_soon(command.spawn().expect("the program can be run"));
+    if !cluster.status().formatted {
+        cluster.try_restore(path).unwrap_or_else(|why| panic!("{why}"));
+    }
+    cluster.restart_everything();
+    cluster.succeed(["check"]);
+    let (target, _) = crate::reach(&Directory::new(cluster.directory())).expect("a directory");
+    let record = Crowd::new(target, None, Load::default()).expect("a target").read_back();
+    assert!(record.findings.is_empty(), "in the restored database:\n{}", record.findings);
+    Backup { began: taken.start, ended: taken.end, restored: record.remains.expect("it was read") }
+}
