@@ -8,11 +8,12 @@ use conclave_redo::Redo;
 use conclave_storage::{File, Priority};
 use conclave_types::BLOCK_SIZE;
 
-pub use crate::entry::{Change, FORMAT, changes};
-use crate::load::offset_of;
+pub use crate::cache::entry::{Change, FORMAT, changes};
+use crate::cache::{entry, image};
+use crate::disk::load::offset_of;
+use crate::disk::write::join_neighbours;
 use crate::page::{self, Apply, BLANK, Block, Body, PageCopy, PageId, Version};
-use crate::write::join_neighbours;
-use crate::{Error, Pages, entry, image};
+use crate::{Error, Pages};
 
 impl Pages {
     /// The logs, for reading.

@@ -6,14 +6,13 @@
 //!
 //! | module | idea |
 //! |---|---|
-//! | `cache`, `latch`, `record` | using and changing the pages that are here |
-//! | `claim`, `keeper`, `age`, `borrow` | getting those that are not |
-//! | `directory`, `holder`, `recall` | the two sides of the lock protocol |
-//! | `lease` | changing a page that another instance owns, and will write |
-//! | `load`, `write`, `evict` | the disk |
-//! | `generation`, `recovery`, `scan`, `lost` | changes of membership |
-//! | `handover`, `understudy` | making a departure, or a death, cheap |
-//! | `checkpoint`, `gather` | bounding the logs |
+//! | `cache` | using and changing the pages that are here |
+//! | `locks` | getting those that are not: claims, the lock protocol, and leases |
+//! | `peers` | the members, and the messages between them |
+//! | `disk` | reading, writing and evicting pages |
+//! | `checkpoint` | bounding the logs |
+//! | `recovery` | changes of membership, by a death or a drain |
+//! | `understudy` | making the hub's death or departure cheap |
 //! | `export`, `hold` | what a backup needs |
 //!
 //! # Invariants
@@ -23,7 +22,7 @@
 //!    membership serves no page of which it is unsure until every member has said what it holds. An
 //!    evicted instance may go on with old copies, so answers must wait for [`Pages::confirm`] or for
 //!    a write to the log, both of which it is refused. A holder that has leased a page stands aside
-//!    for its tenant; `lease` says why all of these invariants survive that, whoever dies.
+//!    for its tenant; `locks::lease` says why all of these invariants survive that, whoever dies.
 //! 2. **A version leaves its instance, for a peer or a disk, only once its redo is durable.** So the
 //!    logs hold, without gaps, every version that anyone else has seen, and no number is used twice.
 //! 3. **Only a page's owner has it written, once at a time, and stays its owner until the write has
@@ -43,45 +42,24 @@
 //! Mutexes are taken in the order: gate; one directory share, one holder or the deposits; latches
 //! in rising order of page; one share of shadows; anything else.
 
-mod age;
-mod borrow;
 mod cache;
-mod check;
 mod checkpoint;
-mod claim;
 mod clock;
-mod directory;
-mod entry;
+mod disk;
 mod error;
 mod event;
-mod evict;
 pub mod export;
-mod gather;
-mod generation;
-mod handover;
 mod hold;
-mod holder;
-mod image;
-mod inbox;
-mod keeper;
-mod latch;
-mod lease;
-mod load;
-mod lost;
-mod message;
+mod locks;
 mod page;
+mod peers;
 mod queue;
-mod recall;
-mod record;
 mod recovery;
-mod roster;
-mod scan;
 mod settings;
 mod statistics;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod understudy;
-mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -95,25 +73,29 @@ use conclave_types::{Epoch, Member};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
-pub use age::Age;
-pub use check::{CheckReport, Flaw, Problem};
-pub use claim::{Claim, Delay};
+pub use cache::latch::{ReadLatch, WriteLatch};
+pub use cache::record::{Record, record_size};
+use checkpoint::gather;
 pub use clock::Clock;
 pub use conclave_redo::{
     Flaws as RingFlaws, LogPosition, Reservation, node_of_file as ring_of_file,
 };
-use directory::Directory;
+pub use disk::check::{CheckReport, Flaw, Problem};
+use disk::{evict, load};
 pub use error::Error;
 pub use event::{Event, Observation};
 pub use hold::Hold;
-use holder::Holder;
-pub use latch::{ReadLatch, WriteLatch};
-pub use lease::Tenancy;
+pub use locks::age::Age;
+pub use locks::claim::{Claim, Delay};
+use locks::directory::Directory;
+use locks::holder::Holder;
+pub use locks::lease::Tenancy;
+use locks::{age, borrow, lease};
 pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
+pub use peers::roster::NODE_MAX;
+use peers::roster::{Roster, Share};
+use peers::{inbox, message};
 use queue::Queue;
-pub use record::{Record, record_size};
-pub use roster::NODE_MAX;
-use roster::{Roster, Share};
 pub use settings::Settings;
 pub use statistics::Statistics;
 

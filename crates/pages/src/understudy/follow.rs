@@ -10,10 +10,11 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Study, UNSEEDED_PART};
-use crate::message::Call;
+use crate::cache::entry;
 use crate::page::PageId;
-use crate::roster::Share;
-use crate::{Error, Instance, Pages, entry};
+use crate::peers::message::Call;
+use crate::peers::roster::Share;
+use crate::{Error, Instance, Pages};
 
 /// Tasks that absorb one chunk, each for its own shares.
 const WORKERS_MAX: usize = 4;

@@ -35,11 +35,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::follow::Cue;
 pub(crate) use self::shadow::Shadow;
 use self::shadow::{Shadows, Size};
-use crate::lost::LostRedo;
-use crate::message::{Holding, Selection};
 use crate::page::PageId;
+use crate::peers::message::{Holding, Selection};
+use crate::peers::roster::{Roster, Share};
 use crate::queue::Queue;
-use crate::roster::{Roster, Share};
+use crate::recovery::lost::LostRedo;
 use crate::{Instance, Pages};
 
 /// An understudy is ready while at most one shadow in so many lacks its page.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use conclave_redo::LogPosition;
 use conclave_types::HashMap;
 
-use crate::entry::{self, Change};
-use crate::image;
+use crate::cache::entry::{self, Change};
+use crate::cache::image;
 use crate::page::{Apply, BLANK, PageCopy, PageId, Version};
 
 /// Stands for all the entries of one page in the part of a log that has been followed.

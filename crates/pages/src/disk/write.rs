@@ -10,7 +10,7 @@ use conclave_types::BLOCK_SIZE;
 use tokio::sync::Semaphore;
 
 use crate::checkpoint::Round;
-use crate::load::offset_of;
+use crate::disk::load::offset_of;
 use crate::page::{self, Mode, PageId, Version};
 use crate::{Error, Event, Instance, Pages};
 

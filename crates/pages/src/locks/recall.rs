@@ -7,11 +7,11 @@ use conclave_redo::LogPosition;
 use conclave_runtime::{Bug, Instant};
 use conclave_types::NodeId;
 
-use crate::age::Age;
-use crate::holder::Visit;
-use crate::keeper::Keepers;
-use crate::message::{Demand, Message, ToDirectory, ToHolder};
+use crate::locks::age::Age;
+use crate::locks::holder::Visit;
+use crate::locks::keeper::Keepers;
 use crate::page::{Mode, Version};
+use crate::peers::message::{Demand, Message, ToDirectory, ToHolder};
 use crate::{Error, Event, Instance};
 
 /// How often recalls that were put off are looked at again. Most are served sooner, by the claim

@@ -28,13 +28,14 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::cache::entry::{self, Entry};
+use crate::cache::image;
 use crate::checkpoint::Round;
-use crate::entry::{self, Entry};
-use crate::holder::Visit;
-use crate::message::Message;
+use crate::locks::holder::Visit;
 use crate::page::{Mode, PageId, Version};
+use crate::peers::message::Message;
 use crate::queue::Queue;
-use crate::{Error, Event, Instance, Pages, image};
+use crate::{Error, Event, Instance, Pages};
 
 const CHANGE_SHARDS: usize = 64;
 

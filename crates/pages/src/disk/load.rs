@@ -7,9 +7,9 @@ use conclave_storage::{Copies, Priority};
 use conclave_types::BLOCK_SIZE;
 use tokio::sync::oneshot;
 
-use crate::holder::Loaded;
-use crate::lost::LostRedo;
+use crate::locks::holder::Loaded;
 use crate::page::{self, BLANK, Block, FORMAT, PageCopy, PageId, Version};
+use crate::recovery::lost::LostRedo;
 use crate::{Error, Event, Instance};
 
 /// The most pages in one read.

@@ -10,6 +10,8 @@
 //! A round belongs to one generation and begins only after its recovery, so no log is cut while it
 //! is being read.
 
+pub(crate) mod gather;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -21,11 +23,11 @@ use conclave_types::{Epoch, number_type};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::gather::Plan;
-use crate::inbox::Inbox;
-use crate::message::{Message, ToMember};
+use crate::checkpoint::gather::Plan;
 use crate::page::PageId;
-use crate::roster::{Roster, Share};
+use crate::peers::inbox::Inbox;
+use crate::peers::message::{Message, ToMember};
+use crate::peers::roster::{Roster, Share};
 use crate::{Error, Event, Instance, Pages, Settings};
 
 /// How often in a round a member looks afresh at which pages it has, since they move.

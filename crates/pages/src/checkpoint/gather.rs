@@ -22,9 +22,9 @@ use futures::future::join_all;
 use tokio::sync::Semaphore;
 
 use crate::checkpoint::{Progress, Round};
-use crate::message::{Message, ToMember};
 use crate::page::{self, PageId};
-use crate::roster::Roster;
+use crate::peers::message::{Message, ToMember};
+use crate::peers::roster::Roster;
 use crate::{Error, Event, Instance, Settings};
 
 /// Keeps a tally well within one message.

@@ -14,9 +14,9 @@ use conclave_types::{Member, NodeId};
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use crate::message::{Call, Selection};
 use crate::page::{Mode, PageId};
-use crate::roster::Share;
+use crate::peers::message::{Call, Selection};
+use crate::peers::roster::Share;
 use crate::statistics::Counters;
 use crate::{Error, Instance, Pages};
 

@@ -9,6 +9,11 @@
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
 //! A start after every process died is the same thing with every share suspect.
 
+pub(crate) mod generation;
+pub(crate) mod handover;
+pub(crate) mod lost;
+pub(crate) mod scan;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -18,12 +23,12 @@ use conclave_types::{Member, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use crate::entry::{self, Entry};
-use crate::generation::Census;
-use crate::lost::LostRedo;
-use crate::message::{Message, Selection, ToMember, ToShare};
+use crate::cache::entry::{self, Entry};
 use crate::page::PageId;
-use crate::roster::{Roster, SHARE_COUNT, Share};
+use crate::peers::message::{Message, Selection, ToMember, ToShare};
+use crate::peers::roster::{Roster, SHARE_COUNT, Share};
+use crate::recovery::generation::Census;
+use crate::recovery::lost::LostRedo;
 use crate::understudy::{Cover, Study};
 use crate::{Error, Instance, Pages};
 

@@ -11,18 +11,18 @@ use conclave_redo::LogPosition;
 use conclave_types::{Epoch, HashMap, Member};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::age::Age;
+use crate::cache::image;
 use crate::cache::{Contents, Frame, FrameId};
 use crate::checkpoint::Round;
-use crate::image;
-use crate::keeper::{Keeper, Keepers, Pins};
-use crate::lease::Lease;
-use crate::load::{Job, Source};
-use crate::lost::LostRedo;
-use crate::message::{Holding, Selection, ToDirectory, ToHolder};
+use crate::disk::load::{Job, Source};
+use crate::locks::age::Age;
+use crate::locks::keeper::{Keeper, Keepers, Pins};
+use crate::locks::lease::Lease;
+use crate::locks::recall::Recall;
 use crate::page::{BLANK, Body, Mode, PageId, Version};
-use crate::recall::Recall;
-use crate::roster::Roster;
+use crate::peers::message::{Holding, Selection, ToDirectory, ToHolder};
+use crate::peers::roster::Roster;
+use crate::recovery::lost::LostRedo;
 use crate::understudy::Shadow;
 use crate::{Delay, Error, Event, Instance};
 

@@ -19,9 +19,9 @@ use std::sync::atomic::Ordering;
 use conclave_redo::LogSpan;
 use conclave_runtime::{Bug, Instant};
 
-use crate::inbox::Inbox;
-use crate::message::{Message, Selection, ToMember, ToShare};
-use crate::roster::{Roster, Share};
+use crate::peers::inbox::Inbox;
+use crate::peers::message::{Message, Selection, ToMember, ToShare};
+use crate::peers::roster::{Roster, Share};
 use crate::{Error, Event, Instance};
 
 /// What the census leaves for recovery.

@@ -7,10 +7,10 @@ use conclave_types::{Epoch, HashMap, Member};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::image;
-use crate::load::Job;
-use crate::message::{Loan, Message, ToDirectory};
+use crate::cache::image;
+use crate::disk::load::Job;
 use crate::page::{BLANK, Mode, PageCopy, PageId};
+use crate::peers::message::{Loan, Message, ToDirectory};
 use crate::{Error, Event, Instance, Pages};
 
 /// How often a borrower asks before it takes the page's lock instead, which also waits for recovery

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use conclave_types::HashMap;
 
-use crate::entry::{self, Change};
-use crate::image;
+use crate::cache::entry::{self, Change};
+use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId};
 use crate::understudy::Shadow;
 

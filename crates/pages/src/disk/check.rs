@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use crate::checkpoint::Round;
-use crate::load::{Source, offset_of};
+use crate::disk::load::{Source, offset_of};
 use crate::page::{Block, Mode, PageId, Version};
 use crate::{Error, Pages, RingFlaws};
 

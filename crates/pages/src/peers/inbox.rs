@@ -9,11 +9,13 @@ use conclave_redo::LogSpan;
 use conclave_types::{Epoch, HashMap, Member, NodeId, codec};
 use parking_lot::Mutex;
 
+use crate::checkpoint::gather::Tally;
 use crate::checkpoint::{Progress, Round, Stage, Usage};
-use crate::directory::Outbox;
-use crate::gather::Tally;
-use crate::message::{Call, Envelope, Holding, Message, Post, Selection, ToDirectory, ToMember};
-use crate::roster::{NodeSet, Roster, Share};
+use crate::locks::directory::Outbox;
+use crate::peers::message::{
+    Call, Envelope, Holding, Message, Post, Selection, ToDirectory, ToMember,
+};
+use crate::peers::roster::{NodeSet, Roster, Share};
 use crate::understudy::Cover;
 use crate::{Instance, Pages};
 

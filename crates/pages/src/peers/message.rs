@@ -7,13 +7,13 @@ use conclave_types::{Epoch, Member, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::age::Age;
+use crate::cache::image;
+use crate::checkpoint::gather::{Section, Tally};
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::clock::Clock;
-use crate::gather::{Section, Tally};
-use crate::image;
+use crate::locks::age::Age;
 use crate::page::{Body, Mode, PageId, Version};
-use crate::roster::{Roster, Share};
+use crate::peers::roster::{Roster, Share};
 use crate::understudy::Cover;
 
 #[derive(Debug, Serialize, Deserialize)]

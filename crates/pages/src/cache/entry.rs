@@ -8,7 +8,7 @@
 //!
 //! Numbers are LEB128. The log checksums records, so one that does not parse is a bug.
 
-use crate::image;
+use crate::cache::image;
 use crate::page::{PageId, Version};
 
 /// The version of this format and of images. Backups hold both.

@@ -2,8 +2,9 @@
 
 use conclave_redo::{LogPosition, Reservation};
 
-use crate::latch::WriteLatch;
-use crate::{Error, Event, Instance, Pages, entry, image};
+use crate::cache::latch::WriteLatch;
+use crate::cache::{entry, image};
+use crate::{Error, Event, Instance, Pages};
 
 /// Enough log space for a record of `entries` changes and notes, which have `bytes` bytes in all.
 pub const fn record_size(entries: usize, bytes: usize) -> usize {

@@ -15,9 +15,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::age::Age;
-use crate::keeper::{Claimant, Keeper, Keepers, Pins, Removal, Wave};
-use crate::load::Source;
+use crate::disk::load::Source;
+use crate::locks::age::Age;
+use crate::locks::keeper::{Claimant, Keeper, Keepers, Pins, Removal, Wave};
 use crate::page::{Mode, PageId};
 use crate::{Error, Instance, Pages};
 

@@ -1,5 +1,5 @@
 use super::*;
-use crate::roster::tests::roster;
+use crate::peers::roster::tests::roster;
 
 const PAGE: PageId = PageId(7);
 

@@ -8,10 +8,11 @@ use conclave_types::{Epoch, HashMap, NodeId, codec};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use crate::message::{Selection, ToMember};
+use crate::cache::entry;
 use crate::page::{PageId, Version};
-use crate::roster::{Roster, SHARE_COUNT, Share};
-use crate::{Error, Instance, entry};
+use crate::peers::message::{Selection, ToMember};
+use crate::peers::roster::{Roster, SHARE_COUNT, Share};
+use crate::{Error, Instance};
 
 /// Chunks in progress at once: enough to overlap reading, sorting and sending.
 const WORKERS_MIN: usize = 4;

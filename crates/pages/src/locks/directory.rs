@@ -12,12 +12,12 @@ use std::sync::Arc;
 use conclave_types::{HashMap, HashSet, NodeId};
 use smallvec::SmallVec;
 
-use crate::age::Age;
-use crate::message::{
+use crate::locks::age::Age;
+use crate::page::{Mode, PageId, Version};
+use crate::peers::message::{
     Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToMember, ToShare,
 };
-use crate::page::{Mode, PageId, Version};
-use crate::roster::{NodeSet, Roster, Share};
+use crate::peers::roster::{NodeSet, Roster, Share};
 
 /// Where the directory's messages go.
 pub(crate) trait Outbox {

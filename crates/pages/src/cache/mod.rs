@@ -1,5 +1,10 @@
 //! The frames that hold pages, and the way from a page's id to its frame.
 
+pub(crate) mod entry;
+pub(crate) mod image;
+pub(crate) mod latch;
+pub(crate) mod record;
+
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::age::Age;
-use crate::load::Source;
+use crate::disk::load::Source;
+use crate::locks::age::Age;
 use crate::page::Mode;
 use crate::{Delay, Error, Settings};
 

@@ -1,0 +1,15 @@
+//! The global locks: getting pages that are not here, and giving up those that are.
+//!
+//! A `claim` asks for several pages at once, and a `keeper` ties it to each; `age` says who wins a
+//! tie. This instance's `holder` asks the page's `directory`, which has the page's present holder
+//! give it up (`recall`). There are two ways round the lock: a reader may `borrow` a copy, and a
+//! writer may `lease` the page from its owner.
+
+pub(crate) mod age;
+pub(crate) mod borrow;
+pub(crate) mod claim;
+pub(crate) mod directory;
+pub(crate) mod holder;
+pub(crate) mod keeper;
+pub(crate) mod lease;
+pub(crate) mod recall;
