@@ -13,13 +13,13 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::forward::Forwarder;
+use crate::forward::replies::Replies;
 use crate::fresh::FreshTrees;
 use crate::last_writes::LastWrites;
 use crate::memory::Budget;
 use crate::placement::Placement;
 use crate::profile::{Busiest, Profile, Profiler};
 use crate::queue::Queues;
-use crate::replies::Replies;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
 use crate::{

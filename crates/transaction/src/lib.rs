@@ -9,6 +9,15 @@
 //! else loop: prefetch, run, commit; on a Conflict, restart
 //! ```
 //!
+//! | module | idea |
+//! |---|---|
+//! | `transaction`, `reads`, `writes`, `commit` | one transaction, from its first read to its answer |
+//! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
+//! | `footprint`, `placement`, `forward` | finding the busy rows, and sending work to them |
+//! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
+//! | `fresh`, `bulk`, `long_value` | making, filling and dropping trees; values larger than a leaf |
+//! | `memory`, `profile` | what transactions may hold, and where their time goes |
+//!
 //! # Invariants
 //!
 //! 1. **A transaction happens at one instant**: when it holds the latches, and so the global locks,
@@ -18,7 +27,7 @@
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
 //!    and this instance has been a member since the transaction began and since all that it saw came
 //!    into this cache: its own redo write proves both, and a reader asks the vote disks. The reply
-//!    to a forwarded commit waits for the same. (`commit`, `last_writes`, `replies`)
+//!    to a forwarded commit waits for the same. (`commit`, `last_writes`, `forward::replies`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **Forwarded work is run at most once**, and is called "no effect" only on the word of the hub
@@ -31,7 +40,6 @@
 mod bulk;
 mod commit;
 mod database;
-mod errands;
 mod error;
 mod footprint;
 mod forward;
@@ -43,7 +51,6 @@ mod placement;
 pub mod profile;
 mod queue;
 mod reads;
-mod replies;
 mod rows;
 mod scan;
 mod settings;

@@ -8,6 +8,9 @@
 //! A request may bring its quiet leaves along, on lease, so that the hub neither reads nor writes
 //! them. The hub latches them like any others, so nothing here depends on that.
 
+pub(crate) mod errands;
+pub(crate) mod replies;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use crate::errands::Errands;
+use crate::forward::errands::Errands;
 use crate::profile::Profiler;
 use crate::{Error, Result, Stopwatch};
 

@@ -1,0 +1,198 @@
+//! The hub's side: running what an origin has sent, and choosing the reply.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_transaction::{Footprint, Forwarded, Stopwatch, Ticket};
+use conclave_types::codec;
+use conclave_value::SqlState;
+use smallvec::SmallVec;
+
+use super::message::{Call, Message, Reference, Reply, Request};
+use crate::Engine;
+use crate::answers::Answers;
+use crate::catalog::{Catalog, SchemaVersion};
+use crate::configuration::Configuration;
+use crate::execute::Work;
+use crate::session::script::{Ending, Script};
+use crate::session::step::{Arguments, Prepared, Run, Step};
+use crate::session::visit::Name;
+use crate::stop::{Flow, Stop};
+
+/// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
+/// origin finds the outcome in its log.
+const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
+/// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
+/// the origin would only double its client's wait.
+const BLOCKED_AFTER: Duration = Duration::from_secs(5);
+
+/// What the hub knows of a forwarded transaction, beyond its steps.
+pub(in crate::session) struct Errand {
+    ticket: Ticket,
+    version: SchemaVersion,
+}
+
+impl Errand {
+    pub fn require_version(&self, catalog: &Catalog) -> Flow<()> {
+        if catalog.version == self.version { Ok(()) } else { Err(Stop::Declined) }
+    }
+
+    pub async fn commit(&self, work: &mut Work) -> Flow<()> {
+        let reply = answered(work);
+        Ok(work.transaction.commit_forwarded(self.ticket, &reply).await?)
+    }
+}
+
+fn answered(work: &Work) -> Vec<u8> {
+    let mut reply = Vec::with_capacity(work.answers.held().len() + 8);
+    codec::encode_into(
+        &Reply::Answered { answers: work.answers.held(), drawn: Cow::Borrowed(&work.drawn) },
+        &mut reply,
+    );
+    reply
+}
+
+/// Runs what another instance has forwarded. Returns the reply, unless it committed.
+pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Option<Vec<u8>> {
+    let (engine, request) = match (engine, codec::decode(&forwarded.request)) {
+        (Some(engine), Ok(Message::Request(request))) => {
+            (engine.for_role(request.role.clone()), request)
+        }
+        (Some(engine), Ok(Message::Farewell(number))) => {
+            engine.guests().dismiss((forwarded.origin, number), engine.runtime().now());
+            return Some(Vec::new());
+        }
+        _ => return Some(codec::encode(&Reply::Declined)),
+    };
+    let name = request.stay.map(|stay| (forwarded.origin, stay.number));
+    let Some(mut script) = receive(&engine, request, forwarded.ticket, name) else {
+        return Some(codec::encode(&Reply::Unacquainted));
+    };
+    script.work.transaction.time_with(forwarded.stopwatch);
+    script.work.transaction.hold(forwarded.leased);
+    let mut footprint = Footprint::default();
+    if name.is_none()
+        && script
+            .errand
+            .as_ref()
+            .is_some_and(|errand| errand.version == script.work.catalog.version)
+    {
+        script.foresee(0, &mut footprint);
+    }
+    let began = engine.runtime().now();
+    let outcome = script.run(&engine, None, &footprint).await;
+    let was_blocked = || engine.runtime().now() - began >= BLOCKED_AFTER;
+    let reply = match outcome {
+        Ok((Ending::Committed, _)) => return None,
+        Ok((_, Some(_))) => return Some(answered(&script.work)),
+        Ok((Ending::Stays, None)) if script.work.tape.is_portable() => script.pause(),
+        Ok((_, None)) => script.decline(),
+        Err(Stop::Queued) => {
+            script.steps.truncate(script.first);
+            script.start_over(&engine);
+            codec::encode(&Reply::Queued)
+        }
+        Err(stop @ Stop::Dismissed) => return Some(codec::encode(&Reply::Lost(stop.into_error()))),
+        Err(stop) => match stop.into_error() {
+            // That this instance cannot serve does not mean that the origin cannot.
+            error if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked() => {
+                script.decline()
+            }
+            error => {
+                if error.state == SqlState::CANNOT_CONNECT_NOW {
+                    script.work.transaction.dismiss_queues();
+                }
+                drop(script);
+                if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+                    engine.runtime().sleep(SILENCE_WHEN_UNSURE).await;
+                }
+                return Some(codec::encode(&Reply::Lost(error)));
+            }
+        },
+    };
+    // Even if it was declined, it has places that its origin goes on using.
+    if let Some(name) = name {
+        script.work.transaction.time_with(Stopwatch::default());
+        engine.guests().keep(name, Box::new(script), engine.runtime().now());
+    }
+    Some(reply)
+}
+
+impl Script {
+    fn decline(&mut self) -> Vec<u8> {
+        self.work.transaction.rewind();
+        codec::encode(&Reply::Declined)
+    }
+
+    /// The reply for a guest whose new steps have all been answered.
+    fn pause(&mut self) -> Vec<u8> {
+        let Work { answers, drawn, tape, .. } = &mut self.work;
+        let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
+        let reply = codec::encode(&Reply::Paused { answers: answers.held(), drawn, draws });
+        answers.release(true, |_| ());
+        reply
+    }
+}
+
+/// Returns nothing if a statement, or the beginning of the transaction, is not known here.
+fn receive(
+    engine: &Engine,
+    request: Request,
+    ticket: Ticket,
+    name: Option<Name>,
+) -> Option<Script> {
+    let steps = steps_of(engine, request.calls)?;
+    let (known, patience) = request.stay.map_or((0, None), |stay| (stay.known, stay.patience));
+    let guest = name.and_then(|name| engine.guests().take(name));
+    let mut script = if known > 0 {
+        let mut guest = *guest?;
+        assert!(guest.steps.len() == known && guest.work.answers.given() == request.given);
+        guest.extend(steps.into_iter(), patience.is_none());
+        guest
+    } else {
+        let transaction = match guest {
+            Some(mut guest) => {
+                guest.work.transaction.rewind();
+                guest.work.transaction
+            }
+            None => {
+                let mut transaction = engine.database().begin_forwarded(ticket);
+                name.inspect(|&(origin, number)| transaction.stand_in_for(origin, number));
+                transaction
+            }
+        };
+        let zone = request.zone.unwrap_or_default();
+        let configuration = Configuration::borrowed(zone, request.role, request.is_read_only);
+        let mut work =
+            Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
+        (work.answers, work.tape.draws) =
+            (Answers::owing(request.given), request.draws.into_owned());
+        work.is_interactive = patience.is_some();
+        Script::forwarded(work, steps, request.answered)
+    };
+    (script.work.is_interactive, script.work.patience) =
+        (patience.is_some(), patience.unwrap_or_default());
+    script.errand = Some(Errand { ticket, version: request.version });
+    Some(script)
+}
+
+fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
+    let mut steps = Vec::with_capacity(calls.len());
+    for call in calls {
+        let statement = match call.statement {
+            Reference::Fingerprint(fingerprint) => engine.statements().find(&fingerprint)?,
+            Reference::Template(template) => {
+                engine.statements().add(None, template.into_owned()).ok()?
+            }
+        };
+        let run =
+            Run::simple(Prepared::new(statement), Arguments::Values(call.arguments.into_owned()));
+        steps.push(Step::Run(Run {
+            formats: call.formats.into_owned(),
+            describes: call.describes,
+            ..run
+        }));
+    }
+    Some(steps)
+}

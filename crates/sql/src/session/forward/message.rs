@@ -1,0 +1,101 @@
+//! What an origin and a hub say to each other.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_types::codec;
+use conclave_value::{SqlError, TimeZone, Value};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Formats;
+use crate::answers::{Hash, Seal};
+use crate::catalog::SchemaVersion;
+use crate::execute::{Drawn, Draws};
+use crate::statement::Template;
+
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
+pub(super) enum Message<'a> {
+    Request(Request<'a>),
+    /// The transaction of this number has ended elsewhere.
+    Farewell(u64),
+}
+
+/// For a transaction that has, or may come to have, places in queues.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Stay {
+    pub number: u64,
+    /// How many calls are left out, since the hub has them.
+    pub known: usize,
+    /// How long it may wait for a row. Absent if the calls end the transaction.
+    pub patience: Option<Duration>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Request<'a> {
+    pub stay: Option<Stay>,
+    pub version: SchemaVersion,
+    pub now: i64,
+    /// Absent for UTC.
+    pub zone: Option<TimeZone>,
+    pub role: Option<Arc<str>>,
+    pub is_read_only: bool,
+    pub draws: Cow<'a, Draws>,
+    /// The answers that have left, and how many of the calls gave them.
+    pub given: Option<Seal>,
+    pub answered: usize,
+    pub calls: SmallVec<[Call<'a>; 1]>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Call<'a> {
+    pub statement: Reference<'a>,
+    pub arguments: Cow<'a, [Value]>,
+    pub formats: Cow<'a, Formats>,
+    pub describes: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reference<'a> {
+    Fingerprint(Hash),
+    Template(Cow<'a, Template>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply<'a> {
+    /// It committed, unless the answers end in an error.
+    Answered {
+        #[serde(serialize_with = "crate::protocol::as_bytes")]
+        answers: &'a [u8],
+        drawn: Cow<'a, Drawn>,
+    },
+    /// It stays open.
+    Paused {
+        #[serde(serialize_with = "crate::protocol::as_bytes")]
+        answers: &'a [u8],
+        drawn: Cow<'a, Drawn>,
+        draws: Cow<'a, Draws>,
+    },
+    /// It is still waiting for a row. Send the same again.
+    Queued,
+    Lost(SqlError),
+    Declined,
+    /// Send it again with all its statements, and their texts.
+    Unacquainted,
+}
+
+pub(crate) fn farewell(number: u64) -> Vec<u8> {
+    codec::encode(&Message::Farewell(number))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Message, Reply);
+    }
+}

@@ -1,0 +1,194 @@
+//! The origin's side: sending the steps, and putting the hub's answers among its own.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use conclave_transaction::{Error, Footprint};
+use conclave_types::{Member, codec};
+use conclave_value::TimeZone;
+
+use super::message::{Call, Message, Reference, Reply, Request, Stay};
+use crate::answers::responses;
+use crate::execute::{cancellation, interruptible};
+use crate::session::Identity;
+use crate::session::script::{Ended, Ending, Script};
+use crate::session::step::Step;
+use crate::session::visit::{Deadlines, Visit, Whereabouts};
+use crate::stop::{Flow, Stop};
+use crate::{Engine, Response};
+
+/// Larger work gains little from a hub, and would keep it from the small.
+const REQUEST_BYTES_MAX: usize = 64 << 10;
+/// How many hubs may die under one transaction before its origin runs it.
+const HUBS_MAX: usize = 3;
+
+impl Script {
+    /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
+    /// been foreseen to be forwardable, like those before them.
+    pub(in crate::session) async fn forward(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        mut hub: Member,
+        footprint: &Footprint,
+    ) -> Flow<Option<Ended>> {
+        let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
+        let deadlines = self.deadlines(runtime);
+        self.is_in_doubt = !self.work.is_interactive;
+        loop {
+            let stay = self.stay(engine, hub, deadlines);
+            let request = self.request(stay, with_texts);
+            if request.len() > REQUEST_BYTES_MAX {
+                return Ok(None);
+            }
+            let reply = match self.send(engine, identity, hub, &request, deadlines).await {
+                Err(Stop::Conflict) => {
+                    let Some(next) = self.next_hub(engine, footprint).filter(|_| hubs < HUBS_MAX)
+                    else {
+                        return Ok(None);
+                    };
+                    (hub, hubs) = (next, hubs + 1);
+                    continue;
+                }
+                reply => reply?,
+            };
+            match codec::decode(&reply).map_err(|_| Error::Unknown)? {
+                Reply::Answered { answers, drawn } => {
+                    runtime.probe(match (self.first, self.whereabouts) {
+                        (0, _) => "sql: forwarded a whole transaction",
+                        (_, Whereabouts::Away) => {
+                            "sql: an interactive transaction ended on the hub"
+                        }
+                        _ => "sql: forwarded the replay of a transaction",
+                    });
+                    self.visit.iter_mut().for_each(|visit| visit.is_over = true);
+                    self.work.drawn = drawn.into_owned();
+                    return Ok(Some(self.merge(answers)));
+                }
+                Reply::Paused { answers, drawn, draws } => {
+                    (self.work.drawn, self.work.tape.draws) =
+                        (drawn.into_owned(), draws.into_owned());
+                    self.note_away(engine);
+                    return Ok(Some(self.merge(answers)));
+                }
+                Reply::Queued => {
+                    runtime.probe("sql: a transaction is still queued on the hub");
+                    deadlines.require_time_to_queue(runtime)?;
+                    identity.deadline.suspended(runtime, async {}).await;
+                }
+                Reply::Lost(error) => {
+                    self.visit.iter_mut().for_each(|visit| visit.is_over = true);
+                    return Err(Stop::Lost(error));
+                }
+                refusal @ (Reply::Unacquainted | Reply::Declined) => {
+                    self.visit.iter_mut().for_each(|visit| visit.steps_there = 0);
+                    if matches!(refusal, Reply::Declined)
+                        || std::mem::replace(&mut with_texts, true)
+                    {
+                        runtime.probe("sql: a hub declined a transaction");
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A request that cannot commit may be given up, and has no outcome to be unsure of.
+    async fn send(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        hub: Member,
+        request: &[u8],
+        deadlines: Deadlines,
+    ) -> Flow<Bytes> {
+        let is_interactive = self.work.is_interactive;
+        let reply = self.work.transaction.forward(hub, request);
+        if !is_interactive {
+            return Ok(reply.await?);
+        }
+        match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
+            Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
+            Some(reply) => Ok(reply?),
+            None => Err(Stop::Lost(cancellation(identity.canceller.is_cancelled()))),
+        }
+    }
+
+    fn next_hub(&self, engine: &Engine, footprint: &Footprint) -> Option<Member> {
+        match self.whereabouts {
+            Whereabouts::Away => engine.database().other_hub(),
+            _ => engine.database().route(footprint),
+        }
+    }
+
+    fn stay(&mut self, engine: &Engine, hub: Member, deadlines: Deadlines) -> Option<Stay> {
+        if !self.work.is_interactive && !self.work.transaction.has_number() {
+            return None;
+        }
+        let number = self.work.transaction.number();
+        self.visit.take_if(|visit| visit.hub != hub);
+        let known = self.visit.get_or_insert_with(|| Visit::new(engine, hub, number)).steps_there;
+        let patience = self.work.is_interactive.then(|| deadlines.patience(engine));
+        Some(Stay { number, known, patience })
+    }
+
+    fn request(&self, stay: Option<Stay>, with_texts: bool) -> Vec<u8> {
+        let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
+            let Step::Run(run) = step else { return None };
+            let statement = &run.prepared.statement;
+            Some(Call {
+                statement: match with_texts {
+                    true => Reference::Template(Cow::Borrowed(&statement.template)),
+                    false => Reference::Fingerprint(statement.fingerprint),
+                },
+                arguments: run.bound.as_ref().map_or(&[][..], |(_, values)| values).into(),
+                formats: Cow::Borrowed(&run.formats),
+                describes: run.describes,
+            })
+        });
+        let (work, configuration) = (&self.work, self.work.initial_configuration());
+        let request = Request {
+            stay,
+            version: work.catalog.version,
+            now: work.context.now,
+            zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
+            role: configuration.role.clone(),
+            is_read_only: configuration.is_read_only,
+            draws: Cow::Borrowed(&work.tape.draws),
+            given: work.answers.given(),
+            answered: self.first,
+            calls: calls.collect(),
+        };
+        let mut bytes = Vec::with_capacity(64 + 64 * request.calls.len());
+        codec::encode_into(&Message::Request(request), &mut bytes);
+        bytes
+    }
+
+    /// Puts the hub's answers among those of the steps that were not sent. The transaction may
+    /// have committed, so nothing here may fail.
+    pub(in crate::session) fn merge(&mut self, answers: &[u8]) -> Ended {
+        let mut responses = responses(answers);
+        for (position, step) in self.steps[self.first..].iter().enumerate() {
+            if step.is_framing() {
+                let framing =
+                    step.frame(&self.work.catalog).expect("it was foreseen with this catalog");
+                framing
+                    .for_each(|response| self.work.answers.put_encoded(&codec::encode(&response)));
+                continue;
+            }
+            for (response, bytes) in responses.by_ref() {
+                self.work.answers.put_encoded(bytes);
+                match response {
+                    Response::Complete(_) => break,
+                    Response::Error(_) if self.is_explicit_after(position) => {
+                        return (Ending::Failed, Some(position));
+                    }
+                    Response::Error(_) => return (Ending::RolledBack, Some(position)),
+                    _ => {}
+                }
+            }
+        }
+        self.block.is_explicit = self.is_explicit_after(usize::MAX);
+        (if self.work.is_interactive { Ending::Stays } else { Ending::Committed }, None)
+    }
+}
