@@ -70,10 +70,6 @@ impl PageCopy {
     pub fn body(&self) -> &Body {
         &self.body
     }
-
-    pub fn into_body(self) -> Box<Body> {
-        self.body
-    }
 }
 
 /// The body of a page that was never written.

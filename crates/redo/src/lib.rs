@@ -5,6 +5,13 @@
 //! life ends, the control node *seals* its log: it finds the end and writes it down. The log is
 //! *retired* once recovery no longer needs it. `block` describes the bytes.
 //!
+//! | module | idea |
+//! |---|---|
+//! | `log`, `tail`, `writer`, `pacing` | appending, and group commit |
+//! | `detour`, `backlog` | writing round a slow disk |
+//! | `ring`, `block`, `ahead`, `check` | the file, and telling damage from the end of a log |
+//! | `keeper`, `seal`, `read` | starting, sealing, reading and retiring logs |
+//!
 //! # Invariants
 //!
 //! 1. **A position is reported durable only when every block up to it is durable on every current

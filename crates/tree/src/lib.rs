@@ -3,6 +3,15 @@
 //! A commit goes like this: [`Forest::acquire`] brings the leaves it wants in one wave,
 //! [`Forest::latch`] holds them all at once, and [`Latched::apply`] changes them in one redo record.
 //!
+//! | module | idea |
+//! |---|---|
+//! | `node`, `key`, `change` | the bytes of a page, and of its redo |
+//! | `find`, `hints`, `announce`, `borrow` | the way from a key to its leaf |
+//! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
+//! | `upkeep` | posting splits to parents, and merging |
+//! | `space`, `spares` | free pages |
+//! | `registry`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
+//!
 //! # Invariants
 //!
 //! 1. Every node states its tree, its level and its range of keys. After every redo record, the

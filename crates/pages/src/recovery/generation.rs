@@ -4,10 +4,10 @@
 //!
 //! 1. **Adopt.** Forget the recalls and queued requests of the last generation. Each directory share
 //!    notes what it is now unsure of, asks every member about that, and serves all else at once.
-//! 2. **Drain.** Tell everyone `Begun`, and wait for theirs. The channel keeps order, so by then
+//! 2. **Begin.** Tell everyone `Begun`, and wait for theirs. The channel keeps order, so by then
 //!    every page that was on its way between survivors has arrived, and no more will.
 //! 3. **Census.** Repeat unanswered requests, answer the queries, and wait for everyone's answers.
-//! 4. **Recover** the pages that nobody owns and that may have been lost; see `recovery`.
+//! 4. **Recover** the pages that nobody owns and that may have been lost; see the parent module.
 //! 5. **Checkpoint** for as long as the generation lasts; see `checkpoint`.
 //!
 //! No step finishes without every member, so a generation that some member skipped decides nothing
