@@ -34,7 +34,7 @@ pub struct Settings {
     /// Whether forwarded transactions bring their quiet leaves along. Unless this says, they do
     /// once the hub has no room for them.
     pub leasing: Option<bool>,
-    /// The hub has an understudy while it gathers at least this share, if any is given.
+    /// The hub has an understudy while it has at least this share of the work, if any is given.
     pub understudy_from_share: Option<f64>,
     /// How often traffic is reported to the hub, and the busy ranges announced.
     pub placement_interval: Duration,

@@ -30,7 +30,7 @@ const MOST_PAGES_READ_PER_COMMIT: f64 = 0.1;
 const ROOM_FOR_GROWTH: f64 = 0.25;
 
 /// For how long gathering outlasts the traffic that called for it, so that bursts find it ready.
-const LINGER: Duration = Duration::from_secs(30);
+pub(super) const LINGER: Duration = Duration::from_secs(30);
 
 /// The pace of gathering and of spreading, unless that would take longer than `LONGEST_MOVE`.
 const PAGES_MOVED_PER_SECOND: f64 = 30_000.0;
@@ -150,6 +150,16 @@ impl Gathering {
         let step = step.max(interval.div_duration_f64(LONGEST_MOVE));
         self.share = (self.share + if self.is_rising { step } else { -step }).clamp(0.0, 1.0);
     }
+}
+
+/// Whether the hub runs nearly all the work, and from its cache, as it does without gathering when
+/// every transaction has a busy row. Nothing, if there is too little work to tell.
+pub(super) fn has_all_work(own: Load, all: &[Load], interval: Duration) -> Option<bool> {
+    let commits = all.iter().map(|load| load.commits).sum::<u64>() as f64;
+    let is_cached = own.pages_read as f64 <= MOST_PAGES_READ_PER_COMMIT * commits;
+    let is_all_here = own.commits as f64 >= 0.9 * commits;
+    let can_tell = commits >= LEAST_COMMITS_PER_SECOND * interval.as_secs_f64();
+    can_tell.then_some(is_cached && is_all_here)
 }
 
 /// The member that had better be the hub, if all is quiet and it is not: the one that has most of

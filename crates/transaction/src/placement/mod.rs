@@ -383,7 +383,7 @@ impl Placement {
         if gathered.share > 0.0 && !gathered.trees.is_empty() {
             self.runtime.probe("placement: quiet transactions were gathered");
         }
-        let understudy = self.name_understudy(judge, gathered.share, view);
+        let understudy = self.name_understudy(judge, (own_load, &loads), gathered.share, view);
         let fits = self.forest.pages().capacity() <= own_load.cache_capacity;
         let is_called_for = judge.gathering.calls_for_leases(was_leasing, own_load, fits);
         let is_leasing = self.settings.leasing.unwrap_or(is_called_for);

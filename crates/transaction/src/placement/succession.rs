@@ -1,19 +1,24 @@
 //! Who is to be the hub next.
 //!
-//! A hub that gathers has nearly all the pages and redo, so it names an understudy, which keeps
-//! copies of them (see `conclave_pages`). If that is ready when the hub dies or drains, the work
-//! stays gathered and merely goes to another address.
+//! A hub that runs nearly all the work from its cache has nearly all the pages in use, and the redo.
+//! So it names an understudy, which keeps copies of them (see `conclave_pages`). If that is ready
+//! when the hub dies or drains, the work stays together and merely goes to another address.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use conclave_cluster::View;
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
+use super::gathering::{LINGER, Load, has_all_work};
 use super::{Hub, Judge, Placement, Routes};
 
 /// A new hub has enough to do for this many intervals, without lending an understudy its pages.
 const INTERVALS_OF_SETTLING: u32 = 12;
+
+/// An understudy outlasts a lull this many times longer than work that is spread, or not cached.
+const STRAIN_WEIGHT: u32 = 6;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Understudy {
@@ -25,6 +30,8 @@ pub(super) struct Understudy {
 #[derive(Default)]
 pub(super) struct Succession {
     intervals: u32,
+    /// For how much longer the hub counts as running all the work, though it may gather none.
+    has_all_work_for: Duration,
     understudy: Option<Understudy>,
 }
 
@@ -54,9 +61,9 @@ impl Placement {
         self.is_leaving.store(true, Ordering::Relaxed);
         self.forest.pages().hurry_understudy();
         loop {
-            let view = self.membership.view();
+            let (view, gathered_share) = (self.membership.view(), self.gathered_share());
             let is_needed = self.hub() == Some(self.membership.me())
-                && self.calls_for_understudy(self.gathered_share())
+                && self.calls_for_understudy(gathered_share, &self.judge.lock().succession)
                 && view.on_duty().any(|member| member != self.membership.me());
             if !is_needed || self.understudy().is_some_and(|it| view.is_on_duty(it)) {
                 return;
@@ -65,16 +72,24 @@ impl Placement {
         }
     }
 
-    fn calls_for_understudy(&self, gathered_share: f64) -> bool {
-        self.settings.understudy_from_share.is_some_and(|least| gathered_share >= least)
+    fn calls_for_understudy(&self, gathered_share: f64, succession: &Succession) -> bool {
+        let share = if succession.has_all_work_for.is_zero() { gathered_share } else { 1.0 };
+        self.settings.understudy_from_share.is_some_and(|least| share >= least)
     }
 
     pub(super) fn name_understudy(
         &self,
         Judge { succession, .. }: &mut Judge,
+        (own, all): (Load, &[Load]),
         gathered_share: f64,
         view: &View,
     ) -> Option<Understudy> {
+        let interval = self.settings.placement_interval;
+        succession.has_all_work_for = match has_all_work(own, all, interval) {
+            Some(true) => LINGER,
+            Some(false) => succession.has_all_work_for.saturating_sub(STRAIN_WEIGHT * interval),
+            None => succession.has_all_work_for.saturating_sub(interval),
+        };
         succession.intervals = succession.intervals.saturating_add(1);
         let has_settled =
             succession.intervals > INTERVALS_OF_SETTLING || self.is_leaving.load(Ordering::Relaxed);
@@ -83,7 +98,7 @@ impl Placement {
             Some(Understudy { member, is_ready: false })
         };
         let understudy = succession.understudy.filter(|it| view.is_on_duty(it.member));
-        let is_called_for = has_settled && self.calls_for_understudy(gathered_share);
+        let is_called_for = has_settled && self.calls_for_understudy(gathered_share, succession);
         succession.understudy = understudy.or_else(another).filter(|_| is_called_for);
         succession.understudy
     }
