@@ -20,7 +20,8 @@
 //!    each member ends that hold by itself, and 2 does not rest on it.
 //! 4. **Only a whole, sound backup is used.** Files are durable before they are listed, the manifest
 //!    comes last, and each frame's checksum covers its file's identity and its place there. A page
-//!    whose versions have a gap is an error too. (`part`, `rebuild`)
+//!    whose versions have a gap is an error too, and so is the absence of one that the trees have used.
+//!    A backup is read back in this way before it counts as finished. (`part`, `rebuild`)
 //! 5. **A restore serves all or nothing.** It runs as the formatting of new disks, which no instance
 //!    can join until it is finished. (`restore`)
 //! 6. **Memory does not grow with the pages.** Redo is stored in runs sorted by page, and a restore
@@ -80,6 +81,8 @@ pub enum Error {
     Unavailable(String),
     #[error("page {0} of the database has no sound copy; see `conclave check`")]
     CorruptPage(PageId),
+    #[error("the backup lacks page {0}, which the database had lost; use an earlier backup")]
+    MissingPage(PageId),
     #[error(
         "the data, its copies and the redo logs need {} MiB, and the disks have {} MiB for them; \
          use more or larger disks",
@@ -155,6 +158,8 @@ pub struct Progress {
     pub redo_bytes: u64,
     /// How often a backup has had to start over.
     pub restarts: u32,
+    /// Once a backup has everything: how many pages it has read back, and of how many.
+    pub read_back: Option<(u64, u64)>,
 }
 
 /// Work that goes on behind its caller, one piece at a time and in order.

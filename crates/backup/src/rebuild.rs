@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use conclave_pages::{PageCopy, PageId, Version};
 use conclave_runtime::Watched;
+use conclave_tree::Muster;
 
 use crate::part::{Kind, Reader};
 use crate::{Error, Manifest, Progress, Result, Settings, Store};
@@ -18,12 +19,24 @@ pub async fn verify(
 ) -> Result<Manifest> {
     let manifest = Manifest::open(&*store).await?;
     progress.set(Progress { total_pages: manifest.page_count, ..Progress::default() });
-    let mut rebuild = Rebuild::start(&store, &manifest, PageId(0), settings).await?;
-    while let Some(last) = rebuild.next_pages(settings.batch_pages).await?.last() {
-        progress.update(|progress| progress.done_pages = last.page().0 + 1);
-    }
-    progress.update(|progress| progress.done_pages = manifest.page_count);
+    let report = |pages| progress.update(|progress| progress.done_pages = pages);
+    read_through(&store, &manifest, settings, report).await?;
     Ok(manifest)
+}
+
+/// Rebuilds every page, and now and then reports how many are done.
+pub(crate) async fn read_through(
+    store: &Arc<dyn Store>,
+    manifest: &Manifest,
+    settings: &Settings,
+    report: impl Fn(u64),
+) -> Result<()> {
+    let mut rebuild = Rebuild::start(store, manifest, PageId(0), settings).await?;
+    while let Some(last) = rebuild.next_pages(settings.batch_pages).await?.last() {
+        report(last.page().0 + 1);
+    }
+    report(manifest.page_count);
+    Ok(())
 }
 
 /// Gives the pages as they were at the backup's instant, in order, leaving out the blank ones.
@@ -33,10 +46,30 @@ pub struct Rebuild {
     heads: BinaryHeap<Reverse<(PageId, Version, usize)>>,
     first: PageId,
     page_count: u64,
+    muster: Muster,
 }
 
 impl Rebuild {
     pub async fn start(
+        store: &Arc<dyn Store>,
+        manifest: &Manifest,
+        first: PageId,
+        settings: &Settings,
+    ) -> Result<Self> {
+        if first == PageId(0) {
+            return Self::open(store, manifest, first, settings).await;
+        }
+        let mut prelude = Self::open(store, manifest, PageId(0), settings).await?;
+        let end = first.min(Muster::FIRST_SKIPPABLE);
+        prelude.next_pages_before(end, u64::MAX).await?;
+        let mut muster = std::mem::take(&mut prelude.muster);
+        drop(prelude);
+        muster.reach(end).map_err(Error::MissingPage)?;
+        muster.skip_to(first);
+        Ok(Self { muster, ..Self::open(store, manifest, first, settings).await? })
+    }
+
+    async fn open(
         store: &Arc<dyn Store>,
         manifest: &Manifest,
         first: PageId,
@@ -48,8 +81,8 @@ impl Rebuild {
         let runs = runs.into_iter().map(|run| Reader::new(store.clone(), [run].into(), run_bytes));
         let pages = Reader::new(store.clone(), pages, settings.read_ahead_bytes);
         let readers = runs.chain([pages]).collect();
-        let page_count = manifest.page_count;
-        let mut rebuild = Self { readers, heads: BinaryHeap::new(), first, page_count };
+        let (page_count, muster) = (manifest.page_count, Muster::default());
+        let mut rebuild = Self { readers, heads: BinaryHeap::new(), first, page_count, muster };
         for index in 0..rebuild.readers.len() {
             rebuild.readers[index].fill().await?;
             rebuild.enter(index);
@@ -59,9 +92,18 @@ impl Rebuild {
 
     /// The next `count` pages, or all that are left.
     pub async fn next_pages(&mut self, count: u64) -> Result<Vec<PageCopy>> {
+        let pages = self.next_pages_before(PageId(u64::MAX), count).await?;
+        if self.heads.is_empty() {
+            self.muster.finish().map_err(Error::MissingPage)?;
+        }
+        Ok(pages)
+    }
+
+    async fn next_pages_before(&mut self, end: PageId, count: u64) -> Result<Vec<PageCopy>> {
         let mut pages = Vec::new();
         while (pages.len() as u64) < count
             && let Some(&Reverse((page, ..))) = self.heads.peek()
+            && page < end
         {
             let (copy, latest) = self.replay(page).await?;
             if page < self.first || latest == Version(0) {
@@ -72,6 +114,7 @@ impl Rebuild {
                 let missing = copy.version().next();
                 return Err(Error::Damaged(format!("change {missing} of page {page} is missing")));
             }
+            self.muster.count(&copy).map_err(Error::MissingPage)?;
             pages.push(copy);
         }
         Ok(pages)

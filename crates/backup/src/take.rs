@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::cursors::Cursors;
 use crate::manifest::{self, DRAFT, Draft, MANIFEST, Manifest, require_parts};
 use crate::part::{Kind, Part};
+use crate::rebuild::read_through;
 use crate::service::{HOLD_MAX, Survey};
 use crate::{Behind, Error, Progress, Refusal, Request, Result, Settings, Store, outcome_of};
 
@@ -102,6 +103,21 @@ impl Job {
         let draft = Draft { formats, database, page_count, next_page: 0, cursors, parts: vec![] };
         self.store.put(DRAFT.into(), manifest::encode(&draft)).await?;
         Ok(draft)
+    }
+
+    /// A page that has turned to zeros was taken for a blank one, which shows only in the whole.
+    async fn read_back(&self, manifest: &Manifest) -> Result<()> {
+        let total = manifest.page_count;
+        let report = |pages| self.progress.update(|it| it.read_back = Some((pages, total)));
+        let outcome = read_through(&self.store, manifest, &self.settings, report).await;
+        if let Err(Error::MissingPage(_) | Error::Damaged(_)) = outcome {
+            // No later run must go on from these files.
+            self.remove_all_but(&[]).await?;
+        }
+        outcome.map_err(|error| match error {
+            Error::MissingPage(page) => Error::CorruptPage(page),
+            other => other,
+        })
     }
 
     async fn remove_all_but(&self, parts: &[Part]) -> Result<()> {
@@ -220,6 +236,7 @@ impl Attempt {
             latest_lives: instant.latest_lives,
             parts: self.draft.lock().parts.clone(),
         };
+        self.job.read_back(&manifest).await?;
         store.put(MANIFEST.into(), manifest::encode(&manifest)).await?;
         self.job.remove_all_but(&manifest.parts).await?;
         Ok(manifest)

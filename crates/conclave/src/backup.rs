@@ -163,6 +163,9 @@ async fn show(runtime: &Runtime, progress: &Watched<Progress>) {
 }
 
 fn describe(progress: &Progress, elapsed: Duration) -> String {
+    if let Some((done, total)) = progress.read_back {
+        return format!("Copied. Reading it back: {}%", 100 * done / total);
+    }
     let [done, total, resumed] =
         [progress.done_pages, progress.total_pages, progress.resumed_pages].map(bytes_of);
     let mut line = format!("{:3}%  {} of {}", 100 * done / total, amount(done), amount(total));

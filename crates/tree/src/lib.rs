@@ -50,6 +50,7 @@ mod key;
 mod latched;
 mod latches;
 mod leaf;
+mod muster;
 mod node;
 mod registry;
 mod space;
@@ -74,6 +75,7 @@ pub use find::Want;
 pub use key::{Key, Side};
 pub use latched::{Latched, Needs, Supplies, Write};
 pub use leaf::{Entries, Leaf, LeafCopy};
+pub use muster::Muster;
 pub use registry::TreeEntry;
 pub use space::FORMAT;
 

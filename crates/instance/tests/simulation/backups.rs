@@ -14,10 +14,11 @@ use bytes::Bytes;
 use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Request, Settings, Store};
 use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
-use conclave_pages::{Event, LogPosition, Observation, PageId, Version};
+use conclave_pages::{DATA_FILE, Event, LogPosition, Observation, PageId, Version};
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Probe, Simulation, World, catch_bug, simulate};
-use conclave_types::Member;
+use conclave_storage::Priority;
+use conclave_types::{BLOCK_SIZE, Member};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -342,4 +343,46 @@ fn commits_go_on_when_whoever_held_them_for_a_backup_stops() {
         }
     })
     .assert_reached(&["backup: commits are held"]);
+}
+
+/// Gives every copy of `page` the contents `block`, and returns what they held.
+async fn overwrite_page(cluster: &SimulatedCluster, page: u64, block: Bytes) -> Bytes {
+    let file = cluster.stack(1).unwrap().group.open_file(DATA_FILE).await.unwrap();
+    let offset = page * BLOCK_SIZE as u64;
+    let before = file.read(offset, BLOCK_SIZE, Priority::Read).await.unwrap();
+    file.write(offset, block, Priority::Read).await.unwrap();
+    before
+}
+
+#[test]
+fn a_page_that_has_turned_to_zeros_on_every_copy_is_not_left_out_in_silence() {
+    simulate(0..6, async |world: World| {
+        let (cluster, runtime) = (drains::start(&world, 1).await, world.runtime());
+        world.heal();
+        world.sleep(SECOND).await;
+        let (settings, progress) = (draw_settings(&world), Watched::default());
+        let source = Arc::new(Cluster::reach(&runtime, &cluster.deployment, None).await.unwrap());
+        let take = async |files: &Arc<MemoryStore>| {
+            cluster.stack(1).unwrap().pages.checkpoint().await.unwrap();
+            conclave_backup::take(&runtime, source.clone(), files.clone(), &settings, &progress)
+                .await
+        };
+        let sound = Arc::default();
+        let manifest = take(&sound).await.unwrap();
+        let sound: Arc<dyn Store> = sound;
+        let used = Vec::from_iter(versions_in(&sound, &manifest, &settings).await.into_keys());
+        // The space page, a root, a ledger, the first and the last page in use, and one between.
+        for index in [0, 2, 3, 4, used.len() - 1, world.random_in(4..used.len() as u64) as usize] {
+            let (page, files) = (used[index], Arc::<MemoryStore>::default());
+            let before = overwrite_page(&cluster, page.0, vec![0; BLOCK_SIZE].into()).await;
+            let outcome = take(&files).await;
+            assert!(matches!(outcome, Err(Error::CorruptPage(it)) if it == page), "{outcome:?}");
+            overwrite_page(&cluster, page.0, before).await;
+            take(&files).await.expect("a later run starts afresh");
+
+            // A restore may go on from any page.
+            let mut rebuild = Rebuild::start(&sound, &manifest, page, &settings).await.unwrap();
+            assert_eq!(rebuild.next_pages(u64::MAX).await.unwrap().len(), used.len() - index);
+        }
+    });
 }

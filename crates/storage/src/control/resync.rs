@@ -199,9 +199,11 @@ impl Resync<'_> {
             self.view()?;
             let Some(access) = suspect.file.access().await else { return Ok(None) };
             let Some(mirrors) = self.mirrors(&suspect, &access.map) else { return Ok(None) };
-            drop(access);
             let whole = suspect.chunks == disks.grain.whole_extent();
-            Ok((!whole || !disks.is_hole(&mirrors).await?).then_some(suspect))
+            let is_hole = whole && disks.is_hole(&mirrors).await?;
+            // Not before: a copy that a move has vacated may be a hole in another file.
+            drop(access);
+            Ok((!is_hole).then_some(suspect))
         };
         let looked_at = stream::iter(suspects).map(unless_hole).buffered(WINDOW_EXTENTS);
         looked_at.try_filter_map(|suspect| std::future::ready(Ok(suspect))).try_collect().await
