@@ -293,8 +293,8 @@ impl Keeper {
     async fn discard(&self, node: NodeId, shelf: Shelf) -> Reply {
         self.tidy(node, shelf.clone(), None).await?;
         let mut shelf = shelf.lock().await;
-        let Some(Kept { directory, .. }) = &*shelf else { return Ok(Vec::new()) };
-        let (start, mut logs) = (directory.next_start, directory.sealed.clone());
+        let directory = shelf.as_ref().map(|kept| kept.directory.clone()).unwrap_or_default();
+        let (start, mut logs) = (directory.next_start, directory.sealed);
         let open =
             |incarnation| LogSpan { member: Member { node, incarnation }, start, end: start };
         logs.extend(directory.open.map(open));

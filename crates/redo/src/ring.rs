@@ -131,9 +131,13 @@ impl Ring {
         Ok(Self::over(node, file, sidings))
     }
 
+    /// Also finishes a deletion that was cut short.
     pub(crate) async fn delete(group: &DiskGroup, node: NodeId) -> Result<(), Error> {
         for name in names(node) {
-            group.delete(&name).await?;
+            match group.delete(&name).await {
+                Ok(()) | Err(conclave_storage::Error::NotFound(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! Writing round disks that are late.
 
 use conclave_simulator::{World, simulate};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, NodeId};
 
 use crate::damage::copies_of;
-use crate::{Cluster, Life, SECOND, commit, read_all, ring_of, start};
+use crate::{Cluster, Layers, Life, SECOND, commit, read_all, ring_of, start};
 
 /// Enough for a siding to share no disk with the start of the ring.
 const DISKS: u16 = 24;
@@ -84,5 +84,19 @@ fn one_sound_copy_of_a_block_in_a_siding_is_enough() {
         cluster.members([1]).await;
         let span = reader.sealed_logs().await.unwrap()[0];
         assert!(read_all(&reader, span, 8 << 10).await.unwrap()[1..] == written);
+    });
+}
+
+#[test]
+fn a_discard_that_was_cut_short_is_finished_by_the_next() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 1, 3, ring_of(2 << 20)).await;
+        let Layers { group, redo } = cluster.next_life(1).await.layers;
+        let before = group.list().await.unwrap();
+        redo.provide_ring(NodeId(2), 1 << 20).await.unwrap();
+        // This is what a control node leaves that dies between the two files.
+        group.delete("db/redo-2").await.unwrap();
+        assert_eq!(redo.discard_ring(NodeId(2)).await, Ok(true));
+        assert_eq!(group.list().await.unwrap(), before);
     });
 }

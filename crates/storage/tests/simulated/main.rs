@@ -9,6 +9,7 @@ mod reshape;
 mod rollbacks;
 mod rot;
 mod takeover;
+mod together;
 
 use std::ops::Deref;
 use std::time::Duration;

@@ -36,21 +36,21 @@ const STEPS: &[&str] = &[
     "cluster: step decided",
 ];
 
-fn add(number: u16) -> Reshape {
+pub fn add(number: u16) -> Reshape {
     let (id, address) = (DiskId(number), disk_address(number));
     let new = NewDisk { id, address, failure_group: number, capacity_bytes: CAPACITY };
     Reshape { add: Some(new), ..Reshape::default() }
 }
 
-fn remove(number: u16) -> Reshape {
+pub fn remove(number: u16) -> Reshape {
     Reshape { remove: Some(DiskId(number)), ..Reshape::default() }
 }
 
-fn replace(old: u16, new: u16) -> Reshape {
+pub fn replace(old: u16, new: u16) -> Reshape {
     Reshape { remove: Some(DiskId(old)), ..add(new) }
 }
 
-async fn start(world: &World, disks: u16, vote_disks: u16) -> Cluster {
+pub async fn start(world: &World, disks: u16, vote_disks: u16) -> Cluster {
     world.configure(|settings| settings.time_limit = Duration::from_secs(3600));
     let shape = Shape { disk_capacity: CAPACITY, vote_disks, ..Shape::new(NODES as u16, disks) };
     let mut settings = testing::settings();
@@ -89,8 +89,8 @@ impl Cluster {
         self.ask(|group| async move { group.status().await }).await.unwrap().rebalancing
     }
 
-    /// Sees `request` through. A fault may make it wrong for a while.
-    async fn carry_out(&self, request: &Reshape) {
+    /// A fault may make `request` wrong for a while.
+    pub async fn begin(&self, request: &Reshape) {
         while let Err(error) = self.reshape(request).await {
             assert!(
                 matches!(error, Error::Mistake(Mistake::LastCopy { .. } | Mistake::Votes)),
@@ -98,6 +98,10 @@ impl Cluster {
             );
             self.world.sleep(100 * MILLISECOND).await;
         }
+    }
+
+    pub async fn carry_out(&self, request: &Reshape) {
+        self.begin(request).await;
         while self.rebalancing().await.is_some() {
             self.world.sleep(100 * MILLISECOND).await;
         }
