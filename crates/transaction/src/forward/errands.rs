@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 /// How many a worker starts before it looks at its other work, and lets other tasks run.
-const HELPING: usize = 8;
+const BATCH_MAX: usize = 8;
 
-/// More would settle more on quiet rows, but only get in each other's way on busy ones.
+/// More would commit more on quiet rows, but only get in each other's way on busy ones.
 const WORKERS_MAX: usize = 12;
 
 /// A queue that is no longer than this may be passed.
@@ -87,10 +87,10 @@ impl<T: Send + 'static> Errands<T> {
     }
 
     /// Whoever leaves some behind calls another worker, so no more are woken than are needed.
-    fn take(&self, helping: &mut Vec<Entry<T>>) {
+    fn take(&self, batch: &mut Vec<Entry<T>>) {
         let mut waiting = self.waiting.lock();
-        let count = waiting.len().min(HELPING);
-        helping.extend(waiting.drain(..count));
+        let count = waiting.len().min(BATCH_MAX);
+        batch.extend(waiting.drain(..count));
         let some_left = !waiting.is_empty();
         drop(waiting);
         if some_left {
@@ -99,10 +99,10 @@ impl<T: Send + 'static> Errands<T> {
     }
 
     async fn work<F: Future>(self: Arc<Self>, run: impl Fn(T) -> F, finish: impl Fn(F::Output)) {
-        let (mut running, mut helping) = (FuturesUnordered::new(), Vec::new());
+        let (mut running, mut batch) = (FuturesUnordered::new(), Vec::new());
         loop {
-            self.take(&mut helping);
-            if helping.is_empty() {
+            self.take(&mut batch);
+            if batch.is_empty() {
                 tokio::select! {
                     biased;
                     Some(outcome) = running.next() => finish(outcome),
@@ -110,7 +110,7 @@ impl<T: Send + 'static> Errands<T> {
                 }
             }
             // One at a time, so that each is given the memory that the last has just warmed.
-            for entry in helping.drain(..) {
+            for entry in batch.drain(..) {
                 if let Entry::Errand(errand) = entry {
                     running.push(run(errand));
                 }

@@ -1,45 +1,29 @@
-//! One transaction: its lookups, its writes, and what it learns from a conflict.
+//! One transaction: its lookups and its writes. `route` comes before them, and `restart` after a
+//! conflict.
+
+mod queueing;
+mod restart;
+mod route;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use conclave_pages::{Age, Claim, Mode, PageId, Tenancy};
 use conclave_runtime::Instant;
 use conclave_tree::{Leaf, Side, TreeId, Want};
-use conclave_types::{HashMap, Member, NodeId};
-use smallvec::SmallVec;
+use conclave_types::{HashMap, NodeId};
 
 use crate::commit::MembershipProof;
-use crate::database::Shared;
 use crate::footprint::Landmarks;
 use crate::long_value::{self, Header};
 use crate::memory::Share;
-use crate::profile::Waiting;
 use crate::queue::Places;
 use crate::reads::ReadSet;
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
 use crate::snapshot::{Coverage, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
-use crate::{Database, Error, Footprint, FreshTree, Intent, KeyBuffer, MAX_KEY_LENGTH, RESERVED};
+use crate::{Database, Error, FreshTree, Intent, KeyBuffer, MAX_KEY_LENGTH, RESERVED};
 use crate::{Result, Stopwatch, Wait, fresh};
-
-/// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
-const WIDE_READS: usize = 12;
-
-/// After this many conflicts, a narrow transaction too keeps other instances off its leaves.
-const CONFLICTS_BEFORE_INSISTING: u32 = 6;
-
-/// A small transaction on a busy row soon gets through by chance, which is far cheaper than making
-/// the others wait for it. So it takes a turn only when it has made this many reads in vain,
-const READS_LOST_BEFORE_TURN: usize = 128;
-/// of which each run counts for at least this many.
-const LEAST_READS_LOST: usize = 8;
-
-/// How long a transaction keeps other instances off its leaves. It doubles with each conflict,
-/// since nothing tells how long the transaction needs.
-const FIRST_HOLD: Duration = Duration::from_millis(2);
 
 /// A strictly serializable transaction. Dropping it rolls it back.
 pub struct Transaction {
@@ -126,100 +110,6 @@ impl Transaction {
 
     pub fn stopwatch(&self) -> &Stopwatch {
         &self.stopwatch
-    }
-
-    /// Returns the instance that had better run this whole transaction, or else prefetches for it.
-    pub async fn route_or_prefetch(&mut self, footprint: &Footprint) -> Result<Option<Member>> {
-        if let Some(hub) = self.database.route(footprint) {
-            if self.database.0.placement.is_leasing() {
-                Box::pin(self.fetch_quiet_leaves(footprint)).await;
-            }
-            return Ok(Some(hub));
-        }
-        let waiting = self.stopwatch.wait(Wait::HubQueue);
-        self.database.0.forwarder.errands.give_way().await;
-        drop(waiting);
-        let placement = self.database.0.placement.clone();
-        let hub = tokio::select! {
-            biased;
-            fetched = self.prefetch(footprint) => return fetched.map(|()| None),
-            hub = placement.route_while_waiting(footprint) => hub,
-        };
-        self.attempt.prefetched = false;
-        self.claim.release();
-        Ok(Some(hub))
-    }
-
-    /// Fetches the leaves that the hub had better not. Whatever this fails to get, the hub will.
-    async fn fetch_quiet_leaves(&mut self, footprint: &Footprint) {
-        let Shared { placement, forest, .. } = &*self.database.0;
-        let quiet = placement.quiet_writes(footprint);
-        let mut wants: SmallVec<[Want; 8]> = quiet.wants().collect();
-        let waiting = self.stopwatch.wait(Wait::PageTransfer);
-        let is_fetched = tokio::select! {
-            biased;
-            fetched = forest.acquire(&mut self.claim, &mut wants) => fetched.is_ok(),
-            _ = placement.route_while_waiting(&quiet) => false,
-        };
-        self.to_lease = wants.iter().filter_map(|want| want.near).filter(|_| is_fetched).collect();
-        self.blame_delay(waiting);
-    }
-
-    /// Has `hub` run `request` in this transaction's place, and returns its handler's reply.
-    /// `Conflict` means that the hub died and the request surely had no effect.
-    pub async fn forward(&mut self, hub: Member, request: &[u8]) -> Result<Bytes> {
-        let (shared, weight) = (&self.database.0, self.stopwatch.weight());
-        shared.counters.forwarded.increment();
-        let waiting = self.stopwatch.wait(Wait::Forwarding);
-        let answer =
-            shared.forwarder.send(hub, request, &std::mem::take(&mut self.to_lease), weight);
-        self.claim.release();
-        let reply = answer?.await.unwrap_or(Err(Error::Unknown));
-        if weight > 0 && !shared.membership.view().contains(hub) {
-            waiting.blame(Wait::Recovery);
-        }
-        reply
-    }
-
-    /// Keeps the leaves that came with forwarded work, until the transaction is dropped.
-    pub fn hold(&mut self, leased: Tenancy) {
-        self.leased = leased;
-    }
-
-    /// Fetches the footprint's leaves in one wave, and keeps them until `confirm` or `commit`.
-    pub async fn prefetch(&mut self, footprint: &Footprint) -> Result<()> {
-        if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {
-            return Ok(());
-        }
-        let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
-        for want in wants.iter_mut().filter(|_| !self.leased.pages().is_empty()) {
-            let is_there = |page| self.database.0.forest.read_at(page, *want, |_| ()).is_some();
-            want.near = self.leased.pages().iter().copied().find(|&page| is_there(page));
-        }
-        let forest = &self.database.0.forest;
-        let mut acquired = Ok(());
-        // One that has lost its leaves before must keep them, which only a claim does.
-        if self.conflicts > 1 || !self.leased.pages().is_empty() || !forest.warm(&mut wants) {
-            let waiting = self.stopwatch.wait(Wait::PageTransfer);
-            acquired = Box::pin(forest.acquire(&mut self.claim, &mut wants)).await;
-            self.blame_delay(waiting);
-        }
-        match acquired {
-            // The footprint came from an old catalog, which the transaction is about to find out.
-            Err(conclave_tree::Error::Destroyed(_)) => Ok(()),
-            // A reader will do without, on a snapshot.
-            Err(conclave_tree::Error::Pages(conclave_pages::Error::TooLarge)) => Ok(()),
-            outcome => {
-                self.attempt.landmarks = Landmarks::of(&wants);
-                Ok(outcome?)
-            }
-        }
-    }
-
-    /// Only when pages have come is it known what kept them.
-    #[inline]
-    pub(crate) fn blame_delay(&self, waiting: Waiting) {
-        waiting.blame(self.claim.last_delay().into());
     }
 
     /// The value of `key`, which may be of any length. Sees the transaction's own writes.
@@ -442,139 +332,6 @@ impl Transaction {
 
     pub fn is_on_snapshot(&self) -> bool {
         self.attempt.snapshot.is_some()
-    }
-
-    /// Waits for this row's cluster-wide queue, and keeps the place until the transaction ends. For
-    /// interactive transactions only. Call it before reading the row, or read the row again. If the
-    /// future is dropped, the next call for that row goes on from the same place.
-    pub async fn queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
-        self.claim.release();
-        self.join_queue(tree, key, true).await.map(drop)
-    }
-
-    /// Like [`Self::queue_for`], but returns false rather than wait for another transaction.
-    pub async fn try_queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
-        self.join_queue(tree, key, false).await
-    }
-
-    async fn join_queue(&mut self, tree: TreeId, key: &[u8], may_wait: bool) -> Result<bool> {
-        self.will_write = true;
-        // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
-        self.attempt.unconfirmed = true;
-        self.number();
-        let (shared, places) = (&self.database.0, self.places.as_mut().expect("it has a number"));
-        shared.last_writes.keep_for_a_while(&shared.pages);
-        let _waiting = self.stopwatch.wait(Wait::RowQueue);
-        places.join(shared.placement.keeper_of_queues(), tree, key, may_wait).await
-    }
-
-    /// Names the transaction to other instances, for [`Self::stand_in_for`].
-    pub fn number(&mut self) -> u64 {
-        let queues = &self.database.0.queues;
-        let new = || Places::new(queues, self.database.me(), queues.new_number());
-        self.places.get_or_insert_with(new).number()
-    }
-
-    /// Whether it may have places in queues.
-    pub fn has_number(&self) -> bool {
-        self.places.is_some()
-    }
-
-    /// Makes this new transaction share the places of the one to which `origin` gave that number.
-    /// They are all given up when either ends, if that has joined a queue.
-    pub fn stand_in_for(&mut self, origin: Member, number: u64) {
-        self.places = Some(Places::new(&self.database.0.queues, origin, number));
-    }
-
-    /// For a transaction that a failure has blocked: fails those that are queued behind it, which
-    /// would otherwise be blocked for as long each, one after another.
-    pub fn dismiss_queues(&mut self) {
-        if let Some(places) = &self.places {
-            places.dismiss_waiters(self.database.0.placement.keeper_of_queues());
-        }
-    }
-
-    /// Forgets all reads and writes, when there has been no conflict. It keeps its places in queues.
-    pub fn rewind(&mut self) {
-        self.attempt = Attempt::default();
-        self.database.0.memory.give_back(&mut self.memory);
-        self.let_go();
-    }
-
-    /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
-    /// again. The transaction keeps its age, and its places in queues.
-    pub async fn restart(&mut self) -> Result<()> {
-        let failed = std::mem::take(&mut self.attempt);
-        let shared = &self.database.0;
-        shared.memory.give_back(&mut self.memory);
-        shared.counters.conflicts.increment();
-        self.conflicts += 1;
-        // Whoever waits for a turn is bound to lose. If that counted, each turn would breed more.
-        if !failed.waited_for_a_turn {
-            self.reads_lost += failed.reads.len().max(LEAST_READS_LOST);
-        }
-        let long = failed.snapshot.is_some() || self.is_long(&failed);
-        let wide = failed.reads.len() > WIDE_READS;
-        if self.conflicts == 1 && !long {
-            return Ok(());
-        }
-        Box::pin(self.escalate(failed, long, wide)).await
-    }
-
-    pub(crate) fn is_long(&self, attempt: &Attempt) -> bool {
-        attempt.is_outgrown || attempt.leaves_scanned > self.database.0.settings.long_read_leaves
-    }
-
-    async fn escalate(&mut self, mut failed: Attempt, long: bool, wide: bool) -> Result<()> {
-        failed.snapshot = None;
-        self.turn = None;
-        let _waiting = self.stopwatch.wait(Wait::Conflict);
-        self.back_off().await?;
-        if !self.will_write && (long || wide) {
-            return self.use_snapshot().await;
-        }
-        if wide || self.conflicts >= CONFLICTS_BEFORE_INSISTING {
-            let read = failed.reads.pages().map(|page| (page, Mode::Shared));
-            let written = failed.writes.iter().filter_map(|write| write.near);
-            let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
-            // The claim keeps other instances' writers off the leaves, and the turn this one's.
-            let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
-            match self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await {
-                // Too many to keep. The next run may well read less, and must get its chance.
-                Err(conclave_pages::Error::TooLarge) => {
-                    self.database.0.runtime.probe("transaction: too wide to insist on its leaves");
-                    return Ok(());
-                }
-                outcome => outcome?,
-            }
-            if self.reads_lost >= READS_LOST_BEFORE_TURN {
-                self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives up in the end, and before that keeps a hopeless loop from occupying a thread.
-    async fn back_off(&mut self) -> Result<()> {
-        let shared = &self.database.0;
-        let now = shared.runtime.now();
-        let elapsed = now.duration_since(*self.conflicting_since.get_or_insert(now));
-        if self.conflicts > 2 * CONFLICTS_BEFORE_INSISTING {
-            if elapsed > shared.settings.blocked_limit {
-                return Err(Error::Starved);
-            }
-            self.claim.release();
-            let micros = shared.runtime.random_in(0..100 * u64::from(self.conflicts));
-            shared.runtime.sleep(Duration::from_micros(micros)).await;
-        }
-        Ok(())
-    }
-
-    /// An interactive transaction that has got through starts afresh with its next statement.
-    pub(crate) fn forget_conflicts(&mut self) {
-        self.conflicts = self.conflicts.min(1);
-        self.reads_lost = 0;
-        self.conflicting_since = None;
     }
 }
 

@@ -1,0 +1,110 @@
+//! Starting again. Each conflict brings a stronger measure against the next: a snapshot for a long
+//! reader; for a writer, keeping other instances off its leaves, and at last a turn of its own.
+
+use std::time::Duration;
+
+use conclave_pages::Mode;
+
+use super::{Attempt, Transaction};
+use crate::{Error, Result, Wait};
+
+/// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
+const WIDE_READS: usize = 12;
+
+/// After this many conflicts, a narrow transaction too keeps other instances off its leaves.
+const CONFLICTS_BEFORE_INSISTING: u32 = 6;
+
+/// A small transaction on a busy row soon gets through by chance, which is far cheaper than making
+/// the others wait for it. So it takes a turn only when it has made this many reads in vain,
+const READS_LOST_BEFORE_TURN: usize = 128;
+/// of which each run counts for at least this many.
+const LEAST_READS_LOST: usize = 8;
+
+/// How long a transaction keeps other instances off its leaves. It doubles with each conflict,
+/// since nothing tells how long the transaction needs.
+const FIRST_HOLD: Duration = Duration::from_millis(2);
+
+impl Transaction {
+    /// Forgets all reads and writes, when there has been no conflict. It keeps its places in queues.
+    pub fn rewind(&mut self) {
+        self.attempt = Attempt::default();
+        self.database.0.memory.give_back(&mut self.memory);
+        self.let_go();
+    }
+
+    /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
+    /// again. The transaction keeps its age, and its places in queues.
+    pub async fn restart(&mut self) -> Result<()> {
+        let failed = std::mem::take(&mut self.attempt);
+        let shared = &self.database.0;
+        shared.memory.give_back(&mut self.memory);
+        shared.counters.conflicts.increment();
+        self.conflicts += 1;
+        // Whoever waits for a turn is bound to lose. If that counted, each turn would breed more.
+        if !failed.waited_for_a_turn {
+            self.reads_lost += failed.reads.len().max(LEAST_READS_LOST);
+        }
+        let long = failed.snapshot.is_some() || self.is_long(&failed);
+        let wide = failed.reads.len() > WIDE_READS;
+        if self.conflicts == 1 && !long {
+            return Ok(());
+        }
+        Box::pin(self.escalate(failed, long, wide)).await
+    }
+
+    pub(crate) fn is_long(&self, attempt: &Attempt) -> bool {
+        attempt.is_outgrown || attempt.leaves_scanned > self.database.0.settings.long_read_leaves
+    }
+
+    async fn escalate(&mut self, mut failed: Attempt, long: bool, wide: bool) -> Result<()> {
+        failed.snapshot = None;
+        self.turn = None;
+        let _waiting = self.stopwatch.wait(Wait::Conflict);
+        self.back_off().await?;
+        if !self.will_write && (long || wide) {
+            return self.use_snapshot().await;
+        }
+        if wide || self.conflicts >= CONFLICTS_BEFORE_INSISTING {
+            let read = failed.reads.pages().map(|page| (page, Mode::Shared));
+            let written = failed.writes.iter().filter_map(|write| write.near);
+            let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
+            // The claim keeps other instances' writers off the leaves, and the turn this one's.
+            let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
+            match self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await {
+                // Too many to keep. The next run may well read less, and must get its chance.
+                Err(conclave_pages::Error::TooLarge) => {
+                    self.database.0.runtime.probe("transaction: too wide to insist on its leaves");
+                    return Ok(());
+                }
+                outcome => outcome?,
+            }
+            if self.reads_lost >= READS_LOST_BEFORE_TURN {
+                self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up in the end, and before that keeps a hopeless loop from occupying a thread.
+    async fn back_off(&mut self) -> Result<()> {
+        let shared = &self.database.0;
+        let now = shared.runtime.now();
+        let elapsed = now.duration_since(*self.conflicting_since.get_or_insert(now));
+        if self.conflicts > 2 * CONFLICTS_BEFORE_INSISTING {
+            if elapsed > shared.settings.blocked_limit {
+                return Err(Error::Starved);
+            }
+            self.claim.release();
+            let micros = shared.runtime.random_in(0..100 * u64::from(self.conflicts));
+            shared.runtime.sleep(Duration::from_micros(micros)).await;
+        }
+        Ok(())
+    }
+
+    /// An interactive transaction that has got through starts afresh with its next statement.
+    pub(crate) fn forget_conflicts(&mut self) {
+        self.conflicts = self.conflicts.min(1);
+        self.reads_lost = 0;
+        self.conflicting_since = None;
+    }
+}
