@@ -9,6 +9,7 @@
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
 //! A start after every process died is the same thing with every share suspect.
 
+mod dead_log;
 pub(crate) mod generation;
 pub(crate) mod handover;
 pub(crate) mod lost;
@@ -18,23 +19,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_redo::{LogPosition, LogSpan};
-use conclave_types::{Member, NodeId};
+use conclave_redo::LogSpan;
+use conclave_types::NodeId;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use crate::cache::entry::{self, Entry};
 use crate::page::PageId;
 use crate::peers::message::{Message, Selection, ToMember, ToShare};
 use crate::peers::roster::{Roster, SHARE_COUNT, Share};
 use crate::recovery::generation::Census;
 use crate::recovery::lost::LostRedo;
 use crate::understudy::{Cover, Study};
-use crate::{Error, Instance, Pages};
+use crate::{Error, Instance};
 
 /// The pause before a log that could not be read is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// How many lost pages an understudy rebuilds at a time. Unchecked, it would use all its processors
+/// for that, and the backlog of transactions needs them more.
 const GENTLE_SWEEP_PAGES: usize = 32;
 
 type Lost = Vec<(PageId, LostRedo)>;
@@ -95,7 +97,7 @@ impl Instance {
             let shares: Vec<Share> = wanted.iter().map(|&(share, _)| share).collect();
             let cover = offer.as_ref().map(|&(_, cover)| cover);
             let (all_wanted, needs_another, cover) =
-                self.ask(roster, pass, wanted, !suspects.is_empty(), cover).await;
+                self.agree_on_pass(roster, pass, wanted, !suspects.is_empty(), cover).await;
             if !all_wanted.is_empty() {
                 let asked = self.runtime.now() - started;
                 let plan = Plan { roster, pass, logs: &logs, shares, all_wanted };
@@ -120,8 +122,6 @@ impl Instance {
             self.runtime.probe("pages: recovery took another pass");
             self.sweep(usize::MAX).await;
         }
-        // An understudy's pages come back as fast as its processors allow, which the backlog of
-        // transactions needs more.
         let sweep_pages = if offer.is_some() { GENTLE_SWEEP_PAGES } else { usize::MAX };
         drop(offer);
         self.end_study_of_departed(roster);
@@ -135,7 +135,7 @@ impl Instance {
     }
 
     /// Returns what all members want of this pass, whether any needs another, and who covers a log.
-    async fn ask(
+    async fn agree_on_pass(
         &self,
         roster: &Roster,
         pass: u32,
@@ -260,54 +260,5 @@ impl Instance {
             let elapsed = self.runtime.now() - started;
             tracing::info!(pages = pages.len(), ?elapsed, "rebuilt the lost pages");
         }
-    }
-}
-
-impl Pages {
-    /// The notes in the records of `dead`'s sealed log that end after `since`, or `None` if some of
-    /// those records have been discarded. Waits until `dead` has been evicted.
-    pub async fn notes_of(
-        &self,
-        dead: Member,
-        since: LogPosition,
-    ) -> Result<Option<Vec<Vec<u8>>>, Error> {
-        let instance = &self.0;
-        let mut view = instance.membership.view();
-        while view.contains(dead) {
-            view = instance.membership.view_after(view.epoch).await?;
-        }
-        let logs = instance.redo.sealed_logs().await?;
-        let Some(log) = logs.iter().find(|log| log.member == dead && log.start <= since) else {
-            return Ok(None);
-        };
-        let mut notes = Vec::new();
-        let mut keep = |entry: Entry| {
-            if let Entry::Note(note) = entry {
-                notes.push(note.to_vec());
-            }
-        };
-        match instance.read_dead_log(log, since, &mut keep).await {
-            Err(conclave_redo::Error::Cut) => Ok(None),
-            outcome => Ok(outcome.map(|()| Some(notes))?),
-        }
-    }
-}
-
-impl Instance {
-    /// Shows `look`, in order, the entries of the records that end after `since`.
-    pub(crate) async fn read_dead_log(
-        &self,
-        log: &LogSpan,
-        since: LogPosition,
-        look: &mut (impl FnMut(Entry) + Send),
-    ) -> Result<(), conclave_redo::Error> {
-        let span = LogSpan { start: since.min(log.end), ..*log };
-        let chunks: Vec<_> = span.chunks(self.settings.scan_chunk_bytes).collect();
-        let reads = stream::iter(chunks).map(|chunk| self.redo.read(chunk));
-        let mut reads = reads.buffered(self.scan_workers());
-        while let Some(records) = reads.next().await {
-            records?.iter().flat_map(|(_, record)| entry::entries(record)).for_each(&mut *look);
-        }
-        Ok(())
     }
 }

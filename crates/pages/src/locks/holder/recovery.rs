@@ -1,0 +1,114 @@
+//! A holder's part in a change of membership: answering the census, and inheriting lost pages.
+
+use std::sync::Arc;
+
+use conclave_redo::LogPosition;
+use conclave_types::Member;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Held, Holder};
+use crate::Instance;
+use crate::checkpoint::Round;
+use crate::locks::lease::Lease;
+use crate::page::PageId;
+use crate::peers::message::{Holding, Selection};
+use crate::peers::roster::Roster;
+use crate::recovery::lost::LostRedo;
+
+impl Holder {
+    /// Enters a new generation. Recalls are forgotten, so no page leaves on an old one's behalf.
+    /// Taken pages are given up, and those whose tenants have just left are added to `orphans`.
+    pub fn adopt(
+        &mut self,
+        instance: &Arc<Instance>,
+        roster: Arc<Roster>,
+        orphans: &mut Vec<(PageId, Member, LogPosition)>,
+    ) {
+        let before = std::mem::replace(&mut self.roster, roster);
+        for page in self.active_pages() {
+            self.update(instance, page, |visit, activity| {
+                match activity.lease {
+                    Some(Lease::Taken(lessor, _)) => {
+                        instance.runtime.probe("pages: a new generation ended a lease");
+                        activity.lease = None;
+                        visit.move_out(lessor);
+                    }
+                    Some(Lease::Let(tenant, reached))
+                        if before.contains(tenant) && !visit.roster.contains(tenant) =>
+                    {
+                        orphans.push((page, tenant, reached));
+                    }
+                    Some(Lease::Let(..)) | None => {}
+                }
+                if activity.recall.take().is_some() && visit.access().is_some() {
+                    visit.set_access(&mut visit.frame().contents.write(), visit.held.lock);
+                }
+            });
+        }
+    }
+
+    fn active_pages(&self) -> Vec<PageId> {
+        let active = self.slots.iter().filter(|(_, slot)| slot.activity.is_some());
+        active.map(|(&page, _)| page).collect()
+    }
+
+    /// Repeats the requests of earlier generations, once no answer to them can arrive.
+    pub fn renew_requests(&mut self, instance: &Arc<Instance>) {
+        let generation = self.roster.generation;
+        for page in self.active_pages() {
+            self.update(instance, page, |_, activity| {
+                if activity.request.take_if(|request| request.generation < generation).is_some() {
+                    instance.runtime.probe("pages: a request was repeated");
+                }
+            });
+        }
+    }
+
+    pub fn holdings(&self, selection: Selection) -> Vec<Holding> {
+        let pages = match selection {
+            Selection::Pages(pages) => pages,
+            Selection::Everything => {
+                let unslotted = self.backlog.keys().filter(|page| !self.slots.contains_key(page));
+                self.slots.keys().chain(unslotted).copied().collect()
+            }
+        };
+        let holding = |page| {
+            if self.backlog.contains_key(&page) {
+                return Some(Holding { page, is_owner: true });
+            }
+            let held = &self.slots.get(&page)?.held;
+            held.lock.map(|_| Holding { page, is_owner: held.is_owner })
+        };
+        pages.into_iter().filter_map(holding).collect()
+    }
+
+    /// Becomes the owner of a lost page, whose entries in the logs are `redo`.
+    pub fn inherit(&mut self, instance: &Arc<Instance>, page: PageId, redo: LostRedo) {
+        match self.slots.get_mut(&page).map(|slot| &mut slot.held) {
+            // A shared copy is current. Only the duty to write it was lost.
+            Some(held @ Held { lock: Some(_), .. }) => {
+                assert!(!std::mem::replace(&mut held.is_owner, true), "page {page} was not lost");
+                let frame = instance.cache.frame(held.frame.expect("a locked page has a frame"));
+                let _latch = frame.contents.write();
+                frame.mark_dirty(Round::BEFORE_ALL);
+                instance.runtime.probe("pages: a lost page was still cached");
+            }
+            _ => {
+                assert!(self.backlog.insert(page, redo).is_none(), "page {page} was not lost");
+                instance.runtime.probe("pages: a lost page was inherited");
+                self.advance(instance, page);
+            }
+        }
+    }
+
+    pub fn backlog(&self) -> Vec<PageId> {
+        self.backlog.keys().copied().collect()
+    }
+
+    /// Rebuilds the page if it still needs it, and drops `permit` when that is done.
+    pub fn sweep(&mut self, instance: &Arc<Instance>, page: PageId, permit: OwnedSemaphorePermit) {
+        if self.backlog.contains_key(&page) {
+            self.update(instance, page, |_, activity| activity.sweep = Some(permit));
+        }
+    }
+}
