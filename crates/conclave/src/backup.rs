@@ -15,7 +15,7 @@ use conclave_types::{BLOCK_SIZE, NodeId};
 use serde::Serialize;
 
 use crate::serve::stop_requested;
-use crate::{WrongUsage, local, print, print_json};
+use crate::{ERASE_LINE, WrongUsage, local, print, print_json};
 
 /// Enough to keep receiving while a file is sorted and checksummed.
 const THREADS: usize = 4;
@@ -24,6 +24,7 @@ const THREADS: usize = 4;
 pub struct Place {
     /// The backup's directory.
     path: PathBuf,
+    /// Print the result as JSON.
     #[arg(long)]
     json: bool,
 }
@@ -107,7 +108,7 @@ impl Place {
             }
         })?;
         if stderr().is_terminal() {
-            eprint!("\r\x1b[K");
+            eprint!("{ERASE_LINE}");
         }
         let (manifest, elapsed) =
             outcome.with_context(|| format!("cannot {verb} {}", self.path.display()))?;
@@ -138,7 +139,7 @@ impl Place {
 /// Keeps one line up to date on a terminal, and otherwise adds a line now and then.
 async fn show(runtime: &Runtime, progress: &Watched<Progress>) {
     let (period, before, after) = match stderr().is_terminal() {
-        true => (Duration::from_millis(500), "\r\x1b[K", ""),
+        true => (Duration::from_millis(500), ERASE_LINE, ""),
         false => (Duration::from_secs(2), "", "\n"),
     };
     let mut last = progress.wait_until(|it| it.total_pages > 0).await;
@@ -185,7 +186,5 @@ fn bytes_of(pages: u64) -> u64 {
 }
 
 fn amount(bytes: u64) -> String {
-    let power = (bytes.max(1).ilog2() / 10).clamp(1, 4);
-    let unit = ["KiB", "MiB", "GiB", "TiB"][power as usize - 1];
-    format!("{:.1} {unit}", bytes as f64 / 1024_f64.powi(power as i32))
+    format!("{:#}", ByteSize(bytes))
 }

@@ -13,6 +13,7 @@ use crate::{print, print_json};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Print the result as JSON.
     #[arg(long)]
     json: bool,
     /// Mend what can be mended from a sound copy.

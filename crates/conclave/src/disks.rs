@@ -73,6 +73,7 @@ struct Place {
     /// The machine that runs its server.
     #[arg(long)]
     host: Option<String>,
+    /// The port of its server.
     #[arg(long)]
     port: Option<u16>,
     /// A block device, or a file. The default is disks/ID in the cluster's directory.

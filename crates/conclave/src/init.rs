@@ -1,4 +1,4 @@
-//! `conclave init`.
+//! `conclave init`, whose flags `up` shares.
 
 use anyhow::Result;
 use conclave_instance::Directory;
@@ -10,8 +10,10 @@ use crate::{WrongUsage, print};
 
 #[derive(clap::Args)]
 pub struct Shape {
+    /// How many instances.
     #[arg(long, value_name = "N", default_value_t = Layout::default().instances)]
     instances: u16,
+    /// How many disks, of which 3 or 5 also vote.
     #[arg(long, value_name = "N", default_value_t = Layout::default().disks)]
     disks: u16,
     /// The size of each disk's file, which is sparse.
@@ -34,6 +36,7 @@ pub struct Shape {
     /// only one host.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_values_t = Layout::default().disk_hosts)]
     disk_hosts: Vec<String>,
+    /// Whether all connections, of clients and between processes, use TLS.
     #[arg(long, value_enum, default_value_t = Tls::Auto)]
     tls: Tls,
 }

@@ -39,9 +39,12 @@ pub enum Command {
 /// What is not given is as for the first instance.
 #[derive(clap::Args)]
 pub struct Newcomer {
+    /// From 1 to 64.
     id: u16,
+    /// The machine that runs it.
     #[arg(long)]
     host: Option<String>,
+    /// The size of its cache.
     #[arg(long, value_name = "SIZE")]
     cache: Option<ByteSize>,
     /// The size of its redo log.

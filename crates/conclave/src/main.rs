@@ -19,10 +19,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use conclave_instance::backup::UnfinishedRestore;
-use conclave_instance::{Deployment, Directory, Settings, admin};
+use conclave_instance::{Deployment, Directory, Settings, UnfinishedRestore, admin};
 use conclave_runtime::Runtime;
 use conclave_types::NodeId;
+
+/// Makes a terminal forget the line of progress that it shows.
+const ERASE_LINE: &str = "\r\x1b[K";
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -74,6 +76,7 @@ enum Command {
     Instances(instances::Command),
     /// Show who is in the cluster, and the state of each disk.
     Status {
+        /// Print JSON.
         #[arg(long)]
         json: bool,
     },
@@ -109,7 +112,10 @@ enum Command {
     /// Load and run the settlement workload, check the books, and report rate and latency.
     Bench(Box<conclave_bench::Options>),
     /// Print a script that makes a shell complete these commands.
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        /// The shell that will read it.
+        shell: clap_complete::Shell,
+    },
 }
 
 /// A mistake in the arguments that only shows once they have been parsed.

@@ -12,7 +12,7 @@ use conclave_instance::{Deployment, Directory};
 use conclave_runtime::Runtime;
 use futures::future::select_ok;
 
-use crate::{WrongUsage, print, print_json};
+use crate::{ERASE_LINE, WrongUsage, print, print_json};
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
@@ -30,6 +30,7 @@ pub struct Arguments {
     /// Let a scrub that was asked for go on at the background rate.
     #[arg(long, conflicts_with_all = ["rate", "detach"])]
     slow_down: bool,
+    /// Print the result as JSON.
     #[arg(long)]
     json: bool,
 }
@@ -39,11 +40,13 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
     let mut control = Control { runtime, deployment: directory.load()?, session: None };
     let run = Order::Run { bytes_per_second: arguments.rate.0 };
     let scrub = control.order(if arguments.slow_down { Order::SlowDown } else { run }).await?;
-    let Some(mut pass) = scrub.running else { return print("No scrub is running.\n") };
+    let Some(mut pass) = scrub.running else {
+        return print(if arguments.json { "null\n" } else { "No scrub is running.\n" });
+    };
     if !arguments.detach && !arguments.slow_down {
         let outcome = follow(&mut control, pass.number, run).await;
         if stderr().is_terminal() {
-            eprint!("\r\x1b[K");
+            eprint!("{ERASE_LINE}");
         }
         pass = outcome?;
     }
@@ -63,7 +66,7 @@ async fn follow(control: &mut Control<'_>, mut number: u64, run: Order) -> Resul
             return Ok(pass);
         }
         match running.filter(|pass| pass.number >= number) {
-            Some(pass) if is_terminal => eprint!("\r\x1b[K{}", progress(&pass)),
+            Some(pass) if is_terminal => eprint!("{ERASE_LINE}{}", progress(&pass)),
             Some(pass) if runtime.now() - started >= line_after => {
                 eprintln!("{}", progress(&pass));
                 line_after += line_after.min(Duration::from_secs(60));

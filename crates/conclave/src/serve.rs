@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
 use conclave_instance::{Directory, Instance, Settings, Stop, monitor};
 use conclave_runtime::Runtime;
@@ -21,6 +21,7 @@ const LOG_BACKLOG_LINES: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct DiskArguments {
+    /// Which disk of cluster.toml.
     id: u16,
     /// A block device, or a file, which is created sparse if it is missing.
     #[arg(long, value_name = "PATH")]
@@ -31,6 +32,7 @@ pub struct DiskArguments {
 
 #[derive(clap::Args)]
 pub struct InstanceArguments {
+    /// Which instance of cluster.toml.
     id: u16,
     /// Worker threads. The default depends on the machine's cores, and on who shares them.
     #[arg(long, value_name = "N", env = "CONCLAVE_WORKERS", value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -94,11 +96,8 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
     let is_file = path.metadata().map_or(true, |metadata| metadata.is_file());
     let neighbours =
         deployment.config.disks.iter().filter(|it| it.address.shares_a_machine_with(&disk.address));
-    let settings = conclave_disk::Settings::sharing_a_device(if is_file {
-        neighbours.count() as u32
-    } else {
-        1
-    });
+    let sharers = if is_file { neighbours.count() as u32 } else { 1 };
+    let settings = conclave_disk::Settings::sharing_a_device(sharers);
 
     let _log = arguments.common.prepare();
     Runtime::run(1, async |runtime| {
@@ -112,27 +111,23 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         let conclave_disk::Header { capacity, epoch, .. } = server.header();
         let epoch = epoch.map(|epoch| epoch.0);
         tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, "serving");
+        let advice = format!(
+            "while disk {} was running; start it again, and it will be refilled from its mirrors",
+            disk.id
+        );
         tokio::select! {
             biased;
             _ = stop => tracing::info!("stopping"),
-            () = until_unlinked(&runtime, &path), if is_file => anyhow::bail!(
-                "{} was removed or replaced while disk {} was running; start it again, and it \
-                 will be refilled from its mirrors",
-                path.display(),
-                disk.id
-            ),
+            () = until_unlinked(&runtime, &path), if is_file => {
+                bail!("{} was removed or replaced {advice}", path.display());
+            }
             () = server.replaced() => {
                 // Writes may have made an emptied file grow again, to a size too small to serve.
                 if is_file {
                     let file = std::fs::OpenOptions::new().write(true).open(&path)?;
                     file.set_len(file.metadata()?.len().max(RESERVED_BYTES + capacity))?;
                 }
-                anyhow::bail!(
-                    "the contents of {} were replaced while disk {} was running; start it again, \
-                     and it will be refilled from its mirrors",
-                    path.display(),
-                    disk.id
-                );
+                bail!("the contents of {} were replaced {advice}", path.display());
             }
         }
         Ok(())

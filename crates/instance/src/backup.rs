@@ -3,12 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use conclave_backup::{Bookmark, Manifest, Progress, Refusal, Request, Source, Store};
-use conclave_cluster::Membership;
-use conclave_runtime::{Runtime, Scope, Watched};
-use conclave_storage::DiskGroup;
+use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_ok};
@@ -16,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::admin::{Session, ask_for_report};
 use crate::config::InstanceConfig;
+use crate::formatting::Formatting;
 use crate::{Deployment, Settings};
 
 const REPORT_PATIENCE: Duration = Duration::from_millis(500);
@@ -116,61 +115,4 @@ pub async fn restore(
     .await?;
     membership.finish_format_after(manifest.latest_lives.clone()).await?;
     Ok(manifest)
-}
-
-/// What becomes of an unfinished restore when the disks are formatted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum UnfinishedRestore {
-    Refuse,
-    Discard,
-}
-
-impl UnfinishedRestore {
-    /// An empty database must not quietly take the place of one that was being restored.
-    pub(crate) fn keeps(self, _: Bookmark) -> Result<bool> {
-        ensure!(
-            self == Self::Discard,
-            "the disks hold an unfinished restore; run `conclave restore` again, or make an empty \
-             database with `conclave format --discard-restore`"
-        );
-        Ok(false)
-    }
-}
-
-/// A disk group that no instance can join yet.
-pub(crate) struct Formatting {
-    pub scope: Scope,
-    pub membership: Membership,
-    pub group: DiskGroup,
-}
-
-impl Formatting {
-    /// Makes an empty group, unless the disks hold an unfinished restore that the caller `keeps`.
-    pub async fn begin(
-        runtime: &Runtime,
-        deployment: &Deployment,
-        settings: &Settings,
-        keeps: impl FnOnce(Bookmark) -> Result<bool>,
-    ) -> Result<Self> {
-        let config = deployment.cluster_config(&settings.cluster);
-        let mut scope = runtime.scope();
-        let mut membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
-        if !membership.view().storage_root.is_empty() {
-            match DiskGroup::open(&scope.runtime(), &membership, settings.storage.clone()).await {
-                Ok(group) => {
-                    if Bookmark::find(&group).await?.map_or(Ok(false), keeps)? {
-                        return Ok(Self { scope, membership, group });
-                    }
-                }
-                Err(error) => tracing::warn!(%error, "an unfinished format cannot be read"),
-            }
-            // A member opens a disk group only once.
-            scope = runtime.scope();
-            membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
-        }
-        membership.start_format_over().await?;
-        let storage = settings.storage.clone();
-        let group = conclave_storage::format(&scope.runtime(), &membership, storage).await?;
-        Ok(Self { scope, membership, group })
-    }
 }

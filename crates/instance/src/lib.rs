@@ -1,5 +1,12 @@
-//! One node's layers put together, and what operators need around them: the configuration,
-//! formatting, status, metrics and checks.
+//! One node's layers put together, and what operators need around them.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `life`, `stack`, `departure` | joining, opening the layers, serving, and draining |
+//! | `config`, `directory`, `deployment`, `settings` | `cluster.toml` and the secrets |
+//! | `formatting`, `backup` | making a database, copying it, and putting a copy back |
+//! | `admin`, `status`, `monitor` | how commands and Prometheus reach a running instance |
+//! | `check`, `scrub` | finding and mending damage |
 //!
 //! Apart from [`Directory`], all of it runs on any [`conclave_runtime::Runtime`], so the simulator
 //! tests the same assembly that production runs.
@@ -21,9 +28,11 @@ pub mod config;
 mod departure;
 mod deployment;
 mod directory;
+mod formatting;
 mod life;
 pub mod monitor;
 pub mod scrub;
+mod settings;
 mod stack;
 pub mod status;
 #[cfg(feature = "testing")]
@@ -32,5 +41,7 @@ pub mod testing;
 pub use departure::{DepartureSettings, Stop};
 pub use deployment::{Deployment, ServerIdentity};
 pub use directory::{Directory, DirectoryError};
+pub use formatting::{UnfinishedRestore, format, format_over};
 pub use life::Instance;
-pub use stack::{Settings, Stack, format, format_over};
+pub use settings::Settings;
+pub use stack::Stack;

@@ -1,0 +1,85 @@
+//! Making blank disks into a disk group, for an empty database or for a restore.
+
+use anyhow::{Result, ensure};
+use conclave_backup::Bookmark;
+use conclave_cluster::Membership;
+use conclave_runtime::{Runtime, Scope};
+use conclave_storage::DiskGroup;
+
+use crate::{Deployment, Settings};
+
+/// Makes running, blank disks into a disk group with an empty database. If it is interrupted, it
+/// can be run again.
+pub async fn format(runtime: &Runtime, deployment: &Deployment, settings: &Settings) -> Result<()> {
+    format_over(runtime, deployment, settings, UnfinishedRestore::Refuse).await
+}
+
+/// Like [`format()`], with a say in what becomes of an unfinished restore.
+pub async fn format_over(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    settings: &Settings,
+    restore: UnfinishedRestore,
+) -> Result<()> {
+    let formatting =
+        Formatting::begin(runtime, deployment, settings, |it| restore.keeps(it)).await?;
+    conclave_pages::format(&formatting.group).await?;
+    Ok(formatting.membership.finish_format().await?)
+}
+
+/// What becomes of an unfinished restore when the disks are formatted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnfinishedRestore {
+    Refuse,
+    Discard,
+}
+
+impl UnfinishedRestore {
+    /// An empty database must not quietly take the place of one that was being restored.
+    fn keeps(self, _: Bookmark) -> Result<bool> {
+        ensure!(
+            self == Self::Discard,
+            "the disks hold an unfinished restore; run `conclave restore` again, or make an empty \
+             database with `conclave format --discard-restore`"
+        );
+        Ok(false)
+    }
+}
+
+/// A disk group that no instance can join yet.
+pub(crate) struct Formatting {
+    pub scope: Scope,
+    pub membership: Membership,
+    pub group: DiskGroup,
+}
+
+impl Formatting {
+    /// Makes an empty group, unless the disks hold an unfinished restore that the caller `keeps`.
+    pub async fn begin(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        settings: &Settings,
+        keeps: impl FnOnce(Bookmark) -> Result<bool>,
+    ) -> Result<Self> {
+        let config = deployment.cluster_config(&settings.cluster);
+        let mut scope = runtime.scope();
+        let mut membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
+        if !membership.view().storage_root.is_empty() {
+            match DiskGroup::open(&scope.runtime(), &membership, settings.storage.clone()).await {
+                Ok(group) => {
+                    if Bookmark::find(&group).await?.map_or(Ok(false), keeps)? {
+                        return Ok(Self { scope, membership, group });
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "an unfinished format cannot be read"),
+            }
+            // A member opens a disk group only once.
+            scope = runtime.scope();
+            membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
+        }
+        membership.start_format_over().await?;
+        let storage = settings.storage.clone();
+        let group = conclave_storage::format(&scope.runtime(), &membership, storage).await?;
+        Ok(Self { scope, membership, group })
+    }
+}

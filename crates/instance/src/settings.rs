@@ -1,0 +1,58 @@
+//! From `cluster.toml` to the settings of each layer.
+
+use std::time::Duration;
+
+use crate::config::{Config, InstanceConfig};
+use crate::scrub;
+
+/// The timeouts and sizes of every layer.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    pub cluster: conclave_cluster::Settings,
+    pub storage: conclave_storage::Settings,
+    pub pages: conclave_pages::Settings,
+    pub tree: conclave_tree::Settings,
+    pub transaction: conclave_transaction::Settings,
+    pub sql: conclave_sql::Settings,
+    pub wire: conclave_wire::Settings,
+    pub departure: crate::DepartureSettings,
+    pub backup: conclave_backup::Settings,
+    pub scrub: scrub::Settings,
+}
+
+impl Settings {
+    /// The defaults, but for what `config` says of `instance`.
+    pub fn of(config: &Config, instance: &InstanceConfig) -> Self {
+        let mut settings = Self::default();
+        let (pages, tuning) = (&mut settings.pages, &config.tuning);
+        // A large cache serves large trees, and gives up a part of itself for more hints.
+        let more_hints = instance.cache.0 / 64;
+        settings.tree.hint_bytes += more_hints as usize;
+        pages.cache_bytes = instance.cache.0 - more_hints;
+        pages.redo.capacity_bytes = instance.redo.0;
+        pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
+        if let Some(seconds) = tuning.checkpoint_interval_seconds {
+            pages.checkpoint_interval = Duration::from_secs(seconds.into());
+        }
+        if let Some(hours) = tuning.scrub_interval_hours {
+            settings.scrub.interval = (hours > 0).then(|| Duration::from_hours(hours.into()));
+        }
+        if let Some(rate) = tuning.scrub_rate {
+            settings.scrub.bytes_per_second = rate.0;
+        }
+        if let Some(forwarding) = tuning.forwarding {
+            settings.transaction.forwarding = forwarding;
+        }
+        if tuning.understudy == Some(false) {
+            settings.transaction.understudy_from_share = None;
+        }
+        if let Some(gathering) = tuning.gathering {
+            settings.transaction.gathering = gathering;
+        }
+        if let Some(memory) = tuning.snapshot_memory {
+            settings.transaction.snapshot_memory_bytes = memory.0 as usize;
+        }
+        settings.transaction.leasing = tuning.leasing;
+        settings
+    }
+}
