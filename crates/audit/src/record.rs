@@ -107,6 +107,19 @@ pub enum Shape {
     Ranged,
     /// A row for each item, read through a secondary index.
     Indexed,
+    /// The same in a table without a key, where each row also draws from a sequence.
+    Keyless,
+    /// In one row, which each append deletes and inserts again under another key.
+    Moving,
+}
+
+impl Shape {
+    pub const ALL: [Self; 6] =
+        [Self::Text, Self::Wide, Self::Ranged, Self::Indexed, Self::Keyless, Self::Moving];
+
+    pub fn is_one_row(self) -> bool {
+        matches!(self, Self::Text | Self::Wide | Self::Moving)
+    }
 }
 
 /// A bank, and its reference.

@@ -73,8 +73,7 @@ pub async fn transact(mut client: Client, is_busy: bool) {
             (Request::new(form, vec![call.and_text(format!(" {item}"))]), steps)
         } else {
             let step = |_| {
-                let shapes = [Shape::Text, Shape::Text, Shape::Wide, Shape::Ranged, Shape::Indexed];
-                let list = pick(any_of(&shapes));
+                let list = pick(if random_bool(0.2) { Shape::Text } else { any_of(&Shape::ALL) });
                 if random_bool(0.5) {
                     crowd.lists.append_to(list)
                 } else {
@@ -164,12 +163,14 @@ pub fn table_of(shape: Shape) -> &'static str {
         Shape::Wide => "audit_wide",
         Shape::Ranged => "audit_ranged",
         Shape::Indexed => "audit_indexed",
+        Shape::Keyless => "audit_keyless",
+        Shape::Moving => "audit_moving",
     }
 }
 
 fn request_for(form: Form, steps: &[Step]) -> Request {
     let statement = |step: &Step| match *step {
-        Step::Read(List(shape @ (Shape::Text | Shape::Wide), list), _) => {
+        Step::Read(List(shape, list), _) if shape.is_one_row() => {
             let lock =
                 if form == Form::Interactive && random_bool(0.1) { " FOR UPDATE" } else { "" };
             Statement::new(
@@ -193,10 +194,15 @@ fn request_for(form: Form, steps: &[Step]) -> Request {
             let digits = if shape == Shape::Wide { WIDE_ITEM_DIGITS } else { 0 };
             Statement::new(sql, &[list]).and_text(format!(" {item:0digits$}"))
         }
+        Step::Append(List(Shape::Moving, list), item) => {
+            Statement::new("SELECT audit_move($1, $2, $3)", &[list, item.into()])
+                .and_text(format!(" {item}"))
+        }
         Step::Append(List(shape, list), item) => {
             let table = table_of(shape);
             let sql = format!(
-                "INSERT INTO {table} SELECT $1::bigint, $2::bigint, count(*) FROM {table} WHERE list = $1"
+                "INSERT INTO {table} (list, item, place) \
+                 SELECT $1::bigint, $2::bigint, count(*) FROM {table} WHERE list = $1"
             );
             Statement::new(sql, &[list, item.into()])
         }
@@ -221,14 +227,14 @@ fn answered(crowd: &Crowd, steps: Vec<Step>, results: &[Rows]) -> Work {
 
 /// The list that `rows` hold, or the claim that they disprove.
 pub fn items_of(shape: Shape, rows: &[Vec<String>]) -> Result<Vec<Item>, Claim> {
-    match (shape, rows) {
-        (Shape::Text | Shape::Wide, []) => Ok(Vec::new()),
-        (Shape::Text | Shape::Wide, [row]) => {
+    match (shape.is_one_row(), rows) {
+        (true, []) => Ok(Vec::new()),
+        (true, [row]) => {
             let words = row.iter().flat_map(|text| text.split_whitespace());
             words.map(|word| word.parse().map_err(|_| Claim::Durable)).collect()
         }
-        (Shape::Text | Shape::Wide, _) => Err(Claim::Once),
-        (Shape::Ranged | Shape::Indexed, _) => {
+        (true, _) => Err(Claim::Once),
+        (false, _) => {
             let item = |(row, expected): (&Vec<String>, i64)| match numbers(row) {
                 Some([place, item]) if place == expected => Ok(item as Item),
                 _ => Err(Claim::NoPhantoms),

@@ -1,5 +1,5 @@
-DROP TABLE IF EXISTS audit_texts, audit_wide, audit_ranged, audit_indexed, audit_shifting,
-    audit_accounts, audit_transfers, audit_entries, audit_ballast;
+DROP TABLE IF EXISTS audit_texts, audit_wide, audit_ranged, audit_indexed, audit_keyless, audit_moving,
+    audit_shifting, audit_accounts, audit_transfers, audit_entries, audit_ballast;
 
 CREATE TABLE audit_texts (list bigint PRIMARY KEY, items text NOT NULL, padding text);
 CREATE TABLE audit_wide (list bigint PRIMARY KEY, items text NOT NULL);
@@ -8,6 +8,21 @@ CREATE TABLE audit_wide (list bigint PRIMARY KEY, items text NOT NULL);
 CREATE TABLE audit_ranged (list bigint, item bigint, place bigint NOT NULL, PRIMARY KEY (list, item));
 CREATE TABLE audit_indexed (list bigint NOT NULL, item bigint PRIMARY KEY, place bigint NOT NULL);
 CREATE INDEX audit_indexed_list ON audit_indexed (list);
+
+-- A number that was drawn twice would earn an error that no client expects.
+CREATE TABLE audit_keyless (list bigint NOT NULL, item bigint, place bigint, number bigserial UNIQUE);
+CREATE INDEX audit_keyless_list ON audit_keyless (list);
+
+CREATE TABLE audit_moving (list bigint, last bigint, items text NOT NULL, PRIMARY KEY (list, last));
+CREATE OR REPLACE FUNCTION audit_move(p_list bigint, p_last bigint, p_item text)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    v_items text;
+BEGIN
+    DELETE FROM audit_moving WHERE list = p_list RETURNING items INTO v_items;
+    INSERT INTO audit_moving VALUES (p_list, p_last, coalesce(v_items, '') || p_item);
+    RETURN p_last;
+END $$;
 
 CREATE OR REPLACE FUNCTION audit_read_and_append(p_read bigint, p_append bigint, p_item text)
 RETURNS text LANGUAGE plpgsql AS $$

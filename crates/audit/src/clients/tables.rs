@@ -75,9 +75,8 @@ pub async fn knock(mut client: Client) {
 
 pub async fn read_back(client: &mut Client) -> Result<Remains> {
     let mut remains = Remains::default();
-    for shape in [Shape::Text, Shape::Wide, Shape::Ranged, Shape::Indexed] {
-        let columns =
-            if matches!(shape, Shape::Text | Shape::Wide) { "items" } else { "place, item" };
+    for shape in Shape::ALL {
+        let columns = if shape.is_one_row() { "items" } else { "place, item" };
         let mut lists: BTreeMap<i64, Rows> = BTreeMap::new();
         for mut row in select(client, &format!("list, {columns} FROM {}", table_of(shape))).await? {
             lists.entry(row.remove(0).parse()?).or_default().push(row);

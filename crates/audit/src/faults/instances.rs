@@ -1,12 +1,13 @@
 //! Instances that die, pause, or are cut off.
 
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use conclave_testbed::Process;
 use rand::random_range;
 
 use super::{LINGER, sleep_up_to};
+use crate::record::Outcome;
 use crate::stage::{Stage, processes};
 
 fn outlast(stage: &mut Stage, victims: &[u16]) {
@@ -56,6 +57,22 @@ pub fn kill_everything(stage: &mut Stage, times: usize) {
         everything.iter().for_each(|&process| cluster.launch(process));
         sleep_up_to(1200);
     }
+}
+
+/// Another then builds it. The last `check` compares it with all that the payments have added since.
+pub fn kill_index_builder(stage: &mut Stage, builder: u16) {
+    let sql = "CREATE INDEX IF NOT EXISTS audit_entries_key ON audit_entries (bank, reference)";
+    stage.strike(&[builder], None);
+    thread::scope(|scope| {
+        scope.spawn(|| stage.crowd.attempt(builder, sql));
+        sleep_up_to(150);
+        stage.cluster.kill(Process::Instance(builder));
+    });
+    let other = stage.any_but(&[builder]);
+    stage.cluster.await_until("the index is built", || {
+        (stage.crowd.attempt(other, sql).0 == Outcome::Committed).then_some(())
+    });
+    relaunch(stage, &[builder]);
 }
 
 pub fn restart_at_once(stage: &mut Stage, victim: u16) {

@@ -38,6 +38,8 @@ pub enum Fault {
     KillAllInstances,
     /// Every instance and every disk server
     KillEverything,
+    /// An instance dies while it builds an index on a table that every payment writes
+    KillIndexBuilder,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
     /// The hub gets SIGTERM
@@ -179,6 +181,7 @@ impl Fault {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
 
+    #[expect(clippy::too_many_lines, reason = "it is a table, with a line for each fault")]
     pub(crate) fn inflict(self, stage: &mut Stage) {
         let all = Vec::from_iter(stage.instances());
         let (one, control, hub) = (stage.ordinary(), stage.control(), stage.hub());
@@ -194,6 +197,7 @@ impl Fault {
             }
             Self::KillAllInstances => instances::kill(stage, &all),
             Self::KillEverything => instances::kill_everything(stage, 1),
+            Self::KillIndexBuilder => instances::kill_index_builder(stage, any(&[one, hub])),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),
             Self::InterruptHub => drains::interrupt(stage, hub),
