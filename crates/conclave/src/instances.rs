@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use conclave_cluster::View;
 use conclave_instance::admin::{Session, ask_to_drain};
 use conclave_instance::config::{ByteSize, ConfigEdit, InstanceConfig};
 use conclave_instance::status::{InstanceState, InstanceStatus, Status};
@@ -132,7 +133,7 @@ impl Cluster<'_> {
             self.await_departure(instance).await?;
         }
         eprintln!("instance {id}: freeing its redo log, after a checkpoint");
-        if !session.discard_ring(id).await? {
+        if !self.discard_ring(&mut session, id).await? {
             bail!(
                 "instance {id} is running, and this command cannot stop it; stop it on its host so \
                  that it stays down (`systemctl disable --now conclave-instance@{id}`), and try again"
@@ -145,10 +146,27 @@ impl Cluster<'_> {
         ))
     }
 
+    /// False if the instance is a member. The disks may know that it has left before `session` does.
+    async fn discard_ring(&self, session: &mut Session, id: NodeId) -> Result<bool> {
+        let deadline = self.runtime.now() + PATIENCE;
+        while !session.discard_ring(id).await? {
+            let is_member = self.view().await?.is_some_and(|view| view.member_on(id).is_some());
+            if is_member || self.runtime.now() > deadline {
+                return Ok(false);
+            }
+            self.runtime.sleep(POLL_PERIOD).await;
+        }
+        Ok(true)
+    }
+
     async fn has_ever_served(&self, id: NodeId) -> Result<bool> {
+        Ok(self.view().await?.is_some_and(|view| view.latest_lives.contains_key(&id)))
+    }
+
+    /// As the disks have it.
+    async fn view(&self) -> Result<Option<View>> {
         let config = self.deployment.cluster_config(&Default::default());
-        let view = conclave_cluster::observe(self.runtime, &config).await?.view;
-        Ok(view.is_some_and(|view| view.latest_lives.contains_key(&id)))
+        Ok(conclave_cluster::observe(self.runtime, &config).await?.view)
     }
 
     async fn restart(&self, ids: &[u16]) -> Result<()> {

@@ -271,3 +271,14 @@ fn a_restart_of_everything_with_a_blank_vote_disk_fences_the_older_lives() {
         ));
     }
 }
+
+/// The command learns from the disks that the instance has left, before the others do.
+#[test]
+fn an_instance_is_removed_although_the_others_are_slow_to_hear_that_it_has_left() {
+    let cluster = Testbed::start(PROGRAM, Options { cuttable: true, ..Options::default() });
+    for (disk, id) in cluster.disks().into_iter().flat_map(|disk| [(disk, 1), (disk, 2)]) {
+        cluster.delay(disk, Process::Instance(id), Duration::from_millis(200));
+    }
+    cluster.remove_instance(3);
+    assert!(!cluster.succeed(["fs", "ls"]).contains("db/redo-3"));
+}
