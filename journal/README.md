@@ -16,6 +16,8 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [22. When to evict, and whom](22-when-to-evict.md)
 - [23. Confirming membership for every read](23-confirming-membership.md)
 - [24. Moving a vote](24-moving-a-vote.md)
+- [25. Draining: off duty first, then the pages, then the door](25-draining.md)
+- [26. Answering a blocked request in time](26-answering-in-time.md)
 - [30. Extent maps are stripes, so all metadata is small](30-extent-maps-and-the-metadata-log.md)
 - [31. Resync: dirty maps in memory, and copies that take no lock](31-resync.md)
 - [32. Plain files take turns; database files do not](32-plain-files-and-quarantine.md)
@@ -31,6 +33,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [45. Keeping pages for a transaction: ages, patience and cohorts](45-claims.md)
 - [46. Checkpoints: rounds that close, and neighbours gathered from their owners](46-checkpoints.md)
 - [47. Recovery: share the reading, open the pages at once, rebuild on demand](47-recovery.md)
+- [49. The hub's understudy](49-the-understudy.md)
 - [50. Backup: a fuzzy copy, all the redo, and one instant](50-backup.md)
 - [51. Long reports: spilling old rows into trees](51-spilling-old-rows.md)
 - [48. The scrub, a faster check, and fewer full resyncs](48-the-scrub.md)
