@@ -3,7 +3,7 @@
 **Problem.** On real machines at 40,000 a second, with 800 MB of redo, the hub's death stalled payments for 2.8 s,
 and the backlog took 11 s to clear. Evicting took 0.1 s, the census and sealing 0.2 s, reading the logs 1.3 s and
 rebuilding 240,000 pages 1.2 s; then the pages had to be gathered again. Its drain also stalled for 2.8 s. Both
-move about 1 GB through links that carried 60 to 150 MB/s. No tuning helps that: the data must move beforehand.
+move about 1 GB through slow links: one to a disk machine was measured at 60 MB/s. No tuning helps that: the data must move beforehand.
 
 | option (reasoned) | why not |
 |---|---|
