@@ -2,8 +2,9 @@
 //!
 //! Rows that come in order are written once, into full pages. But the history is made up in no
 //! order, and may be far larger than memory. So each row is stood for by eight bytes, and a table is
-//! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, which
-//! keeps it away from the others' pages, and sends it in ordinary transactions.
+//! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, and
+//! sends it in ordinary transactions. Every other slice is a small *seed*, and all those go first:
+//! otherwise each connection would begin on the page that its neighbour is just splitting.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,13 +15,14 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 
 use crate::Bench;
-use crate::client::Connection;
 use crate::load::{copy, put};
 use crate::workload::{BANKS, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, Workload};
 
 /// The rows that are sorted at a time: 2 GiB.
 const PASS_ROWS: u64 = 1 << 28;
 const SLICE_ROWS: usize = 1 << 19;
+/// Enough to fill a few pages.
+const SEED_ROWS: usize = 512;
 const TRANSACTION_ROWS: usize = 8192;
 const CONNECTIONS_PER_INSTANCE: usize = 6;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
@@ -50,11 +52,19 @@ impl Item {
         workload.transfer(Serial::of_history(self.0 & ((1 << SEQUENCE_BITS) - 1)))
     }
 
+    fn transfer_row(self, workload: Workload) -> Row {
+        let [bank, reference, payer, payee, amount] = self.transfer(workload).columns();
+        [bank, reference, payer, payee, amount, 0]
+    }
+
     /// For an entry, whose rank is its account.
     fn gain(self, transfer: Transfer) -> i64 {
         if transfer.payer as u64 == self.rank() { -transfer.amount } else { transfer.amount }
     }
 }
+
+/// A transfer leaves the last column unused.
+type Row = [i64; 6];
 
 /// What some entries of one account add up to.
 #[derive(Clone, Copy, Default)]
@@ -140,32 +150,62 @@ impl Bench {
             })
         };
         let runs = try_join_all((0..threads).map(sort_run)).await?;
-        let inner = runs[0].iter().step_by(SLICE_ROWS.div_ceil(threads)).skip(1).copied();
-        let cuts = [Item(0)].into_iter().chain(inner).chain([Item(u64::MAX)]).collect();
+        let (step, seed) = (SLICE_ROWS.div_ceil(threads), SEED_ROWS.div_ceil(threads));
+        let pairs = runs[0].chunks(step).flat_map(|it| [it[0], it[seed.min(it.len() - 1)]]);
+        let cuts = [Item(0)].into_iter().chain(pairs.skip(1)).chain([Item(u64::MAX)]).collect();
         Ok(Pass { table, runs, cuts })
     }
 
     async fn send(&self, pass: Arc<Pass>, books: &Arc<Books>) -> Result<()> {
-        let (openings, next) =
-            (Arc::new(self.openings(&pass).await?), Arc::new(AtomicUsize::new(0)));
-        let connections = CONNECTIONS_PER_INSTANCE * self.dialer.target.hosts.len();
-        let send_slices = |number| {
+        let openings = Arc::new(self.openings(&pass).await?);
+        let seeds = (0..openings.len()).step_by(2);
+        self.send_slices(0, &pass, seeds, &openings, books).await?;
+        let next = Arc::new(AtomicUsize::new(1));
+        let send_others = |number| {
             let (pass, books, openings, next) =
                 (pass.clone(), books.clone(), openings.clone(), next.clone());
             self.on_thread(move |bench| async move {
-                let mut connection = bench.connect(number).await?;
-                loop {
-                    let slice = next.fetch_add(1, Relaxed);
-                    let Some(&opening) = openings.get(slice) else { return Ok(()) };
-                    let (items, to) = (pass.slice(slice), (&mut connection, &*books));
-                    match pass.table {
-                        Table::Transfers => send_transfers(to, bench.workload, &items).await?,
-                        Table::Entries => send_entries(to, bench.workload, &items, opening).await?,
-                    }
-                }
+                let count = openings.len();
+                let take = move || Some(next.fetch_add(2, Relaxed)).filter(|&slice| slice < count);
+                bench.send_slices(number, &pass, std::iter::from_fn(take), &openings, &books).await
             })
         };
-        try_join_all((0..connections.min(openings.len())).map(send_slices)).await.map(drop)
+        let connections = CONNECTIONS_PER_INSTANCE * self.dialer.target.hosts.len();
+        try_join_all((0..connections.min(openings.len() / 2)).map(send_others)).await.map(drop)
+    }
+
+    async fn send_slices(
+        &self,
+        instance: usize,
+        pass: &Pass,
+        slices: impl Iterator<Item = usize>,
+        openings: &[Sum],
+        books: &Books,
+    ) -> Result<()> {
+        let (table, columns) = match pass.table {
+            Table::Transfers => ("transfers (bank, reference, payer, payee, amount)", 5),
+            Table::Entries => ("entries", 6),
+        };
+        let (mut connection, mut waiting) = (self.connect(instance).await?, Vec::new());
+        let mut send = async |rows: &mut Vec<Row>| {
+            let write = |row: Row, text: &mut Vec<u8>| put(text, &row[..columns]);
+            copy(&mut connection, table, rows.drain(..), &books.rows, write).await
+        };
+        for slice in slices {
+            let (items, mut account) =
+                (pass.slice(slice), (pass.cuts[slice].rank(), openings[slice]));
+            for some in items.chunks(TRANSACTION_ROWS) {
+                waiting.extend(some.iter().map(|&item| match pass.table {
+                    Table::Transfers => item.transfer_row(self.workload),
+                    Table::Entries => books.enter(item, self.workload, &mut account),
+                }));
+                if waiting.len() >= TRANSACTION_ROWS || items.len() > TRANSACTION_ROWS {
+                    waiting.sort_unstable();
+                    send(&mut waiting).await?;
+                }
+            }
+        }
+        send(&mut waiting).await
     }
 
     /// For each slice, the entries that its first account has in the slices before. A busy account
@@ -221,42 +261,18 @@ impl Pass {
     }
 }
 
-async fn send_transfers(
-    (connection, books): (&mut Connection, &Books),
-    workload: Workload,
-    items: &[Item],
-) -> Result<()> {
-    for items in items.chunks(TRANSACTION_ROWS) {
-        let mut rows: Vec<_> = items.iter().map(|item| item.transfer(workload).columns()).collect();
-        rows.sort_unstable();
-        let table = "transfers (bank, reference, payer, payee, amount)";
-        copy(connection, table, rows.iter(), &books.rows, |row, text| put(text, row)).await?;
+impl Books {
+    /// Makes an entry's row, given the account of the entry before it and the sum up to there.
+    fn enter(&self, item: Item, workload: Workload, (account, sum): &mut (u64, Sum)) -> Row {
+        if item.rank() != *account {
+            (*account, *sum) = (item.rank(), Sum::default());
+        }
+        let transfer = item.transfer(workload);
+        let (Transfer { bank, reference, .. }, gain) = (transfer, item.gain(transfer));
+        *sum = Sum { gain: sum.gain + gain, count: sum.count + 1 };
+        let (total_gain, total_count) = &self.accounts[*account as usize - 1];
+        total_gain.fetch_add(gain, Relaxed);
+        total_count.fetch_add(1, Relaxed);
+        [*account as i64, sum.count, bank, reference, gain, OPENING_BALANCE + sum.gain]
     }
-    Ok(())
-}
-
-async fn send_entries(
-    (connection, books): (&mut Connection, &Books),
-    workload: Workload,
-    items: &[Item],
-    opening: Sum,
-) -> Result<()> {
-    let (mut account, mut sum) = (items.first().map_or(0, |item| item.rank()), opening);
-    for items in items.chunks(TRANSACTION_ROWS) {
-        let write = |item: &Item, text: &mut Vec<u8>| {
-            if item.rank() != account {
-                (account, sum) = (item.rank(), Sum::default());
-            }
-            let transfer = item.transfer(workload);
-            let (Transfer { bank, reference, .. }, gain) = (transfer, item.gain(transfer));
-            sum = Sum { gain: sum.gain + gain, count: sum.count + 1 };
-            let balance = OPENING_BALANCE + sum.gain;
-            put(text, &[account as i64, sum.count, bank, reference, gain, balance]);
-            let (total_gain, total_count) = &books.accounts[account as usize - 1];
-            total_gain.fetch_add(gain, Relaxed);
-            total_count.fetch_add(1, Relaxed);
-        };
-        copy(connection, "entries", items.iter(), &books.rows, write).await?;
-    }
-    Ok(())
 }

@@ -102,10 +102,11 @@ pub(crate) struct Search {
 }
 
 impl Search {
-    /// Counts a link. A second one suggests a hint so old that replacing it is the shorter way.
+    /// Counts a link. A second one suggests a hint so old that replacing it is the shorter way. A
+    /// long row of splits may have been posted meanwhile, so that is tried again, ever more rarely.
     pub fn should_follow_link(&mut self) -> bool {
         self.links += 1;
-        self.links != 2
+        self.links == 1 || !self.links.is_power_of_two()
     }
 
     pub fn went_astray(&mut self, tree: TreeId) -> Result<()> {
