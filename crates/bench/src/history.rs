@@ -24,7 +24,7 @@ const SLICE_ROWS: usize = 1 << 19;
 /// Enough to fill a few pages.
 const SEED_ROWS: usize = 512;
 const TRANSACTION_ROWS: usize = 8192;
-const CONNECTIONS_PER_INSTANCE: usize = 6;
+const CONNECTIONS_PER_INSTANCE: usize = 12;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.
 const REFERENCE_RANK_BITS: u32 = RANK_BITS - BANKS.ilog2() - 1;

@@ -27,6 +27,8 @@ pub struct Settings {
     /// A disk that shows no sign of life for this long while requests wait is reported as failed.
     /// The cluster service normally acts first.
     pub disk_silence_limit: Duration,
+    /// The least that a read waits before another copy is tried as well.
+    pub least_read_patience: Duration,
     /// The pause before trying again what the disks would not allow.
     pub retry_pause: Duration,
     /// The most plain-file writes that one member has under way.
@@ -46,6 +48,7 @@ impl Default for Settings {
             batch_extents: 4,
             resync_hold: Duration::from_millis(100),
             disk_silence_limit: Duration::from_secs(8),
+            least_read_patience: Duration::from_millis(3),
             retry_pause: Duration::from_secs(1),
             plain_writes_max: 32,
             disk: conclave_disk::Settings::default(),

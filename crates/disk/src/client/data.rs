@@ -137,6 +137,11 @@ impl DataClient {
         self.0.lanes.iter().map(Pipeline::silent_for).max().unwrap_or_default()
     }
 
+    /// How many requests of this priority have yet to be answered.
+    pub fn waiting(&self, priority: Priority) -> usize {
+        self.lane(priority).waiting()
+    }
+
     /// Fails every outstanding and later request with [`Error::ClientClosed`].
     pub fn close(&self) {
         for lane in &self.0.lanes {

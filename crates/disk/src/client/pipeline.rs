@@ -172,6 +172,10 @@ impl<Request: Serialize> Pipeline<Request> {
         heard.map_or(Duration::ZERO, |heard| self.runtime.now() - heard)
     }
 
+    pub fn waiting(&self) -> usize {
+        self.state.read(|state| state.waiting.len())
+    }
+
     /// Waits until some request is waiting.
     pub async fn wanted(&self) {
         self.state.wait_for(|state| (!state.waiting.is_empty()).then_some(())).await;

@@ -88,7 +88,7 @@ impl Instance {
     async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
         let (first, last) = (run[0].0, run[run.len() - 1].0);
         let length = (offset_of(last.next()) - offset_of(first)) as usize;
-        let blocks = self.file.read(offset_of(first), length, Priority::Read).await;
+        let blocks = self.file.read_soonest(offset_of(first), length, Priority::Read).await;
         self.counters.pages_read.add(run.len());
         for (page, job) in run {
             let start = (offset_of(page) - offset_of(first)) as usize;

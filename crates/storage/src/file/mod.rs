@@ -150,6 +150,23 @@ impl File {
         Ok(if data.len() == length { data } else { data.slice(skipped..skipped + length) })
     }
 
+    /// Reads whole blocks from any copy, for a caller who knows that the copies are equal or does
+    /// not mind which it gets. A slow disk then costs little.
+    pub async fn read_soonest(
+        &self,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> Result<Bytes, Error> {
+        assert!(offset.is_multiple_of(BLOCK) && length.is_multiple_of(BLOCK_SIZE), "whole blocks");
+        let access = self.access_to(offset, length).await?;
+        let blocks = blocks_of(&(offset..offset + length as u64));
+        match &access.spans(blocks.clone())[..] {
+            [span] => self.node.disks.read_soonest(span.clone(), priority).await,
+            _ => self.read_blocks(&access, blocks, priority).await,
+        }
+    }
+
     async fn read_blocks(
         &self,
         access: &Access<'_>,

@@ -4,6 +4,7 @@
 mod bequests;
 mod chunks;
 mod copy;
+mod hedge;
 mod io;
 mod routes;
 mod stamps;
