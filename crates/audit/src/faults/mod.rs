@@ -21,7 +21,7 @@ use self::reshaping::Mishap;
 use crate::stage::{Stage, any};
 
 /// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
-const LINGER: Duration = Duration::from_millis(1500);
+pub(crate) const LINGER: Duration = Duration::from_millis(1500);
 
 /// Longer than the 10 s after which a blocked request must be answered.
 const OUTAGE: Duration = Duration::from_secs(14);

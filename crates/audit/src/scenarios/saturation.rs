@@ -13,6 +13,7 @@ use conclave_types::{BLOCK_SIZE, NodeId};
 use futures::future::join_all;
 
 use super::{INSTANCES, Scenario};
+use crate::faults::LINGER;
 use crate::stage::Stage;
 use crate::{Claim, Fault, MIB, alongside};
 
@@ -96,10 +97,10 @@ fn witness(stage: &mut Stage, fault: Fault) {
     if let Some(hub) = hub {
         stage.strike(&[], Some(4));
         stage.excuse_victims();
-        eprintln!("Pause instance {hub} now, and resume it once it has been evicted.");
+        eprintln!("Pause instance {hub} now.");
     } else {
         stage.strike(&[], Some(2));
-        eprintln!("Kill an instance now, and start it again once it has been evicted.");
+        eprintln!("Kill an instance now.");
     }
     let outsider = || cluster.status().instances.into_iter().find(|it| !it.member);
     let victim = cluster.await_until("the fault has been made", outsider).id;
@@ -107,14 +108,29 @@ fn witness(stage: &mut Stage, fault: Fault) {
         stage.crowd.object(Claim::Exercised, format!("instance {victim} was not the hub"));
     }
     stage.name_victims(&[victim.0]);
-    stage.await_eviction();
+    let crowd = stage.crowd.clone();
     // The repair counts from the last moment at which the victim is known to have been out.
-    stage.repair();
-    cluster.await_until("the fault has been repaired", || {
-        let asked = stage.crowd.now();
-        let is_out = outsider().is_some_and(|it| it.id == victim);
-        is_out.then(|| stage.repair_at(asked)).is_none().then_some(())
+    let await_repair = || {
+        let mut last_out = Duration::ZERO;
+        cluster.await_until("the fault has been repaired", || {
+            let asked = crowd.now();
+            let is_out = outsider().is_some_and(|it| it.id == victim);
+            last_out = if is_out { asked } else { last_out };
+            (!is_out).then_some(last_out)
+        })
+    };
+    let (carried_on, repaired) = std::thread::scope(|scope| {
+        let repair = scope.spawn(await_repair);
+        stage.await_eviction();
+        let carried_on = crowd.now();
+        sleep(LINGER);
+        eprintln!("Instance {victim} is out, and the others go on. Bring it back now.");
+        (carried_on, repair.join().expect("the fault is repaired"))
     });
+    stage.repair_at(repaired);
+    if repaired < carried_on {
+        crowd.object(Claim::Exercised, format!("instance {victim} was brought back too early"));
+    }
 }
 
 async fn keep_busy(runtime: &Runtime, deployment: &Deployment, instance: u16, stop: &AtomicBool) {
