@@ -23,7 +23,7 @@ const PASS_ROWS: u64 = 1 << 28;
 const SLICE_ROWS: usize = 1 << 19;
 /// Enough to fill a few pages.
 const SEED_ROWS: usize = 512;
-const TRANSACTION_ROWS: usize = 8192;
+const TRANSACTION_ROWS: usize = 4096;
 const CONNECTIONS_PER_INSTANCE: usize = 12;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.

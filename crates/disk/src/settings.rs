@@ -12,6 +12,7 @@ pub struct Settings {
     pub redo_depth: u32,
     pub read_depth: u32,
     pub background_depth: u32,
+    pub eviction_depth: u32,
     /// How often a busy server tells a waiting client that its device is still getting work done,
     /// and how often a waiting control client tests its connection.
     pub keepalive: Duration,
@@ -37,6 +38,7 @@ impl Default for Settings {
             redo_depth: 32,
             read_depth: 32,
             background_depth: 8,
+            eviction_depth: 32,
             keepalive: Duration::from_millis(200),
             contents_check: Duration::from_millis(100),
             connect_timeout: Duration::from_secs(3),
@@ -59,6 +61,7 @@ impl Settings {
             redo_depth: share(alone.redo_depth, 8),
             read_depth: share(alone.read_depth, 6),
             background_depth: share(alone.background_depth, 2),
+            eviction_depth: share(alone.eviction_depth, 4),
             ..alone
         }
     }
@@ -68,6 +71,7 @@ impl Settings {
             Priority::Redo => self.redo_depth,
             Priority::Read => self.read_depth,
             Priority::Background => self.background_depth,
+            Priority::Eviction => self.eviction_depth,
         }
     }
 }

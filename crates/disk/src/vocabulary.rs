@@ -47,10 +47,12 @@ pub enum Priority {
     Read,
     /// Checkpoints, resynchronisation and checks.
     Background,
+    /// Writes that make room in a cache. They come in bursts, and misses soon wait for them.
+    Eviction,
 }
 
 impl Priority {
-    pub const ALL: [Self; 3] = [Self::Redo, Self::Read, Self::Background];
+    pub const ALL: [Self; 4] = [Self::Redo, Self::Read, Self::Background, Self::Eviction];
 }
 
 /// Who may use a disk, as decided for one epoch.

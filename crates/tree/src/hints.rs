@@ -37,6 +37,13 @@ impl Hint {
         hint
     }
 
+    /// The room beyond the page's end is a gap like any other, and is closed when it is needed.
+    fn copy_of(node: Node) -> Self {
+        let mut hint = Self { used: AtomicBool::new(true), body: [0; HINT_SIZE] };
+        hint.body[..node.body().len()].copy_from_slice(node.body());
+        hint
+    }
+
     /// A parent with nothing but `child`.
     fn above(tree: TreeId, level: u8, child: PageId) -> Self {
         let (key, value) = (Key { prefix: &[], suffix: &[] }, child_value(child));
@@ -144,7 +151,7 @@ impl Hints {
     pub fn install(&self, page: PageId, node: Node) -> Arc<Hint> {
         let hint = Arc::new(match node.level() {
             0 => Hint::above(node.tree(), 0, page),
-            _ => Hint::new(node.shape(), node.entries()),
+            _ => Hint::copy_of(node),
         });
         let _writer = self.writer.lock();
         self.put(page, hint.clone());

@@ -34,7 +34,7 @@ pub struct DataClient(Arc<Inner>);
 struct Inner {
     disk: DiskId,
     boot: BootId,
-    lanes: [Pipeline<DataRequest>; 3],
+    lanes: [Pipeline<DataRequest>; Priority::ALL.len()],
     tasks: Mutex<Vec<Task<()>>>,
 }
 

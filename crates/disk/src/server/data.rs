@@ -34,7 +34,7 @@ pub(super) struct DataLane {
     gate: Gate,
     pulse: Arc<Pulse>,
     /// The free places in the device's queue, for each priority.
-    places: [Arc<Semaphore>; 3],
+    places: [Arc<Semaphore>; Priority::ALL.len()],
 }
 
 impl DataLane {

@@ -18,7 +18,7 @@ use crate::page::PageId;
 use crate::queue::Queue;
 use crate::{Error, Instance};
 
-const RESERVE_FRAMES_MAX: usize = 8192;
+const RESERVE_FRAMES_MAX: usize = 16_384;
 /// Frames that the hand passes before other tasks get a turn.
 const STEP_FRAMES: usize = 4096;
 /// By then every unused page has run out of credit.
@@ -40,7 +40,7 @@ pub(crate) struct Eviction {
 impl Instance {
     /// The evictor starts when fewer than this many frames are free, and stops at a little more.
     fn reserve_frames(&self) -> usize {
-        (self.cache.capacity() / 32).clamp(2, RESERVE_FRAMES_MAX)
+        (self.cache.capacity() / 16).clamp(2, RESERVE_FRAMES_MAX)
     }
 
     pub(crate) fn bind_frame(&self, page: PageId) -> Option<FrameId> {
@@ -136,8 +136,7 @@ impl Instance {
 
     fn write_and_evict(self: &Arc<Self>, victims: Vec<PageId>) {
         self.eviction.cleaning.fetch_add(victims.len(), Ordering::Relaxed);
-        // Ahead of checkpoints, as misses will soon be waiting for these frames.
-        self.spawn_write(victims.clone(), Priority::Read, move |instance| {
+        self.spawn_write(victims.clone(), Priority::Eviction, move |instance| {
             for &page in &victims {
                 if instance.cache.find(page).is_some_and(|frame| !frame.is_referenced()) {
                     instance.try_evict(page);
