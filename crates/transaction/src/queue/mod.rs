@@ -6,7 +6,6 @@
 //! without a message. This is for fairness only: the check at commit stands behind it, so a place
 //! may expire, and the queues of a hub that dies are simply forgotten.
 
-mod gate;
 mod table;
 
 use std::hash::BuildHasher;
@@ -24,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use self::table::{Owner, Request, RowHash, Table, Verdict, Verdicts};
+use self::table::{Owner, RowHash, Table, Verdict, Verdicts};
 use crate::{Error, Result, Settings};
 
 /// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
@@ -35,7 +34,12 @@ const MAX_LEASES_WAITED: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Join(Owner, Request),
+    Join {
+        owner: Owner,
+        row: RowHash,
+        number: u64,
+        may_wait: bool,
+    },
     Leave(Owner),
     /// From a holder that a failure has blocked.
     Dismiss(Owner),
@@ -85,9 +89,9 @@ impl Queues {
             table: Mutex::default(),
         });
         let weak = Arc::downgrade(&queues);
-        membership.mesh().serve(Channel::Transaction, move |_, message| {
+        membership.mesh().serve(Channel::Transaction, move |from, message| {
             if let Some(queues) = weak.upgrade() {
-                queues.receive(codec::decode(message).expect("a member sends only these"));
+                queues.receive(from, codec::decode(message).expect("a member sends only these"));
             }
         });
         runtime.spawn(queues.clone().tend(settings.queue_check_interval));
@@ -106,18 +110,18 @@ impl Queues {
 
     fn send(&self, to: Member, message: Message) {
         if to == self.membership.me() {
-            return self.receive(message);
+            return self.receive(to, message);
         }
         let encode = |buffer: &mut Vec<u8>| codec::encode_into(&message, buffer);
         self.membership.mesh().send(to, Channel::Transaction, encode);
     }
 
-    fn receive(&self, message: Message) {
+    fn receive(&self, from: Member, message: Message) {
         let (now, mut verdicts) = (self.runtime.now(), Verdicts::new());
         match message {
-            Message::Join(owner, request) => {
-                let verdict = self.table.lock().join(owner, request, now);
-                verdicts.extend(verdict.map(|verdict| (request.address, verdict)));
+            Message::Join { owner, row, number, may_wait } => {
+                let verdict = self.table.lock().join(owner, row, (from, number), may_wait, now);
+                verdicts.extend(verdict.map(|verdict| ((from, number), verdict)));
             }
             Message::Leave(owner) => self.table.lock().leave(owner, now, &mut verdicts),
             Message::Dismiss(owner) => self.table.lock().dismiss(owner, &mut verdicts),
@@ -149,7 +153,6 @@ impl Queues {
             if table.expire(Instant::from_nanos(cutoff), now, &mut verdicts) {
                 self.runtime.probe("queue: a place expired");
             }
-            table.begin_interval(now, &mut verdicts);
             drop(table);
             self.tell(verdicts);
         }
@@ -187,7 +190,7 @@ impl Places {
             return Ok(true);
         }
         if self.wait.as_ref().is_none_or(|wait| wait.row != row) {
-            self.ask(keeper, tree, row, may_wait);
+            self.ask(keeper, row, may_wait);
         }
         let Queues { runtime, membership, .. } = &*self.queues;
         let wait = self.wait.as_mut().expect("it has asked");
@@ -215,14 +218,13 @@ impl Places {
         if self.queues.membership.is_evicted() { Err(Error::Unavailable) } else { Ok(true) }
     }
 
-    fn ask(&mut self, keeper: Member, tree: TreeId, row: RowHash, may_wait: bool) {
+    fn ask(&mut self, keeper: Member, row: RowHash, may_wait: bool) {
         self.stop_waiting();
         let (queues, (sender, verdict)) = (&self.queues, oneshot::channel());
         let (number, deadline) =
             (queues.new_number(), queues.runtime.now() + queues.lease * MAX_LEASES_WAITED);
         queues.waiting.lock().insert(number, (keeper, sender));
-        let address = (queues.membership.me(), number);
-        queues.send(keeper, Message::Join(self.owner, Request { tree, row, address, may_wait }));
+        queues.send(keeper, Message::Join { owner: self.owner, row, number, may_wait });
         self.keepers.extend((!self.keepers.contains(&keeper)).then_some(keeper));
         self.wait = Some(Wait { row, number, deadline, verdict });
     }

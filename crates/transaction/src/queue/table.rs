@@ -8,12 +8,9 @@
 use std::collections::VecDeque;
 
 use conclave_runtime::Instant;
-use conclave_tree::TreeId;
 use conclave_types::{HashMap, Member};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-
-use super::gate::Gate;
 
 /// The waiter that came first gets the row once it has been passed over this often.
 const PASSES_MAX: u32 = 7;
@@ -46,16 +43,6 @@ pub(super) type Verdicts = SmallVec<[(Address, Verdict); 2]>;
 pub(super) struct Table {
     rows: HashMap<RowHash, Queue>,
     parties: HashMap<Owner, Party>,
-    gates: HashMap<TreeId, Gate<(Owner, Request)>>,
-}
-
-/// A transaction's wish for a row.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Request {
-    pub tree: TreeId,
-    pub row: RowHash,
-    pub address: Address,
-    pub may_wait: bool,
 }
 
 struct Queue {
@@ -78,19 +65,6 @@ struct Party {
     runs_on: Member,
     held: SmallVec<[RowHash; 4]>,
     awaited: Option<RowHash>,
-    /// That of its first row.
-    tree: TreeId,
-    counted: Counted,
-}
-
-/// How a party stands in the books of its tree's gate.
-#[derive(Clone, Copy, PartialEq)]
-enum Counted {
-    No,
-    /// With the address of its request, since a request that it has given up stays at the gate.
-    Newcomer(Address),
-    Running,
-    Stuck,
 }
 
 impl Table {
@@ -99,23 +73,18 @@ impl Table {
     }
 
     /// Returns nothing if `owner` must wait. A transaction waits for one row at a time.
-    pub fn join(&mut self, owner: Owner, request: Request, now: Instant) -> Option<Verdict> {
-        let (runs_on, tree) = (request.address.0, request.tree);
-        let party =
-            Party { runs_on, held: SmallVec::new(), awaited: None, tree, counted: Counted::No };
+    pub fn join(
+        &mut self,
+        owner: Owner,
+        row: RowHash,
+        address: Address,
+        may_wait: bool,
+        now: Instant,
+    ) -> Option<Verdict> {
+        let runs_on = address.0;
+        let party = Party { runs_on, held: SmallVec::new(), awaited: None };
         self.parties.entry(owner).or_insert(party).runs_on = runs_on;
         self.stop_waiting(owner);
-        let is_newcomer = request.may_wait && self.parties[&owner].held.is_empty();
-        if is_newcomer && !self.gate(owner).is_open() {
-            self.gate(owner).newcomers.push_back((owner, request));
-            self.count(owner, Counted::Newcomer(request.address));
-            return None;
-        }
-        self.enter(owner, request, now)
-    }
-
-    fn enter(&mut self, owner: Owner, request: Request, now: Instant) -> Option<Verdict> {
-        let Request { row, address, may_wait, .. } = request;
         let Some(queue) = self.rows.get(&row) else {
             let waiters = VecDeque::new();
             self.rows.insert(
@@ -123,7 +92,6 @@ impl Table {
                 Queue { holder: owner, held_since: now, waiters, weight: 0, passes: 0 },
             );
             self.party(owner).held.push(row);
-            self.count(owner, Counted::Running);
             return Some(Verdict::Granted);
         };
         if queue.holder == owner {
@@ -138,8 +106,6 @@ impl Table {
         self.queue(row).waiters.push_back(Waiter { owner, weight, address });
         self.party(owner).awaited = Some(row);
         self.add_weight(row, weight);
-        let holds_nothing = self.parties[&owner].held.is_empty();
-        self.count(owner, if holds_nothing { Counted::No } else { Counted::Stuck });
         None
     }
 
@@ -149,50 +115,8 @@ impl Table {
             for row in std::mem::take(&mut self.party(owner).held) {
                 self.pass_on(row, now, verdicts);
             }
-            self.count(owner, Counted::No);
-            let places = self.gate(owner).places_after_a_departure();
-            let tree = self.parties.remove(&owner).expect("it was there").tree;
-            self.admit(tree, places, now, verdicts);
+            self.parties.remove(&owner);
         }
-    }
-
-    /// Has the gates forget who has been stuck, and let in those who need wait no longer.
-    pub fn begin_interval(&mut self, now: Instant, verdicts: &mut Verdicts) {
-        let stuck = self.parties.values_mut().filter(|party| party.counted == Counted::Stuck);
-        stuck.for_each(|party| party.counted = Counted::No);
-        let gates = self.gates.iter_mut().map(|(&tree, gate)| (tree, gate.begin_interval()));
-        for (tree, places) in gates.collect::<Vec<_>>() {
-            self.admit(tree, places, now, verdicts);
-        }
-        self.gates.retain(|_, gate| gate.running > 0 || !gate.newcomers.is_empty());
-    }
-
-    /// Lets so many newcomers in.
-    fn admit(&mut self, tree: TreeId, mut places: usize, now: Instant, verdicts: &mut Verdicts) {
-        while places > 0
-            && let Some((owner, request)) =
-                self.gates.get_mut(&tree).and_then(|gate| gate.newcomers.pop_front())
-        {
-            let is_waiting = |party: &Party| party.counted == Counted::Newcomer(request.address);
-            if self.parties.get(&owner).is_some_and(is_waiting) {
-                verdicts.extend(self.enter(owner, request, now).map(|it| (request.address, it)));
-                places -= 1;
-            }
-        }
-    }
-
-    fn count(&mut self, owner: Owner, counted: Counted) {
-        let before = std::mem::replace(&mut self.party(owner).counted, counted);
-        let gate = self.gate(owner);
-        let recount =
-            |count: usize, kind| count + usize::from(counted == kind) - usize::from(before == kind);
-        gate.running = recount(gate.running, Counted::Running);
-        gate.stuck = recount(gate.stuck, Counted::Stuck);
-        gate.was_crowded |= gate.is_crowded();
-    }
-
-    fn gate(&mut self, owner: Owner) -> &mut Gate<(Owner, Request)> {
-        self.gates.entry(self.parties[&owner].tree).or_default()
     }
 
     /// Sends away all who wait for the rows that `owner` holds.
@@ -240,7 +164,6 @@ impl Table {
         let party = self.party(next.owner);
         party.awaited = None;
         party.held.push(row);
-        self.count(next.owner, Counted::Running);
         verdicts.push((next.address, Verdict::HandedOn));
     }
 
@@ -250,8 +173,6 @@ impl Table {
             let waiter = queue.waiters.remove(queue.position_of(owner)).expect("it is there");
             self.add_weight(row, -waiter.weight);
         }
-        let holds_nothing = self.parties[&owner].held.is_empty();
-        self.count(owner, if holds_nothing { Counted::No } else { Counted::Running });
     }
 
     /// The transaction that is not waiting, and for which the waiters for `row` wait in the end.
@@ -302,7 +223,6 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use conclave_tree::TreeId;
     use conclave_types::{Incarnation, NodeId};
     use proptest::prelude::*;
 
@@ -312,9 +232,7 @@ mod tests {
     const NOW: Instant = Instant::from_nanos(1);
 
     fn join(table: &mut Table, number: u64, row: RowHash) -> Option<Verdict> {
-        let request =
-            Request { tree: TreeId::ROOT, row, address: (MEMBER, number), may_wait: true };
-        table.join(Owner(MEMBER, number), request, NOW)
+        table.join(Owner(MEMBER, number), row, (MEMBER, number), true, NOW)
     }
 
     /// Returns who gets its rows.
