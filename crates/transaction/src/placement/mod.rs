@@ -368,7 +368,7 @@ impl Placement {
         judge.loads.retain(|&member, _| view.contains(member));
         let ranges = judge.census.close_interval(threshold);
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
-        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir) && self.queues.is_idle()) {
+        if let Some(member) = self.queues.leave_to(heir.filter(|&heir| view.is_on_duty(heir))) {
             self.runtime.probe("placement: the hub handed its role on");
             *judge = Judge::default();
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };

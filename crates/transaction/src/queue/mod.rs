@@ -103,9 +103,12 @@ impl Queues {
         self.last_number.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// Whether this instance keeps no queue.
-    pub fn is_idle(&self) -> bool {
-        self.table.lock().is_empty()
+    /// For the hub, at each interval. Returns `heir` if that can take over, since no row is held.
+    pub fn leave_to(&self, heir: Option<Member>) -> Option<Member> {
+        let mut table = self.table.lock();
+        let heir = heir.filter(|_| table.is_empty());
+        table.heir = heir.filter(|&heir| heir != self.membership.me());
+        heir
     }
 
     fn send(&self, to: Member, message: Message) {
@@ -192,30 +195,32 @@ impl Places {
         if self.wait.as_ref().is_none_or(|wait| wait.row != row) {
             self.ask(keeper, row, may_wait);
         }
-        let Queues { runtime, membership, .. } = &*self.queues;
-        let wait = self.wait.as_mut().expect("it has asked");
-        if membership.is_evicted() {
-            return Err(Error::Unavailable);
-        }
-        match runtime.timeout_at(wait.deadline, &mut wait.verdict).await {
-            Ok(Ok(Verdict::Taken)) => {
-                self.wait = None;
-                return Ok(false);
+        while !self.queues.membership.is_evicted() {
+            let (runtime, wait) = (&self.queues.runtime, self.wait.as_mut().expect("it has asked"));
+            let verdict = runtime.timeout_at(wait.deadline, &mut wait.verdict).await;
+            // Being forgotten, or tiring of it, comes to the same as being told.
+            let verdict = verdict.ok().and_then(Result::ok).unwrap_or(Verdict::Granted);
+            self.stop_waiting();
+            match verdict {
+                Verdict::Elsewhere(heir) => {
+                    self.queues.runtime.probe("queue: a request followed the hub");
+                    self.ask(heir, row, may_wait);
+                    continue;
+                }
+                Verdict::Taken => return Ok(false),
+                Verdict::GiveUp => {
+                    self.queues.runtime.probe("queue: a waiter was dismissed");
+                    break;
+                }
+                Verdict::Deadlock => self.queues.runtime.probe("queue: a deadlock was avoided"),
+                Verdict::HandedOn => self.has_waited = true,
+                Verdict::Granted if self.queues.membership.is_evicted() => break,
+                Verdict::Granted => {}
             }
-            Ok(Ok(Verdict::GiveUp)) => {
-                runtime.probe("queue: a waiter was dismissed");
-                self.wait = None;
-                return Err(Error::Unavailable);
-            }
-            Ok(Ok(Verdict::Deadlock)) => runtime.probe("queue: a deadlock was avoided"),
-            // Being told, being forgotten and tiring of it all come to the same.
-            Ok(Ok(Verdict::Granted)) => self.wait = None,
-            Ok(Ok(Verdict::HandedOn)) => (self.wait, self.has_waited) = (None, true),
-            Ok(Err(_)) | Err(_) => {}
+            self.held.push(row);
+            return Ok(true);
         }
-        self.stop_waiting();
-        self.held.push(row);
-        if self.queues.membership.is_evicted() { Err(Error::Unavailable) } else { Ok(true) }
+        Err(Error::Unavailable)
     }
 
     fn ask(&mut self, keeper: Member, row: RowHash, may_wait: bool) {

@@ -35,6 +35,8 @@ pub(super) enum Verdict {
     Taken,
     /// A failure has blocked the holder.
     GiveUp,
+    /// The queues have gone there.
+    Elsewhere(Member),
 }
 
 pub(super) type Verdicts = SmallVec<[(Address, Verdict); 2]>;
@@ -43,6 +45,8 @@ pub(super) type Verdicts = SmallVec<[(Address, Verdict); 2]>;
 pub(super) struct Table {
     rows: HashMap<RowHash, Queue>,
     parties: HashMap<Owner, Party>,
+    /// Who has taken over from this keeper. Requests that were on their way are sent after it.
+    pub heir: Option<Member>,
 }
 
 struct Queue {
@@ -81,6 +85,9 @@ impl Table {
         may_wait: bool,
         now: Instant,
     ) -> Option<Verdict> {
+        if let Some(heir) = self.heir {
+            return Some(Verdict::Elsewhere(heir));
+        }
         let runs_on = address.0;
         let party = Party { runs_on, held: SmallVec::new(), awaited: None };
         self.parties.entry(owner).or_insert(party).runs_on = runs_on;
@@ -135,6 +142,7 @@ impl Table {
         now: Instant,
         verdicts: &mut Verdicts,
     ) {
+        self.heir.take_if(|heir| !is_alive(*heir));
         let is_dead =
             |(owner, party): &(&Owner, &Party)| !is_alive(owner.0) || !is_alive(party.runs_on);
         let dead: Vec<Owner> =
