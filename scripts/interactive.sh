@@ -46,7 +46,7 @@ measure() {
     for count in $counts; do
         for mode in ${MODES:-prepared}; do
             echo "$name $mode $count: $(scripts/pgbench.sh "$target" "$count" \
-                $((count > 500 ? 14 : 6)) --protocol="$mode" "$@")"
+                $((count > 500 ? 20 : 6)) --protocol="$mode" "$@")"
         done
     done
 }

@@ -95,6 +95,35 @@ fn payments_survive_the_death_of_one_instance_and_of_every_process() {
     assert_books(&cluster, 3, 6 * PAYMENTS);
 }
 
+/// The transactions are then on the hub, holding rows or queued for them, and their clients are not.
+#[test]
+fn interactive_payments_outlive_the_hub() {
+    let cluster = Testbed::start(PROGRAM, Options::default());
+    open_accounts(&cluster);
+    let hub =
+        || cluster.status().instances.into_iter().find_map(|it| it.activity?.transactions.hub);
+    let hub = cluster.await_until("there is a hub", hub).node.0;
+    let others: Vec<u16> = (1..=3).filter(|&instance| instance != hub).collect();
+    let runs = others.iter().map(|&instance| {
+        let options = "--no-vacuum --file=settle-interactive.pgbench --protocol=prepared --client=20 \
+             --transactions=50 --define=accounts=20 --define=skewed=1 --random-seed=rand --max-tries=100";
+        let mut command = cluster.client("pgbench", instance);
+        command.args(options.split(' '));
+        start(command)
+    });
+    let runs: Vec<_> = runs.collect();
+    cluster.await_until("some payments are settled", || {
+        let count = psql(&cluster, others[0], &["--command=SELECT count(*) FROM transfers"]);
+        (count.ok()?.parse::<u64>().ok()? > 700).then_some(())
+    });
+    cluster.kill(Process::Instance(hub));
+    for run in runs {
+        let report = finish(run).unwrap();
+        assert!(report.contains("processed: 1000/1000"), "{report}");
+    }
+    assert_books(&cluster, others[0], 2000);
+}
+
 #[test]
 fn with_tls_clients_can_verify_the_server_and_cannot_do_without() {
     let cluster = Testbed::start(PROGRAM, Options { tls: true, ..Options::default() });

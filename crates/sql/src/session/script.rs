@@ -121,6 +121,8 @@ impl Script {
                 return Ok(ended);
             }
             footprint.clear();
+        } else if self.first > 0 {
+            self.work.transaction.give_way().await;
         }
         let rolls_back = self
             .steps

@@ -21,9 +21,7 @@ impl Transaction {
             }
             return Ok(Some(hub));
         }
-        let waiting = self.stopwatch.wait(Wait::HubQueue);
-        self.database.0.forwarder.errands.give_way().await;
-        drop(waiting);
+        self.give_way().await;
         let placement = self.database.0.placement.clone();
         let hub = tokio::select! {
             biased;
@@ -33,6 +31,15 @@ impl Transaction {
         self.attempt.prefetched = false;
         self.claim.release();
         Ok(Some(hub))
+    }
+
+    /// On a hub that is behind with forwarded work, waits in line with that. One that others are
+    /// waiting for does not.
+    pub async fn give_way(&mut self) {
+        if !self.places.as_ref().is_some_and(|places| places.has_waited) {
+            let _waiting = self.stopwatch.wait(Wait::HubQueue);
+            self.database.0.forwarder.errands.give_way().await;
+        }
     }
 
     /// Fetches the leaves that the hub had better not. Whatever this fails to get, the hub will.
