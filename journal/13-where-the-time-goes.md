@@ -1,4 +1,4 @@
-# 13. Where a request's time goes
+# Where a request's time goes
 
 **The problem.** An operator who sees a high p99 needs to know what requests wait for, and so do we. But the hub
 has some 50 µs for each transfer, and is bound by cache misses. Two clock reads round each wait, or one shared

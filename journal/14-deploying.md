@@ -1,4 +1,4 @@
-# 14. Metrics, formats, and following our own guide
+# Metrics, formats, and following our own guide
 
 **HTTP.** Two paths and one request for each connection need a parser (`httparse`), not a server framework, which
 would not run in the simulator. Callers share the lobby that bounds the other ports. The answers come from a thread

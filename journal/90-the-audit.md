@@ -1,4 +1,4 @@
-# 90. The audit
+# The audit
 
 Written from the promises alone, by someone who had written none of the system. Every figure here is
 from a 32-core machine that other work kept at a load of 45 to 140.

@@ -2,15 +2,23 @@
 
 One entry for each key decision: the problem, the options and their numbers, and the wrong guesses.
 
+## Foundations
+
 - [01. What production clusters do, and what Conclave takes from them](01-prior-art.md)
 - [02. How an instance uses its cores](02-runtime.md)
 - [03. The simulator](03-simulator.md)
 - [04. Messages between instances](04-mesh.md)
+
+## Disks, processes and operations
+
 - [10. The disk server: what it promises, and where the queue lives](10-disk-server.md)
 - [11. Reaching the device: io_uring or threads](11-disk-io-engine.md)
 - [12. Connections, local processes and the testbed](12-connections-and-processes.md)
 - [13. Where a request's time goes](13-where-the-time-goes.md)
 - [14. Metrics, formats, and following our own guide](14-deploying.md)
+
+## Membership
+
 - [20. Deciding an epoch when vote disks can forget](20-deciding-epochs.md)
 - [21. Settling an epoch, and recognising an old disk](21-settling-and-stamps.md)
 - [22. When to evict, and whom](22-when-to-evict.md)
@@ -18,6 +26,9 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [24. Moving a vote](24-moving-a-vote.md)
 - [25. Draining: off duty first, then the pages, then the door](25-draining.md)
 - [26. Answering a blocked request in time](26-answering-in-time.md)
+
+## The storage manager
+
 - [30. Extent maps are stripes, so all metadata is small](30-extent-maps-and-the-metadata-log.md)
 - [31. Resync: dirty maps in memory, and copies that take no lock](31-resync.md)
 - [32. Plain files take turns; database files do not](32-plain-files-and-quarantine.md)
@@ -25,6 +36,9 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [34. Moving data while it is written](34-moving-data.md)
 - [35. An independent review of disk, cluster, storage and redo](35-review-of-the-lower-layers.md)
 - [36. One disk more or fewer, when disks come in pairs](36-one-disk-more-or-fewer.md)
+
+## Redo, locks and recovery
+
 - [40. Redo: rings, and finding the end of a dead log](40-redo-rings.md)
 - [41. Group commit: when to write](41-group-commit.md)
 - [42. A third copy of the logs](42-a-third-copy-of-the-logs.md)
@@ -33,18 +47,27 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [45. Keeping pages for a transaction: ages, patience and cohorts](45-claims.md)
 - [46. Checkpoints: rounds that close, and neighbours gathered from their owners](46-checkpoints.md)
 - [47. Recovery: share the reading, open the pages at once, rebuild on demand](47-recovery.md)
+- [48. The scrub, a faster check, and fewer full resyncs](48-the-scrub.md)
 - [49. The hub's understudy](49-the-understudy.md)
+
+## Backups, large data and trees
+
 - [50. Backup: a fuzzy copy, all the redo, and one instant](50-backup.md)
 - [51. Long reports: spilling old rows into trees](51-spilling-old-rows.md)
-- [48. The scrub, a faster check, and fewer full resyncs](48-the-scrub.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
 - [56. Page layout, splits and their redo](56-page-layout-and-splits.md)
 - [57. Free pages: the page is the truth, the lists are hints](57-free-pages.md)
+
+## Transactions, and real machines
+
 - [60. Transactions check their reads at commit, by value](60-optimistic-commits.md)
 - [61. Snapshots keep old rows in memory, on the instance that replaced them](61-snapshots.md)
 - [62. Finding busy rows, and what goes to the hub](62-finding-busy-rows.md)
 - [63. Learning the outcome of forwarded work](63-outcomes-of-forwarded-work.md)
 - [64. What real machines showed](64-real-machines.md)
+
+## SQL
+
 - [70. A parser of our own, and lifting literals](70-parser.md)
 - [71. Values, decimals and their encodings](71-values.md)
 - [72. Our own loop for the client protocol](72-wire.md)
@@ -54,10 +77,16 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [77. What the SQL layer costs, and what testing it found](77-what-sql-costs.md)
 - [78. Attacking SQL from outside](78-attacking-sql.md)
 - [79. Comparing with PostgreSQL](79-comparing-with-postgresql.md)
+
+## Speed
+
 - [80. The baseline: commit b52e9f8](80-baseline.md)
 - [81. A load generator that shares the machine](81-the-bench.md)
 - [82. What the hub spends on a transfer](82-the-hub.md)
 - [83. More threads on the hub, and the collapse that they found](83-threads-and-turns.md)
+
+## Testing and review
+
 - [90. The audit](90-the-audit.md)
 - [91. Fault tests that were changed](91-changed-fault-tests.md)
 - [92. Hostile clients](92-hostile-clients.md)
