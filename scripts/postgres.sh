@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A scratch PostgreSQL, tuned for the settlement workload, with durable commits.
 #
-#   scripts/postgres.sh start DIR PORT [MAX_CONNECTIONS]    prints its URL
+#   scripts/postgres.sh start DIR PORT [CONNECTIONS_MAX]    prints its URL
 #   scripts/postgres.sh stop DIR
 #
 # PG_BIN names the directory of its programs; PG_MEMORY is its cache (default 8GB).

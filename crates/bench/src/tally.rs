@@ -7,7 +7,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 /// More problems than this tell nothing new.
-const MAX_PROBLEMS: usize = 10;
+const PROBLEMS_MAX: usize = 10;
 
 /// The times of one run.
 #[derive(Clone, Copy, Debug)]
@@ -122,7 +122,7 @@ impl Tally {
 
     pub fn problem(&mut self, problem: String) {
         self.counts.problems += 1;
-        if self.problems.len() < MAX_PROBLEMS {
+        if self.problems.len() < PROBLEMS_MAX {
             self.problems.push(problem);
         }
     }
@@ -133,7 +133,7 @@ impl Tally {
         self.read_latency += &other.read_latency;
         self.alive.iter_mut().zip(&other.alive).for_each(|(alive, other)| *alive |= other);
         self.problems.extend(other.problems.iter().cloned());
-        self.problems.truncate(MAX_PROBLEMS);
+        self.problems.truncate(PROBLEMS_MAX);
     }
 
     /// The longest time, in the first `measured`, in which no transfer at all was acknowledged.

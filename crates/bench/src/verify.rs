@@ -19,7 +19,7 @@ use crate::client::{Connection, Failure, Statement};
 use crate::desk::{Answer, Fate, Journal};
 use crate::workload::{BANKS, OPENING_BALANCE, Serial, Workload, mix};
 
-const MAX_PROBLEMS: usize = 10;
+const PROBLEMS_MAX: usize = 10;
 
 /// A ledger is read in one part for each this much history, up to a few for each instance.
 const PART_HISTORY: u64 = 5_000_000;
@@ -180,7 +180,7 @@ struct Findings {
 
 impl Books {
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) {
-        if !holds && self.problems.len() < MAX_PROBLEMS {
+        if !holds && self.problems.len() < PROBLEMS_MAX {
             self.problems.push(otherwise());
         }
     }

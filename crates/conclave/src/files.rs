@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use conclave_instance::Directory;
-use conclave_instance::admin::{Error, MAX_TRANSFER, Session};
+use conclave_instance::admin::{Error, Session, TRANSFER_MAX};
 use conclave_instance::config::ByteSize;
 use conclave_runtime::Runtime;
 use conclave_storage::{FileMap, Kind};
@@ -154,7 +154,7 @@ fn pieces(
     let Some(end) = offset.checked_add(length).filter(|&end| end <= size) else {
         bail!("that goes past the end of {name:?}, whose size is {size}");
     };
-    let after = move |start: u64| (start + 1).next_multiple_of(MAX_TRANSFER as u64).min(end);
+    let after = move |start: u64| (start + 1).next_multiple_of(TRANSFER_MAX as u64).min(end);
     let starts = std::iter::successors(Some(offset), move |&start| Some(after(start)));
     Ok(starts
         .take_while(move |&start| start < end)

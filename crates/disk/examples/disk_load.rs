@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use conclave_disk::{
-    Config, ControlClient, DataClient, DiskServer, Durability, Endpoint, FenceRecord, MAX_TRANSFER,
-    Priority, Settings,
+    Config, ControlClient, DataClient, DiskServer, Durability, Endpoint, FenceRecord, Priority,
+    Settings, TRANSFER_MAX,
 };
 use conclave_runtime::{Instant, Runtime};
 use conclave_transport::Credentials;
@@ -116,8 +116,8 @@ async fn start(
     let record = FenceRecord { epoch: Epoch(1), members: vec![MEMBER], payload: Bytes::new() };
     control.fence(boot, record, true).await?;
     let data = DataClient::new(runtime, &credentials(), endpoint, MEMBER, boot, &settings);
-    let filling = Bytes::from(vec![0x5a; MAX_TRANSFER]);
-    for offset in (0..arguments.mebibytes << 20).step_by(MAX_TRANSFER) {
+    let filling = Bytes::from(vec![0x5a; TRANSFER_MAX]);
+    for offset in (0..arguments.mebibytes << 20).step_by(TRANSFER_MAX) {
         data.write(offset, filling.clone(), Durability::Volatile, Priority::Background).await?;
     }
     data.flush(Priority::Background).await?;

@@ -44,6 +44,7 @@ pub use error::{Error, StartError};
 pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
 pub use settings::Settings;
 pub use vocabulary::{
-    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, MAX_NODES, MAX_RECORD_BYTES,
-    MAX_SLOT_BYTES, MAX_TRANSFER, Priority, Register, Slot, Slots, Stamp, Survey, VolumeId, Vote,
+    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Priority,
+    RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, VolumeId,
+    Vote,
 };

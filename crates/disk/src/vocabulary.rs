@@ -7,16 +7,16 @@ use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::{Deserialize, Serialize};
 
 /// The most bytes that one request may read or write.
-pub const MAX_TRANSFER: usize = 1 << 20;
+pub const TRANSFER_MAX: usize = 1 << 20;
 
 /// The most bytes in a fence record's payload, or in a ballot's base or value.
-pub const MAX_RECORD_BYTES: usize = 64 << 10;
+pub const RECORD_BYTES_MAX: usize = 64 << 10;
 
 /// The most bytes in a heartbeat.
-pub const MAX_SLOT_BYTES: usize = 4096;
+pub const SLOT_BYTES_MAX: usize = 4096;
 
 /// The highest node id that a disk keeps track of.
-pub const MAX_NODES: u16 = 256;
+pub const NODES_MAX: u16 = 256;
 
 number_type! {
     /// Drawn at random when a blank device is labelled, so that a swapped device is recognised.

@@ -10,7 +10,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::MAX_MESSAGE_BYTES;
+use crate::MESSAGE_BYTES_MAX;
 
 const FRAME_LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -44,7 +44,7 @@ pub(crate) fn append(batch: &mut Vec<u8>, kind: Kind, fill: impl FnOnce(&mut Vec
     let start = batch.len();
     fill(batch);
     let length = batch.len() - start;
-    assert!(length <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too long for the mesh");
+    assert!(length <= MESSAGE_BYTES_MAX, "a message of {length} bytes is too long for the mesh");
     (&mut batch[length_at..]).put_u32_le(length as u32);
 }
 

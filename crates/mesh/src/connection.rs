@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{self, Batch};
 use crate::link::Link;
-use crate::{Channel, MAX_MESSAGE_BYTES, Mesh, delivery};
+use crate::{Channel, MESSAGE_BYTES_MAX, Mesh, delivery};
 
 /// The wait before dialling again grows with the stall, between these bounds.
 const SHORTEST_REDIAL: Duration = Duration::from_millis(2);
@@ -269,7 +269,7 @@ impl Driver {
 
 async fn read(mesh: Mesh, link: Arc<Link>, mut reader: FrameReader) -> Option<Infallible> {
     // A batch is closed only after the entry that fills it, and the peer's setting may differ.
-    reader.set_limit(2 * MAX_MESSAGE_BYTES);
+    reader.set_limit(2 * MESSAGE_BYTES_MAX);
     loop {
         let batch = Batch::parse(reader.next().await.ok()?)?;
         delivery::receive(&mesh, &link, &batch).ok()?;

@@ -42,7 +42,7 @@ pub use roster::Peer;
 use roster::Roster;
 
 /// The longest message, request or reply. Sending a longer one is a bug, and stops the process.
-pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
 
 /// A stream of messages with its own order, connections and handlers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use conclave_cluster::DiskState;
-use conclave_disk::MAX_TRANSFER;
+use conclave_disk::TRANSFER_MAX;
 use conclave_types::DiskId;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -102,7 +102,7 @@ pub(crate) async fn check_extent(
         return Ok(Extent::Hole);
     }
     let extent_size = node.root.extent_size;
-    let step = extent_size.min(MAX_TRANSFER as u64);
+    let step = extent_size.min(TRANSFER_MAX as u64);
     let mut found = Extent::Equal;
     for start in (index * extent_size..(index + 1) * extent_size).step_by(step as usize) {
         found = found.max(match file.differs(start..start + step, repair).await {

@@ -1,6 +1,6 @@
 //! How a transaction can fail.
 
-use crate::MAX_KEY_LENGTH;
+use crate::KEY_LENGTH_MAX;
 
 /// Every error but [`Error::Unknown`] means that the transaction had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,7 +16,7 @@ pub enum Error {
     Unknown,
     #[error("the transaction is too large for this instance's memory")]
     TooLarge,
-    #[error("a key of {0} bytes is longer than the limit of {MAX_KEY_LENGTH}")]
+    #[error("a key of {0} bytes is longer than the limit of {KEY_LENGTH_MAX}")]
     KeyTooLong(usize),
     #[error("a key was loaded twice")]
     DuplicateKey(Vec<u8>),

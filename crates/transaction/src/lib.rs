@@ -75,7 +75,7 @@ pub use transaction::Transaction;
 pub use writes::Savepoint;
 
 /// The longest key. It leaves room for the marks that a long value's pieces add to it.
-pub const MAX_KEY_LENGTH: usize = conclave_tree::MAX_KEY_SIZE - long_value::PIECE_KEY_OVERHEAD;
+pub const KEY_LENGTH_MAX: usize = conclave_tree::KEY_SIZE_MAX - long_value::PIECE_KEY_OVERHEAD;
 
 /// Keys that begin with this byte belong to this crate. Callers neither write nor see them.
 const RESERVED: u8 = 0xFF;

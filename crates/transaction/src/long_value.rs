@@ -5,7 +5,7 @@
 //! value's own row holds a header instead: `MARK`, the length, and a checksum. A short value is
 //! stored as it is, unless it begins with `MARK` and so might be taken for a header.
 
-use conclave_tree::{MAX_ENTRY_SIZE, TreeId};
+use conclave_tree::{ENTRY_SIZE_MAX, TreeId};
 
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::{Error, Intent, KeyBuffer, RESERVED, Result};
@@ -20,7 +20,7 @@ const PIECE_BYTES: usize = 976;
 /// What a piece's key adds to the row's key: two marks, the key's length and the piece's number.
 pub(crate) const PIECE_KEY_OVERHEAD: usize = 8;
 
-const _: () = assert!(conclave_tree::MAX_KEY_SIZE + PIECE_BYTES <= MAX_ENTRY_SIZE);
+const _: () = assert!(conclave_tree::KEY_SIZE_MAX + PIECE_BYTES <= ENTRY_SIZE_MAX);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Header {
@@ -31,7 +31,7 @@ pub(crate) struct Header {
 impl Header {
     /// The header that stands for `value`, if it needs one.
     pub fn for_value(key: &[u8], value: &[u8]) -> Result<Option<Self>> {
-        if key.len() + value.len() <= MAX_ENTRY_SIZE && !Self::is_one(value) {
+        if key.len() + value.len() <= ENTRY_SIZE_MAX && !Self::is_one(value) {
             return Ok(None);
         }
         let length = u32::try_from(value.len()).map_err(|_| Error::TooLarge)?;

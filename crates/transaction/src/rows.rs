@@ -200,7 +200,7 @@ impl Cursor {
             rest,
             copies,
             read_ahead: 1,
-            max_read_ahead: crate::scan::MAX_READ_AHEAD,
+            max_read_ahead: crate::scan::READ_AHEAD_MAX,
             next_batch,
             ready,
             delivered: 0,

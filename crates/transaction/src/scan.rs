@@ -11,7 +11,7 @@ use crate::snapshot::Coverage;
 use crate::{Database, Error, Intent, Result, Savepoint, Transaction, Wait};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
-pub(crate) const MAX_READ_AHEAD: usize = 256;
+pub(crate) const READ_AHEAD_MAX: usize = 256;
 
 /// The first few leaves that a scan misses are brought here with their locks, as the commit will
 /// need them. Beyond that, waiting for one after another would take too long.

@@ -20,7 +20,7 @@ use crate::space::{Batch, FIRST_ALLOCATED_PAGE, Ledger, SPACE_PAGE, Space, Store
 use crate::{Direction, Error, Forest, Result, Side, TreeId, Want};
 
 /// More problems than this tell nothing new.
-const MAX_PROBLEMS: usize = 100;
+const PROBLEMS_MAX: usize = 100;
 
 /// Leaks are looked for among so many pages, which takes 64 MiB. That is all of them up to 2 TiB,
 /// and beyond that a stretch drawn at random.
@@ -81,7 +81,7 @@ impl TreeReport {
         self.entries += part.entries;
         self.leaf_bytes += part.leaf_bytes;
         self.problems.extend(part.problems);
-        self.problems.truncate(MAX_PROBLEMS);
+        self.problems.truncate(PROBLEMS_MAX);
     }
 }
 
@@ -116,7 +116,7 @@ impl Forest {
         }
         self.mark_listed(&seen).await?;
         let mut unseen = searched.map(PageId).filter(|&page| !seen.contains(page));
-        while total.problems.len() < MAX_PROBLEMS {
+        while total.problems.len() < PROBLEMS_MAX {
             let suspects: Vec<_> = unseen.by_ref().take(self.0.settings.batch_pages).collect();
             if suspects.is_empty() {
                 break;
@@ -358,7 +358,7 @@ impl Walk {
         // While a tree is destroyed, parents outlive their children.
         let root = forest.borrow_page(tree.root).await?;
         Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?;
-        if self.report.problems.len() < MAX_PROBLEMS {
+        if self.report.problems.len() < PROBLEMS_MAX {
             self.report
                 .problems
                 .push(format!("page {page} of tree {tree} points wrongly at {target}"));

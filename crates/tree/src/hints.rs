@@ -23,7 +23,7 @@ const WAYS: usize = 8;
 const HINT_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
 
 /// Copies of different ages may link in a circle, so a walk over them must be bounded.
-const MAX_STEPS: usize = 64;
+const STEPS_MAX: usize = 64;
 
 pub(crate) struct Hint {
     used: AtomicBool,
@@ -120,7 +120,7 @@ impl Hints {
         look: impl FnOnce(PageId, &Hint) -> R,
     ) -> Option<R> {
         let (mut page, mut expected_level) = (tree.root, None);
-        for _ in 0..MAX_STEPS {
+        for _ in 0..STEPS_MAX {
             let guard = self.load(page)?;
             let hint = guard.as_ref()?;
             let here = *expected_level.get_or_insert(hint.node().level());

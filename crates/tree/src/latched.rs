@@ -12,12 +12,12 @@ use crate::node::{Node, Shape, child_value};
 use crate::spares::Spares;
 use crate::split::{Edit, Split, edit_in_place};
 use crate::upkeep::UNDERFULL_SIZE;
-use crate::{Forest, Leaf, MAX_ENTRY_SIZE, MAX_KEY_SIZE, Result, TreeId, Want, change};
+use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, TreeId, Want, change};
 
 /// Roughly, beyond those that its page knows of. More are posted without the usual delay.
 const SPLITS_A_HINT_HOLDS: usize = 16;
 
-/// Sets or removes one key, within the limits [`MAX_KEY_SIZE`] and [`MAX_ENTRY_SIZE`].
+/// Sets or removes one key, within the limits [`KEY_SIZE_MAX`] and [`ENTRY_SIZE_MAX`].
 #[derive(Clone, Copy, Debug)]
 pub struct Write<'a> {
     /// The index of a want whose leaf covers the key and was latched exclusively.
@@ -227,7 +227,7 @@ impl Latched<'_> {
             for same_key in same_page.chunk_by(|a, b| a.key == b.key) {
                 let Write { key, value, .. } = *same_key[same_key.len() - 1];
                 let size = key.len() + value.map_or(0, <[u8]>::len);
-                assert!(key.len() <= MAX_KEY_SIZE && size <= MAX_ENTRY_SIZE, "an entry is too big");
+                assert!(key.len() <= KEY_SIZE_MAX && size <= ENTRY_SIZE_MAX, "an entry is too big");
                 assert!(leaf.node.covers(Place::at(key)), "a key was written to the wrong leaf");
                 edits.push(Edit { key, value });
             }

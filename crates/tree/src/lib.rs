@@ -80,16 +80,16 @@ pub use registry::TreeEntry;
 pub use space::FORMAT;
 
 /// The longest key, in bytes.
-pub const MAX_KEY_SIZE: usize = 960;
+pub const KEY_SIZE_MAX: usize = 960;
 
 /// The most bytes that a key and its value may have together. Two such entries fill a page.
-pub const MAX_ENTRY_SIZE: usize = 1960;
+pub const ENTRY_SIZE_MAX: usize = 1960;
 
 // Between the longest fences there is room for the largest entry, or for two children.
 const _: () = {
-    let room = BODY_SIZE - node::HEADER_SIZE - 2 * MAX_KEY_SIZE;
-    assert!(node::entry_size(MAX_KEY_SIZE, MAX_ENTRY_SIZE - MAX_KEY_SIZE) <= room);
-    assert!(2 * node::entry_size(MAX_KEY_SIZE, size_of::<PageId>()) <= room);
+    let room = BODY_SIZE - node::HEADER_SIZE - 2 * KEY_SIZE_MAX;
+    assert!(node::entry_size(KEY_SIZE_MAX, ENTRY_SIZE_MAX - KEY_SIZE_MAX) <= room);
+    assert!(2 * node::entry_size(KEY_SIZE_MAX, size_of::<PageId>()) <= room);
 };
 
 /// Names a tree, and finds its root. No two trees ever have the same.
@@ -185,7 +185,7 @@ impl Forest {
     /// Opens the trees on `pages`, which must apply changes with [`apply`]. If the pages have never
     /// been used, it first lays them out. It waits for as long as a failure blocks them.
     pub async fn open(pages: Pages, settings: Settings) -> Result<Self> {
-        assert!((1..=space::MAX_BATCH_PAGES).contains(&settings.batch_pages));
+        assert!((1..=space::BATCH_PAGES_MAX).contains(&settings.batch_pages));
         let forest = Self(Arc::new(Shared {
             runtime: pages.runtime().clone(),
             me: pages.membership().me(),

@@ -33,10 +33,10 @@ pub(crate) const SPACE_PAGE: PageId = PageId(0);
 pub(crate) const FIRST_ALLOCATED_PAGE: u64 = 256;
 
 /// So many page numbers fit a page.
-pub(crate) const MAX_BATCH_PAGES: usize = 512;
+pub(crate) const BATCH_PAGES_MAX: usize = 512;
 
 /// So many batches fit a ledger.
-pub(crate) const MAX_LEDGER_BATCHES: usize = 256;
+pub(crate) const LEDGER_BATCHES_MAX: usize = 256;
 
 /// For a page that is not known to be blank.
 pub(crate) fn require_written(page: PageId, version: Version) -> Result<()> {

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::latches::{Changes, Latches};
 use crate::node::Kind;
-use crate::space::{Batch, Ledger, MAX_LEDGER_BATCHES, SPACE_PAGE, Space, Stored, Trunk};
+use crate::space::{Batch, LEDGER_BATCHES_MAX, Ledger, SPACE_PAGE, Space, Stored, Trunk};
 use crate::{Error, Forest, Result, change};
 
 /// How long the pool rests after it could not be filled.
@@ -337,9 +337,9 @@ impl Forest {
         let mut space = Space::of(latches.body(SPACE_PAGE));
         let mut ledger = Ledger::of(latches.body(Ledger::page(node)));
         // A huge commit could fill the ledger with trunks, so from some point it gets one range.
-        let is_crowded = ledger.batches.len() >= MAX_LEDGER_BATCHES / 2;
+        let is_crowded = ledger.batches.len() >= LEDGER_BATCHES_MAX / 2;
         let (batch, pages) = match space.top_trunk.filter(|_| !is_crowded) {
-            _ if ledger.batches.len() == MAX_LEDGER_BATCHES => return Taken::LedgerFull,
+            _ if ledger.batches.len() == LEDGER_BATCHES_MAX => return Taken::LedgerFull,
             Some(page) if !latches.holds(page) => return Taken::NeedsTrunk(page),
             Some(page) => {
                 self.0.runtime.probe("tree: freed pages were taken for reuse");

@@ -225,19 +225,19 @@ mod tests {
 
     use super::*;
     use crate::key::Place;
-    use crate::{MAX_ENTRY_SIZE, MAX_KEY_SIZE, TreeId, node};
+    use crate::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, TreeId, node};
 
     type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
     /// Few letters and a long common start make repeats, shared prefixes and long fences common.
     fn key() -> impl Strategy<Value = Vec<u8>> {
-        let padding = prop_oneof![6 => Just(0), 1 => Just(130), 1 => Just(MAX_KEY_SIZE - 5)];
+        let padding = prop_oneof![6 => Just(0), 1 => Just(130), 1 => Just(KEY_SIZE_MAX - 5)];
         (vec(0..3u8, 0..2), padding, vec(0..3u8, 0..5))
             .prop_map(|(start, padding, end)| [start, vec![1; padding], end].concat())
     }
 
     fn batch() -> impl Strategy<Value = Batch> {
-        let length = prop_oneof![4 => 0..40usize, 1 => 0..=MAX_ENTRY_SIZE - MAX_KEY_SIZE];
+        let length = prop_oneof![4 => 0..40usize, 1 => 0..=ENTRY_SIZE_MAX - KEY_SIZE_MAX];
         let value = (length, 0..3u8).prop_map(|(length, byte)| vec![byte; length]);
         btree_map(key(), proptest::option::weighted(0.7, value), 1..30)
     }

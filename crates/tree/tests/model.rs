@@ -10,7 +10,7 @@ use conclave_pages::testing::Setup;
 use conclave_pages::{BODY_SIZE, Mode};
 use conclave_runtime::Runtime;
 use conclave_simulator::{World, simulate};
-use conclave_tree::{Direction, Error, Forest, MAX_KEY_SIZE, Settings, Side, TreeId, Want};
+use conclave_tree::{Direction, Error, Forest, KEY_SIZE_MAX, Settings, Side, TreeId, Want};
 
 /// Keys of one seed have the same padding, so that some seeds make tall trees of few rows.
 fn key(number: u64, padding: usize) -> Vec<u8> {
@@ -39,7 +39,7 @@ fn a_tree_holds_what_a_map_holds() {
         let runtime = world.runtime();
         let forest = open(&world, Settings::small()).await;
         let tree = forest.create_tree().await.unwrap();
-        let padding = [0, 200, MAX_KEY_SIZE - 2][runtime.random_in(0..3) as usize];
+        let padding = [0, 200, KEY_SIZE_MAX - 2][runtime.random_in(0..3) as usize];
         let mut model = BTreeMap::new();
         for round in 0..400 {
             let batch = random_batch(&runtime, padding, [10, 100, 40, 97][round / 100]);

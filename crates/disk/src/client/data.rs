@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
 use crate::protocol::{ClientId, DataRequest, Hello};
-use crate::{BootId, Error, MAX_TRANSFER, Priority, Settings};
+use crate::{BootId, Error, Priority, Settings, TRANSFER_MAX};
 
 const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -71,14 +71,14 @@ impl DataClient {
         self.0.boot
     }
 
-    /// Reads at most [`MAX_TRANSFER`] bytes. They share their memory with other answers, so copy
+    /// Reads at most [`TRANSFER_MAX`] bytes. They share their memory with other answers, so copy
     /// what is kept for long.
     pub fn read(&self, offset: u64, length: usize, priority: Priority) -> Pending<Bytes> {
         let request = DataRequest::Read { offset, length: length as u64 };
         self.lane(priority).submit(request, Bytes::new(), Ok)
     }
 
-    /// Writes at most [`MAX_TRANSFER`] bytes. Each block lands whole or not at all.
+    /// Writes at most [`TRANSFER_MAX`] bytes. Each block lands whole or not at all.
     pub fn write(
         &self,
         offset: u64,
@@ -86,8 +86,8 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
-        if data.len() > MAX_TRANSFER {
-            return Pending::failed(Error::too_large("a write", data.len() as u64, MAX_TRANSFER));
+        if data.len() > TRANSFER_MAX {
+            return Pending::failed(Error::too_large("a write", data.len() as u64, TRANSFER_MAX));
         }
         let (data, times) = without_repeats(data);
         let request =

@@ -21,12 +21,12 @@ use super::pulse::Pulse;
 use super::superblock::{Sentry, State, Superblock, check_member, check_size};
 use crate::protocol::{self, ControlRequest, DurableRequest, MemoryRequest, Reply, RequestId};
 use crate::{
-    Ballot, BootId, Error, FenceRecord, Header, MAX_RECORD_BYTES, MAX_SLOT_BYTES, Register,
+    Ballot, BootId, Error, FenceRecord, Header, RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX,
     Settings, Slot, Slots, Survey, Vote,
 };
 
 /// Beyond this many unanswered durable requests, more are turned away.
-const MAX_SLOW_REQUESTS: usize = 1024;
+const SLOW_REQUESTS_MAX: usize = 1024;
 
 const PLANTED_BEAT_DELAY: Duration = Duration::from_secs(5);
 
@@ -79,7 +79,7 @@ impl ControlLane {
             sentry: superblock.sentry(),
             superblock: tokio::sync::Mutex::new(superblock),
             memory: Mutex::new(memory),
-            slow_requests: Arc::new(Semaphore::new(MAX_SLOW_REQUESTS)),
+            slow_requests: Arc::new(Semaphore::new(SLOW_REQUESTS_MAX)),
         }
     }
 
@@ -250,7 +250,7 @@ impl ControlLane {
         connected: &Arc<AtomicBool>,
     ) -> Result<Slots, Error> {
         check_member(member)?;
-        check_size("a heartbeat", &payload, MAX_SLOT_BYTES)?;
+        check_size("a heartbeat", &payload, SLOT_BYTES_MAX)?;
         let mut memory = self.memory.lock();
         let replaced = memory.beats.get(&member.node).is_some_and(|beat| beat.member > member);
         if !replaced && !self.gate.is_revoked(member) {
@@ -285,7 +285,7 @@ impl ControlLane {
         ballot: Ballot,
         bytes: Bytes,
     ) -> Result<Vote, Error> {
-        check_size("a ballot", &bytes, MAX_RECORD_BYTES)?;
+        check_size("a ballot", &bytes, RECORD_BYTES_MAX)?;
         let cast = |state: &mut State| {
             let fenced = state.epoch();
             Ok((rule(&mut state.register, fenced, ballot, bytes), state.register.clone()))

@@ -18,7 +18,7 @@ use super::pulse::Pulse;
 use super::superblock::Label;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Reply, RequestId};
-use crate::{Error, MAX_TRANSFER, Priority, Settings};
+use crate::{Error, Priority, Settings, TRANSFER_MAX};
 
 /// A request takes one place in the device's queue for every this many bytes.
 const PLACE_BYTES: u64 = 128 << 10;
@@ -104,8 +104,8 @@ impl DataLane {
             }
             DataRequest::Flush => return Ok(0),
         };
-        if length > MAX_TRANSFER as u64 {
-            return Err(Error::too_large("a transfer", length, MAX_TRANSFER));
+        if length > TRANSFER_MAX as u64 {
+            return Err(Error::too_large("a transfer", length, TRANSFER_MAX));
         }
         self.check_range(offset, length).map(|()| length)
     }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pulse;
 use crate::{
-    Error, FenceRecord, MAX_NODES, MAX_RECORD_BYTES, Register, Stamp, StartError, VolumeId,
+    Error, FenceRecord, NODES_MAX, RECORD_BYTES_MAX, Register, Stamp, StartError, VolumeId,
 };
 
 /// How much of the start of its device a disk keeps for itself.
@@ -35,7 +35,7 @@ const CHECKED_FROM: usize = 12;
 const SEQUENCE_AT: usize = 16;
 
 // A record, a base and a value, and under 64 bytes for each node in all the lists together.
-const _: () = assert!(3 * MAX_RECORD_BYTES + 64 * MAX_NODES as usize + BLOCK_SIZE <= COPY_BYTES);
+const _: () = assert!(3 * RECORD_BYTES_MAX + 64 * NODES_MAX as usize + BLOCK_SIZE <= COPY_BYTES);
 
 /// Fixed when a blank device is first used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,14 +135,14 @@ pub(super) fn check_size(what: &str, bytes: &[u8], limit: usize) -> Result<(), E
 }
 
 pub(super) fn check_member(member: Member) -> Result<(), Error> {
-    if member.node.0 > MAX_NODES || member.incarnation.0 == u64::MAX {
+    if member.node.0 > NODES_MAX || member.incarnation.0 == u64::MAX {
         return Err(Error::Invalid(format!("member {member} is out of range")));
     }
     Ok(())
 }
 
 fn check_record(record: &FenceRecord) -> Result<(), Error> {
-    check_size("a record", &record.payload, MAX_RECORD_BYTES)?;
+    check_size("a record", &record.payload, RECORD_BYTES_MAX)?;
     for (index, &member) in record.members.iter().enumerate() {
         check_member(member)?;
         if record.members[..index].iter().any(|earlier| earlier.node == member.node) {

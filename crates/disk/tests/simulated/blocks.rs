@@ -2,7 +2,7 @@
 
 use conclave_disk::Durability::{Durable, Volatile};
 use conclave_disk::Priority::{Background, Read, Redo};
-use conclave_disk::{MAX_TRANSFER, Priority, RESERVED_BYTES};
+use conclave_disk::{Priority, RESERVED_BYTES, TRANSFER_MAX};
 use conclave_simulator::{BlocksWritten, DeviceSpeed, simulate};
 use futures::future::try_join_all;
 
@@ -18,7 +18,7 @@ fn blocks_read_back_as_written_or_zeroed() {
         one.write(CAPACITY - BLOCK, block(7), Durable, Redo).await.unwrap();
         two.zero(100 * BLOCK, CAPACITY - 101 * BLOCK, Background).await.unwrap();
 
-        let data = two.read(0, MAX_TRANSFER, Read).await.unwrap();
+        let data = two.read(0, TRANSFER_MAX, Read).await.unwrap();
         let numbers: Vec<u64> = data.chunks(BLOCK_SIZE).map(number_in).collect();
         assert_eq!(numbers, (1..=100).chain([0; 156]).collect::<Vec<_>>());
         assert_eq!(two.read(CAPACITY - BLOCK, BLOCK_SIZE, Read).await, Ok(block(7)));

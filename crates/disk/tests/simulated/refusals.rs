@@ -2,7 +2,7 @@
 
 use conclave_disk::Durability::Durable;
 use conclave_disk::Priority::{Read, Redo};
-use conclave_disk::{MAX_RECORD_BYTES, MAX_SLOT_BYTES, MAX_TRANSFER};
+use conclave_disk::{RECORD_BYTES_MAX, SLOT_BYTES_MAX, TRANSFER_MAX};
 use conclave_simulator::{DeviceFailure, simulate};
 use conclave_transport::{Purpose, append_frame};
 use tokio::io::AsyncWriteExt;
@@ -21,11 +21,11 @@ fn bad_requests_are_refused_and_the_session_goes_on() {
             assert_eq!(data.read(offset, BLOCK_SIZE, Read).await.map(drop), refusal);
         }
         let huge = |limit: usize| Bytes::from(vec![1; limit + BLOCK_SIZE]);
-        let oversized = FenceRecord { payload: huge(MAX_RECORD_BYTES), ..record(2, &[]) };
+        let oversized = FenceRecord { payload: huge(RECORD_BYTES_MAX), ..record(2, &[]) };
         for refused in [
-            data.read(0, 2 * MAX_TRANSFER, Read).await.map(drop),
-            data.write(0, huge(MAX_TRANSFER), Durable, Redo).await,
-            rig.control.beat(ONE, huge(MAX_SLOT_BYTES)).await.map(drop),
+            data.read(0, 2 * TRANSFER_MAX, Read).await.map(drop),
+            data.write(0, huge(TRANSFER_MAX), Durable, Redo).await,
+            rig.control.beat(ONE, huge(SLOT_BYTES_MAX)).await.map(drop),
             rig.control.fence(boot, oversized, true).await.map(drop),
             rig.fence(2, &[ONE, member(1, 2)]).await.map(drop),
             rig.fence(2, &[member(1, u64::MAX)]).await.map(drop),

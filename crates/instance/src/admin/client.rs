@@ -26,7 +26,7 @@ const FILE_PATIENCE: Duration = Duration::from_secs(120);
 /// For a request that may be made twice, and is better made elsewhere than left with a dead machine.
 const REPEATABLE_PATIENCE: Duration = Duration::from_secs(15);
 
-const MAX_ANSWER_BYTES: usize = 1 << 30;
+const ANSWER_BYTES_MAX: usize = 1 << 30;
 
 pub(crate) async fn ask_for_report(
     runtime: &Runtime,
@@ -65,7 +65,7 @@ async fn open<T: DeserializeOwned>(
     let (credentials, address) = (&deployment.credentials, instance.admin.to_string());
     let mut connection =
         conclave_transport::connect(runtime, credentials, &address, Purpose::Admin).await?;
-    connection.reader.set_limit(MAX_ANSWER_BYTES);
+    connection.reader.set_limit(ANSWER_BYTES_MAX);
     connection.writer.send(&opening).await?;
     let answer = connection.reader.receive().await?;
     Ok((connection, answer))
@@ -149,12 +149,12 @@ impl Session {
         self.look(Request::Open { name }).await
     }
 
-    /// Reads at most [`MAX_TRANSFER`](super::MAX_TRANSFER) bytes.
+    /// Reads at most [`TRANSFER_MAX`](super::TRANSFER_MAX) bytes.
     pub async fn read(&mut self, offset: u64, length: usize) -> Result<Bytes, Error> {
         self.look(Request::Read { offset, length }).await
     }
 
-    /// Durably writes at most [`MAX_TRANSFER`](super::MAX_TRANSFER) bytes.
+    /// Durably writes at most [`TRANSFER_MAX`](super::TRANSFER_MAX) bytes.
     pub async fn write(&mut self, offset: u64, data: Bytes) -> Result<(), Error> {
         self.call(Request::Write { offset, data }, FILE_PATIENCE).await
     }

@@ -22,7 +22,7 @@ use crate::scrub::{Order, Scrub};
 use crate::status::Activity;
 
 /// The most bytes that one request reads or writes.
-pub const MAX_TRANSFER: usize = 1 << 20;
+pub const TRANSFER_MAX: usize = 1 << 20;
 
 /// Why a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use conclave_types::codec;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::{Answer, Error, MAX_TRANSFER, Opening, Report, Request};
+use super::{Answer, Error, Opening, Report, Request, TRANSFER_MAX};
 use crate::life::Phase;
 use crate::monitor::Vitals;
 use crate::scrub::Order;
@@ -18,7 +18,7 @@ use crate::status::Activity;
 use crate::{Stack, Stop, check};
 
 /// Of callers that have proved who they are. More wait their turn.
-const MAX_CONNECTIONS: usize = 256;
+const CONNECTIONS_MAX: usize = 256;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -38,7 +38,7 @@ pub(crate) fn serve(
         vitals,
         stop,
         lobby: Lobby::default(),
-        places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
+        places: Arc::new(Semaphore::new(CONNECTIONS_MAX)),
     };
     runtime.spawn(Arc::new(service).accept_all(listener));
 }
@@ -166,8 +166,8 @@ impl Attachment {
                 let file = group.open_file(self.plain(&name).await?).await?;
                 done(self.file.insert(file).size())
             }
-            Request::Read { length, .. } if length > MAX_TRANSFER => {
-                Err(Error::Failed(format!("one request reads at most {MAX_TRANSFER} bytes")))
+            Request::Read { length, .. } if length > TRANSFER_MAX => {
+                Err(Error::Failed(format!("one request reads at most {TRANSFER_MAX} bytes")))
             }
             Request::Read { offset, length } => {
                 done(self.file()?.read_verified(offset, length, Priority::Read).await?)

@@ -16,7 +16,7 @@ const INSTANCE_MONITOR_PORTS: u16 = 600;
 const DISK_MONITOR_PORTS: u16 = 700;
 const ALL_PORTS: u16 = 1000;
 
-const MAX_DEFAULT_REDO: ByteSize = ByteSize(1536 << 20);
+const DEFAULT_REDO_MAX: ByteSize = ByteSize(1536 << 20);
 
 /// The shape of a new cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,7 +99,7 @@ impl Layout {
     fn default_redo(&self) -> ByteSize {
         let mirrored = self.disk_size.0.saturating_mul(self.disks.into()) / 2;
         let share = mirrored / 4 / u64::from(self.instances);
-        ByteSize((share - share % MIN_REDO.0).clamp(MIN_REDO.0, MAX_DEFAULT_REDO.0))
+        ByteSize((share - share % MIN_REDO.0).clamp(MIN_REDO.0, DEFAULT_REDO_MAX.0))
     }
 
     fn address(&self, hosts: &[String], ports: u16, index: u16) -> Address {

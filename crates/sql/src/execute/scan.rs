@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
-    self as transaction, Direction, Footprint, Intent, MAX_KEY_LENGTH, Rows, Savepoint, TreeId,
+    self as transaction, Direction, Footprint, Intent, KEY_LENGTH_MAX, Rows, Savepoint, TreeId,
     prefix_end,
 };
 use conclave_value::{Value, key};
@@ -133,7 +133,7 @@ impl Executor<'_> {
         intent: Intent,
         as_of: Option<Savepoint>,
     ) -> Flow<Option<&[u8]>> {
-        if key.len() > MAX_KEY_LENGTH {
+        if key.len() > KEY_LENGTH_MAX {
             return Ok(None);
         }
         if self.is_loading && self.is_still(table) {
@@ -174,7 +174,7 @@ impl Executor<'_> {
     }
 
     async fn queue(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
-        if key.len() > MAX_KEY_LENGTH {
+        if key.len() > KEY_LENGTH_MAX {
             return Ok(());
         }
         if self.origin.is_none() {
@@ -368,21 +368,21 @@ fn range(
 ) -> Option<transaction::Cursor> {
     // A bound too long to be a key is widened, which is safe because the filter applies it too.
     let cut = |mut key: Vec<u8>| {
-        key.truncate(MAX_KEY_LENGTH);
+        key.truncate(KEY_LENGTH_MAX);
         key
     };
     let low = match lower {
-        _ if prefix.len() > MAX_KEY_LENGTH => return None,
+        _ if prefix.len() > KEY_LENGTH_MAX => return None,
         None => prefix.to_vec(),
         Some((value, inclusive)) => match extended(prefix, value) {
-            key if *inclusive || key.len() > MAX_KEY_LENGTH => cut(key),
+            key if *inclusive || key.len() > KEY_LENGTH_MAX => cut(key),
             key => prefix_end(&key)?,
         },
     };
     let high = match upper {
         None => prefix_end(prefix),
         Some((value, inclusive)) => match extended(prefix, value) {
-            key if *inclusive || key.len() > MAX_KEY_LENGTH => prefix_end(&cut(key)),
+            key if *inclusive || key.len() > KEY_LENGTH_MAX => prefix_end(&cut(key)),
             key => Some(key),
         },
     };

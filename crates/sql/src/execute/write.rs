@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use conclave_transaction::{Intent, MAX_KEY_LENGTH};
+use conclave_transaction::{Intent, KEY_LENGTH_MAX};
 use conclave_value::{Context, Result, SqlError, Value};
 
 use super::Executor;
@@ -43,11 +43,11 @@ pub(crate) fn check_row(table: &Table, row: &[Value], context: &Context) -> Resu
 }
 
 pub(super) fn check_key_length(table: &Table, path: Path, key: &[u8]) -> Result<()> {
-    if key.len() > MAX_KEY_LENGTH {
+    if key.len() > KEY_LENGTH_MAX {
         let (length, name) = (key.len(), table.name_of(path));
         fail!(
             PROGRAM_LIMIT_EXCEEDED,
-            "index row size {length} exceeds maximum {MAX_KEY_LENGTH} for index \"{name}\""
+            "index row size {length} exceeds maximum {KEY_LENGTH_MAX} for index \"{name}\""
         );
     }
     Ok(())

@@ -6,7 +6,7 @@
 //! to evaluate and encode a few keys. The result is only a hint, so loops are walked once, and what
 //! is not understood is left out.
 
-use conclave_transaction::{Direction, Footprint, Intent, MAX_KEY_LENGTH, TreeId};
+use conclave_transaction::{Direction, Footprint, Intent, KEY_LENGTH_MAX, TreeId};
 use conclave_value::{Context, Value, key};
 
 use super::*;
@@ -56,7 +56,7 @@ impl Plan {
                 .iter()
                 .map(|part| evaluate(part).map(|value| key::encode(&value, buffer)));
             match (
-                parts.all(|encoded| encoded.is_some()) && buffer.len() <= MAX_KEY_LENGTH,
+                parts.all(|encoded| encoded.is_some()) && buffer.len() <= KEY_LENGTH_MAX,
                 touch.is_at_end,
             ) {
                 (true, true) => footprint.add_prefix(touch.tree, buffer, touch.intent),

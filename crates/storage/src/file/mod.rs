@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_disk::{MAX_TRANSFER, Priority};
+use conclave_disk::{Priority, TRANSFER_MAX};
 use conclave_types::BLOCK_SIZE;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -73,7 +73,7 @@ impl Access<'_> {
         while offset < blocks.end {
             let start = offset % self.extent_size;
             let length =
-                (blocks.end - offset).min(self.extent_size - start).min(MAX_TRANSFER as u64);
+                (blocks.end - offset).min(self.extent_size - start).min(TRANSFER_MAX as u64);
             let index = offset / self.extent_size;
             let (mirrors, shadows) = (self.map.extents.mirrors(index), self.map.shadows(index));
             spans.push(Span { mirrors, shadows, bytes: start..start + length });

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use conclave_disk::MAX_TRANSFER;
+use conclave_disk::TRANSFER_MAX;
 use conclave_types::{BLOCK_SIZE, HashMap};
 use serde::{Deserialize, Serialize};
 
@@ -50,12 +50,12 @@ impl Grain {
 
     /// The bytes of an extent that `mask` stands for, in pieces that one request can carry.
     pub fn pieces(self, mask: ChunkMask) -> Vec<Range<u64>> {
-        let step = self.chunk_size.min(MAX_TRANSFER as u64);
+        let step = self.chunk_size.min(TRANSFER_MAX as u64);
         let mut pieces: Vec<Range<u64>> = Vec::new();
         let starts = (0..self.extent_size).step_by(step as usize);
         for start in starts.filter(|start| mask >> (start / self.chunk_size) & 1 == 1) {
             match pieces.last_mut() {
-                Some(last) if last.end == start && start - last.start < MAX_TRANSFER as u64 => {
+                Some(last) if last.end == start && start - last.start < TRANSFER_MAX as u64 => {
                     last.end += step;
                 }
                 _ => pieces.push(start..start + step),
@@ -159,7 +159,7 @@ mod tests {
                 })
                 .collect();
             prop_assert!(pieces.windows(2).all(|pair| pair[0].end == pair[1].start));
-            prop_assert!(pieces.iter().all(|piece| piece.end - piece.start <= MAX_TRANSFER as u64));
+            prop_assert!(pieces.iter().all(|piece| piece.end - piece.start <= TRANSFER_MAX as u64));
             prop_assert_eq!(pieces[0].start, start - start % grain.chunk_size);
             let end = (start + length).next_multiple_of(grain.chunk_size);
             prop_assert_eq!(pieces.last().unwrap().end, end);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::traffic::LeafTraffic;
 use crate::rows::KeyRange;
 
-const MAX_BUSY_LEAVES: usize = 8192;
+const BUSY_LEAVES_MAX: usize = 8192;
 
 /// How much of a leaf's heat is left after an interval.
 const COOLING: f64 = 0.75;
@@ -103,7 +103,7 @@ impl Census {
         self.leaves.retain(|_, heat| heat.close_interval(threshold));
         let mut busy: Vec<_> = self.leaves.values().filter(|heat| heat.busy).collect();
         busy.sort_by(|left, right| right.average.total_cmp(&left.average));
-        busy.truncate(MAX_BUSY_LEAVES);
+        busy.truncate(BUSY_LEAVES_MAX);
         let mut ranges: Vec<_> = busy.iter().map(|heat| (heat.tree, heat.range.clone())).collect();
         if self.inherited_intervals > 0 {
             self.inherited_intervals -= 1;

@@ -18,8 +18,8 @@ const SAMPLES_PER_INTERVAL: u64 = 3000;
 /// The leaves of a large transaction beyond these are not counted.
 const WANTS_PER_SAMPLE: usize = 64;
 
-const MAX_LEAVES_TALLIED: usize = 1 << 16;
-const MAX_LEAVES_REPORTED: usize = 2048;
+const LEAVES_TALLIED_MAX: usize = 1 << 16;
+const LEAVES_REPORTED_MAX: usize = 2048;
 
 /// What one instance saw of one leaf in one interval.
 #[derive(Serialize, Deserialize)]
@@ -72,7 +72,7 @@ impl Sampler {
         // The caller holds latches, and one sample more or less changes nothing.
         let Some(mut interval) = self.interval.try_lock() else { return };
         interval.samples += 1;
-        if interval.tallies.len() >= MAX_LEAVES_TALLIED {
+        if interval.tallies.len() >= LEAVES_TALLIED_MAX {
             return;
         }
         let sample = interval.samples;
@@ -107,7 +107,7 @@ impl Sampler {
             })
             .collect();
         leaves.sort_unstable_by_key(|leaf| (std::cmp::Reverse(leaf.touches), leaf.page));
-        leaves.truncate(MAX_LEAVES_REPORTED);
+        leaves.truncate(LEAVES_REPORTED_MAX);
         (leaves, writers)
     }
 }

@@ -45,7 +45,7 @@ use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::{Database, Error, KeyBuffer, Result, Settings};
 
 /// More than there are connections.
-const MAX_WAITING_READERS: usize = 1 << 16;
+const WAITING_READERS_MAX: usize = 1 << 16;
 
 const OPENING_PAUSE: Duration = Duration::from_millis(10);
 
@@ -143,7 +143,7 @@ impl Snapshots {
         settings: &Settings,
     ) -> Self {
         let keeping = Keeping::start(runtime, membership, pages, settings);
-        let (waiters, waiting) = mpsc::channel(MAX_WAITING_READERS);
+        let (waiters, waiting) = mpsc::channel(WAITING_READERS_MAX);
         let opener = Opener {
             runtime: runtime.clone(),
             membership: membership.clone(),
@@ -191,7 +191,7 @@ struct Opener {
 impl Opener {
     async fn serve(mut self, mut waiting: mpsc::Receiver<Waiter>) {
         let mut waiters = Vec::new();
-        while waiting.recv_many(&mut waiters, MAX_WAITING_READERS).await > 0 {
+        while waiting.recv_many(&mut waiters, WAITING_READERS_MAX).await > 0 {
             let mut coverage = Coverage::of(&[]);
             waiters.iter().for_each(|(wanted, _)| coverage.widen(wanted));
             let snapshot = self.open(coverage).await.map(Arc::new);

@@ -23,8 +23,8 @@ const SPILLS_AT_ONCE: usize = 8;
 
 /// Old values lie in chunks, as growing one buffer would keep commits waiting while it is copied.
 const CHUNK_BYTES: usize = 64 << 10;
-const MAX_ENCODED_BYTES: usize = 2048;
-const _: () = assert!(conclave_tree::MAX_ENTRY_SIZE + 16 <= MAX_ENCODED_BYTES);
+const ENCODED_BYTES_MAX: usize = 2048;
+const _: () = assert!(conclave_tree::ENTRY_SIZE_MAX + 16 <= ENCODED_BYTES_MAX);
 
 type Value = SmallVec<[u8; 48]>;
 
@@ -66,8 +66,8 @@ impl OfOneEra {
         let Entry::Vacant(entry) = self.trees.entry(tree).or_default().entry(key.into()) else {
             return 0;
         };
-        if self.chunks.last().is_none_or(|chunk| chunk.len() > CHUNK_BYTES - MAX_ENCODED_BYTES) {
-            self.chunks.push(Vec::with_capacity(MAX_ENCODED_BYTES));
+        if self.chunks.last().is_none_or(|chunk| chunk.len() > CHUNK_BYTES - ENCODED_BYTES_MAX) {
+            self.chunks.push(Vec::with_capacity(ENCODED_BYTES_MAX));
         }
         let number = self.chunks.len() - 1;
         let chunk = &mut self.chunks[number];

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use conclave_tree::{Builder, Direction, Forest, MAX_ENTRY_SIZE, TreeId};
+use conclave_tree::{Builder, Direction, ENTRY_SIZE_MAX, Forest, TreeId};
 use conclave_types::codec;
 
 use super::old_rows::{Eras, Key, OldRow, Page};
@@ -13,7 +13,7 @@ use super::{Era, Stamp};
 use crate::rows::KeyRange;
 use crate::{Database, Error, FreshTree, Result};
 
-const PIECE_BYTES: usize = MAX_ENTRY_SIZE - size_of::<u64>();
+const PIECE_BYTES: usize = ENTRY_SIZE_MAX - size_of::<u64>();
 const BLOCKS_AT_ONCE: usize = 16;
 const LEAVES_AT_ONCE: usize = 128;
 

@@ -22,7 +22,7 @@ use crate::rows::{Cursor, Direction, KeyRange, key_after};
 use crate::snapshot::{Coverage, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
-use crate::{Database, Error, FreshTree, Intent, KeyBuffer, MAX_KEY_LENGTH, RESERVED};
+use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
 use crate::{Result, Stopwatch, Wait, fresh};
 
 /// A strictly serializable transaction. Dropping it rolls it back.
@@ -343,5 +343,5 @@ impl Drop for Transaction {
 
 pub(crate) fn check_key(key: &[u8]) -> Result<()> {
     assert!(key.first() != Some(&RESERVED), "keys that begin with {RESERVED:#x} are reserved");
-    if key.len() > MAX_KEY_LENGTH { Err(Error::KeyTooLong(key.len())) } else { Ok(()) }
+    if key.len() > KEY_LENGTH_MAX { Err(Error::KeyTooLong(key.len())) } else { Ok(()) }
 }

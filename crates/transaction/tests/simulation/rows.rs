@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use conclave_simulator::{World, simulate};
-use conclave_transaction::{Cursor, Direction, Error, Intent, MAX_KEY_LENGTH, Transaction, TreeId};
+use conclave_transaction::{Cursor, Direction, Error, Intent, KEY_LENGTH_MAX, Transaction, TreeId};
 
 use crate::{create_tree, drain, read_all, start};
 
@@ -109,7 +109,7 @@ fn what_is_too_large_is_refused() {
         let database = start(&world, 1).await.next_life(1).await.layers;
         let tree = create_tree(&database).await;
         let mut transaction = database.begin();
-        let key = [1; MAX_KEY_LENGTH + 1];
+        let key = [1; KEY_LENGTH_MAX + 1];
         assert_eq!(transaction.put(tree, &key, &[]), Err(Error::KeyTooLong(key.len())));
         transaction.put(tree, &key[1..], &[7; 5000]).unwrap();
         transaction.commit().await.unwrap();
