@@ -24,6 +24,16 @@ impl EpochSummary {
     pub fn proposed_at(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.proposed_at_millis)
     }
+
+    /// The longest that a member which this epoch put out had been unheard, or cut off. Leaving on
+    /// purpose does not count.
+    pub fn detection(&self) -> Option<Duration> {
+        let detection = |event: &Event| match *event {
+            Event::Evicted { reason, detection, .. } if reason != Reason::Left => Some(detection),
+            _ => None,
+        };
+        self.events.iter().filter_map(detection).max()
+    }
 }
 
 /// How long the steps after a verdict took. Each is absent until some node has reported it.

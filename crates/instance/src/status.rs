@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use conclave_cluster::{EpochSummary, Event, NodeState, Observation, Reason};
+use conclave_cluster::{EpochSummary, Event, NodeState, Observation};
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
@@ -281,21 +281,21 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
 }
 
 fn epoch_status(summary: &EpochSummary) -> EpochStatus {
-    let detection = |event: &Event| match event {
-        Event::Evicted { reason, detection, .. } if *reason != Reason::Left => Some(*detection),
-        _ => None,
-    };
-    let detection = summary.events.iter().filter_map(detection).max();
-    let since_1970 = summary.proposed_at().duration_since(SystemTime::UNIX_EPOCH);
+    let detection = summary.detection();
     EpochStatus {
         epoch: summary.epoch,
-        unix_ms: since_1970.unwrap_or_default().as_millis() as u64,
+        unix_ms: unix_ms(summary.proposed_at()),
         events: summary.events.iter().map(Event::to_string).collect(),
         evicts: detection.is_some(),
         detection_ms: detection.map(milliseconds),
         fencing_ms: summary.timing.fencing.map(milliseconds),
         recovery_ms: summary.timing.recovery.map(milliseconds),
     }
+}
+
+/// Milliseconds since 1970, as all JSON gives a time.
+pub fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 fn milliseconds(duration: Duration) -> f64 {

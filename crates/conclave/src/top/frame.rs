@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use conclave_instance::monitor::{Histogram, Life, PerWait, Rates, Reading, Wait};
-use conclave_instance::status::{DiskState, DiskStatus, InstanceStatus};
+use conclave_instance::status::{DiskState, DiskStatus, InstanceStatus, unix_ms};
 use conclave_types::{DiskId, NodeId};
 use serde::Serialize;
 
@@ -124,8 +124,7 @@ impl Frame {
             Disk { id: status.id, state: status.state, work }
         };
         Self {
-            unix_ms: now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis()
-                as u64,
+            unix_ms: unix_ms(now),
             seconds,
             health: crate::status::headline(&later.status),
             waits: total.shares(under_way),

@@ -17,7 +17,7 @@ impl Config {
                     id,
                     address: disk.address.clone().try_into().ok()?,
                     monitor: None,
-                    size: ByteSize(disk.capacity).max(super::MIN_DISK_SIZE),
+                    size: ByteSize(disk.capacity).max(super::DISK_SIZE_MIN),
                     failure_group,
                     vote,
                     path: None,

@@ -3,7 +3,7 @@
 use conclave_types::{ClusterId, DiskId, NodeId};
 
 use super::{
-    Address, ByteSize, Config, DiskConfig, InstanceConfig, MAX_DISKS, MAX_INSTANCES, MIN_REDO,
+    Address, ByteSize, Config, DISKS_MAX, DiskConfig, INSTANCES_MAX, InstanceConfig, REDO_MIN,
     Tuning, VERSION,
 };
 
@@ -78,10 +78,10 @@ impl Layout {
 
     fn validate(&self) -> Result<(), String> {
         let mut hosts = self.instance_hosts.iter().chain(&self.disk_hosts);
-        if !(1..=MAX_INSTANCES).contains(&self.instances) {
-            Err(format!("a cluster has from 1 to {MAX_INSTANCES} instances"))
-        } else if !(3..=MAX_DISKS).contains(&self.disks) {
-            Err(format!("a cluster has from 3 to {MAX_DISKS} disks"))
+        if !(1..=INSTANCES_MAX).contains(&self.instances) {
+            Err(format!("a cluster has from 1 to {INSTANCES_MAX} instances"))
+        } else if !(3..=DISKS_MAX).contains(&self.disks) {
+            Err(format!("a cluster has from 3 to {DISKS_MAX} disks"))
         } else if !(1..=u16::MAX - ALL_PORTS).contains(&self.port) {
             Err(format!("the port must be from 1 to {}", u16::MAX - ALL_PORTS))
         } else if self.instance_hosts.is_empty() || self.disk_hosts.is_empty() {
@@ -99,7 +99,7 @@ impl Layout {
     fn default_redo(&self) -> ByteSize {
         let mirrored = self.disk_size.0.saturating_mul(self.disks.into()) / 2;
         let share = mirrored / 4 / u64::from(self.instances);
-        ByteSize((share - share % MIN_REDO.0).clamp(MIN_REDO.0, DEFAULT_REDO_MAX.0))
+        ByteSize((share - share % REDO_MIN.0).clamp(REDO_MIN.0, DEFAULT_REDO_MAX.0))
     }
 
     fn address(&self, hosts: &[String], ports: u16, index: u16) -> Address {

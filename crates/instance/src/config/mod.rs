@@ -21,11 +21,11 @@ use self::parse::check_id;
 pub use self::size::{BadSize, ByteSize};
 
 const VERSION: u32 = 1;
-const MAX_INSTANCES: u16 = conclave_pages::NODE_MAX;
-const MAX_DISKS: u16 = 200;
-const MIN_CACHE: ByteSize = ByteSize(8 << 20);
-const MIN_REDO: ByteSize = ByteSize(4 << 20);
-const MIN_DISK_SIZE: ByteSize = ByteSize(32 << 20);
+const INSTANCES_MAX: u16 = conclave_pages::NODE_MAX;
+const DISKS_MAX: u16 = 200;
+const CACHE_MIN: ByteSize = ByteSize(8 << 20);
+const REDO_MIN: ByteSize = ByteSize(4 << 20);
+const DISK_SIZE_MIN: ByteSize = ByteSize(32 << 20);
 
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
@@ -156,7 +156,7 @@ impl InstanceConfig {
         if !Address::is_host(host) {
             return Err(format!("`{host}` is not a host name or an IP address"));
         }
-        check_id(id.0, MAX_INSTANCES, &mut BTreeSet::new())?;
+        check_id(id.0, INSTANCES_MAX, &mut BTreeSet::new())?;
         let mut sibling = Self { id, ..self.clone() };
         for address in sibling.addresses_mut() {
             let port = i32::from(address.port) + i32::from(id.0) - i32::from(self.id.0);

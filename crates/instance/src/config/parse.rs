@@ -6,7 +6,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::{Address, Config, ConfigError, DiskConfig, InstanceConfig};
-use super::{MAX_DISKS, MAX_INSTANCES, MIN_CACHE, MIN_DISK_SIZE, MIN_REDO, VERSION};
+use super::{CACHE_MIN, DISK_SIZE_MIN, DISKS_MAX, INSTANCES_MAX, REDO_MIN, VERSION};
 
 /// The key whose value is wrong, and why.
 type Mistake = (&'static str, String);
@@ -95,17 +95,17 @@ impl InstanceConfig {
         ids: &mut BTreeSet<u16>,
         taken: &mut BTreeSet<Address>,
     ) -> Result<(), Mistake> {
-        check_id(self.id.0, MAX_INSTANCES, ids).map_err(|why| ("id", why))?;
+        check_id(self.id.0, INSTANCES_MAX, ids).map_err(|why| ("id", why))?;
         check_address("sql", &self.sql, taken)?;
         check_address("mesh", &self.mesh, taken)?;
         check_address("heartbeat", &self.heartbeat, taken)?;
         check_address("admin", &self.admin, taken)?;
         self.monitor.iter().try_for_each(|address| check_address("monitor", address, taken))?;
-        if self.cache < MIN_CACHE {
-            return Err(("cache", format!("the cache must be at least {MIN_CACHE}")));
+        if self.cache < CACHE_MIN {
+            return Err(("cache", format!("the cache must be at least {CACHE_MIN}")));
         }
-        if self.redo < MIN_REDO {
-            return Err(("redo", format!("the redo log must be at least {MIN_REDO}")));
+        if self.redo < REDO_MIN {
+            return Err(("redo", format!("the redo log must be at least {REDO_MIN}")));
         }
         match self.threads {
             None | Some(1..=1024) => Ok(()),
@@ -122,15 +122,15 @@ impl DiskConfig {
     ) -> Result<(), Mistake> {
         // The id of a removed disk is never used again, so ids may outrun the number of disks.
         check_id(self.id.0, u16::MAX, ids).map_err(|why| ("id", why))?;
-        if ids.len() > MAX_DISKS.into() {
-            return Err(("id", format!("a cluster has at most {MAX_DISKS} disks")));
+        if ids.len() > DISKS_MAX.into() {
+            return Err(("id", format!("a cluster has at most {DISKS_MAX} disks")));
         }
         check_address("address", &self.address, taken)?;
         self.monitor.iter().try_for_each(|address| check_address("monitor", address, taken))?;
-        if self.size < MIN_DISK_SIZE || self.size.0 > 1 << 60 {
+        if self.size < DISK_SIZE_MIN || self.size.0 > 1 << 60 {
             return Err((
                 "size",
-                format!("the size must be at least {MIN_DISK_SIZE}, and under 1024PiB"),
+                format!("the size must be at least {DISK_SIZE_MIN}, and under 1024PiB"),
             ));
         }
         Ok(())

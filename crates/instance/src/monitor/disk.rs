@@ -40,19 +40,19 @@ impl<F: Fn() -> Header + Send + Sync + 'static> Subject for Disk<F> {
     #[rustfmt::skip]
     async fn metrics(&self) -> String {
         let Header { disk, capacity, epoch, refused_writes, stalled_for, counters, .. } = (self.header)();
-        let mut it = Exposition::new(&self.runtime, "disk", disk.0);
-        it.one("conclave_disk_ready", "Whether it serves data.", u8::from(self.is_ready().is_ok()));
-        it.one("conclave_disk_epoch", "The epoch whose fence it enforces.", epoch.unwrap_or_default());
-        it.one("conclave_disk_capacity_bytes", "Room for data.", capacity);
-        it.one("conclave_disk_reads_total", "Reads done.", counters.reads);
-        it.one("conclave_disk_writes_total", "Writes done.", counters.writes);
-        it.one("conclave_disk_read_bytes_total", "Bytes read.", counters.bytes_read);
-        it.one("conclave_disk_written_bytes_total", "Bytes written.", counters.bytes_written);
-        it.one("conclave_disk_device_seconds_total", "Time at the device. Its rate is the mean queue.", seconds(counters.device_microseconds));
-        it.one("conclave_disk_operations_in_flight", "Operations at the device now.", counters.in_flight);
-        it.one("conclave_disk_stalled_seconds", "How long the device has had work and finished none.", stalled_for.as_secs_f64());
-        it.one("conclave_disk_device_errors_total", "Operations that the device failed.", counters.device_errors);
-        it.one("conclave_disk_refused_writes_total", "Writes of evicted instances that were turned away.", refused_writes);
-        it.finish()
+        let mut page = Exposition::new(&self.runtime, "disk", disk.0);
+        page.one("conclave_disk_ready", "Whether it serves data.", u8::from(self.is_ready().is_ok()));
+        page.one("conclave_disk_epoch", "The epoch whose fence it enforces.", epoch.unwrap_or_default());
+        page.one("conclave_disk_capacity_bytes", "Room for data.", capacity);
+        page.one("conclave_disk_reads_total", "Reads done.", counters.reads);
+        page.one("conclave_disk_writes_total", "Writes done.", counters.writes);
+        page.one("conclave_disk_read_bytes_total", "Bytes read.", counters.bytes_read);
+        page.one("conclave_disk_written_bytes_total", "Bytes written.", counters.bytes_written);
+        page.one("conclave_disk_device_seconds_total", "Time at the device. Its rate is the mean queue.", seconds(counters.device_microseconds));
+        page.one("conclave_disk_operations_in_flight", "Operations at the device now.", counters.in_flight);
+        page.one("conclave_disk_stalled_seconds", "How long the device has had work and finished none.", stalled_for.as_secs_f64());
+        page.one("conclave_disk_device_errors_total", "Operations that the device failed.", counters.device_errors);
+        page.one("conclave_disk_refused_writes_total", "Writes of evicted instances that were turned away.", refused_writes);
+        page.finish()
     }
 }

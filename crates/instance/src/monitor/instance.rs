@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use conclave_cluster::{DiskState, EpochSummary, Event, Reason, View};
+use conclave_cluster::{DiskState, EpochSummary, View};
 use conclave_types::BLOCK_SIZE;
 use conclave_wire::Failure;
 
@@ -30,24 +30,24 @@ impl Subject for Vitals {
     }
 
     async fn metrics(&self) -> String {
-        let mut it = Exposition::new(&self.runtime, "instance", self.node.0);
-        clients(&mut it, self);
-        let Some(stack) = self.stack() else { return it.finish() };
-        membership(&mut it, &stack);
-        requests(&mut it, &stack.database.profile());
-        transactions(&mut it, &stack);
-        pages(&mut it, &stack.pages.statistics());
+        let mut page = Exposition::new(&self.runtime, "instance", self.node.0);
+        clients(&mut page, self);
+        let Some(stack) = self.stack() else { return page.finish() };
+        membership(&mut page, &stack);
+        requests(&mut page, &stack.database.profile());
+        transactions(&mut page, &stack);
+        pages(&mut page, &stack.pages.statistics());
         let view = stack.membership.view();
         if view.control == stack.membership.me() && stack.membership.in_contact() {
-            cluster(&mut it, &view);
-            last_eviction(&mut it, &stack.membership.history());
-            stack.scrubber.order(Order::Look).inspect(|state| scrub(&mut it, state));
+            cluster(&mut page, &view);
+            last_eviction(&mut page, &stack.membership.history());
+            stack.scrubber.order(Order::Look).inspect(|state| scrub(&mut page, state));
             if let Ok(Ok(usage)) = self.runtime.timeout(USAGE_PATIENCE, stack.group.status()).await
             {
-                space(&mut it, &usage);
+                space(&mut page, &usage);
             }
         }
-        it.finish()
+        page.finish()
     }
 }
 
@@ -56,67 +56,67 @@ fn lowercase(variant: impl std::fmt::Debug) -> String {
 }
 
 #[rustfmt::skip]
-fn clients(it: &mut Exposition, vitals: &Vitals) {
+fn clients(page: &mut Exposition, vitals: &Vitals) {
     let clients = &vitals.clients;
     let errors = Failure::ALL.map(|kind| (label("kind", lowercase(kind)), clients.errors(kind)));
-    it.one("conclave_instance_ready", "Whether it takes new work.", u8::from(vitals.is_ready().is_ok()));
-    it.one("conclave_connections", "Clients that are logged in.", clients.connections());
-    it.one("conclave_connections_limit", "The most that may be.", clients.connections_max());
-    it.each("conclave_errors_total", "Errors sent to clients.", errors);
+    page.one("conclave_instance_ready", "Whether it takes new work.", u8::from(vitals.is_ready().is_ok()));
+    page.one("conclave_connections", "Clients that are logged in.", clients.connections());
+    page.one("conclave_connections_limit", "The most that may be.", clients.connections_max());
+    page.each("conclave_errors_total", "Errors sent to clients.", errors);
 }
 
 #[rustfmt::skip]
-fn membership(it: &mut Exposition, Stack { membership, .. }: &Stack) {
+fn membership(page: &mut Exposition, Stack { membership, .. }: &Stack) {
     let (me, view) = (membership.me(), membership.view());
-    it.one("conclave_instance_incarnation", "Rises each time that it joins.", me.incarnation);
-    it.one("conclave_instance_epoch", "The epoch that it is in.", view.epoch);
-    it.one("conclave_instance_is_control", "Whether it is the control node.", u8::from(view.control == me));
-    it.one("conclave_heartbeat_seconds", "How long most vote disks took to answer the last heartbeat.", membership.heartbeat_latency().as_secs_f64());
+    page.one("conclave_instance_incarnation", "Rises each time that it joins.", me.incarnation);
+    page.one("conclave_instance_epoch", "The epoch that it is in.", view.epoch);
+    page.one("conclave_instance_is_control", "Whether it is the control node.", u8::from(view.control == me));
+    page.one("conclave_heartbeat_seconds", "How long most vote disks took to answer the last heartbeat.", membership.heartbeat_latency().as_secs_f64());
 }
 
 #[rustfmt::skip]
-fn requests(it: &mut Exposition, Profile { latency, own, for_others, under_way }: &Profile) {
+fn requests(page: &mut Exposition, Profile { latency, own, for_others, under_way }: &Profile) {
     let spent = |origin: &'static str, spent: &PerWait| spent.iter().map(move |(wait, time)| {
         (format!("{},{}", label("origin", origin), label("wait", wait.name())), seconds(time))
     });
     let under_way = under_way.iter().map(|(wait, count)| (label("wait", wait.name()), count));
-    it.histogram("conclave_request_duration_seconds", "Of its own clients' requests; from a sample.", latency, seconds(own.total()));
-    it.each("conclave_request_wait_seconds_total", "Where requests have spent their time; from a sample.", spent("client", own).chain(spent("instance", for_others)));
-    it.each("conclave_requests_under_way", "What requests are waiting for now; from a sample.", under_way);
+    page.histogram("conclave_request_duration_seconds", "Of its own clients' requests; from a sample.", latency, seconds(own.total()));
+    page.each("conclave_request_wait_seconds_total", "Where requests have spent their time; from a sample.", spent("client", own).chain(spent("instance", for_others)));
+    page.each("conclave_requests_under_way", "What requests are waiting for now; from a sample.", under_way);
 }
 
 #[rustfmt::skip]
-fn transactions(it: &mut Exposition, Stack { database, membership, .. }: &Stack) {
+fn transactions(page: &mut Exposition, Stack { database, membership, .. }: &Stack) {
     let counts = database.statistics();
-    it.one("conclave_commits_total", "Transactions that wrote here, for any instance's client.", counts.commits);
-    it.one("conclave_read_checks_total", "Transactions that answered without, or before, a commit of writes.", counts.checks);
-    it.one("conclave_conflicts_total", "Runs of transactions that were thrown away.", counts.conflicts);
-    it.one("conclave_forwarded_total", "Transactions sent to the hub.", counts.forwarded);
-    it.one("conclave_instance_is_hub", "Whether the busy rows are kept here.", u8::from(counts.hub == Some(membership.me())));
+    page.one("conclave_commits_total", "Transactions that wrote here, for any instance's client.", counts.commits);
+    page.one("conclave_read_checks_total", "Transactions that answered without, or before, a commit of writes.", counts.checks);
+    page.one("conclave_conflicts_total", "Runs of transactions that were thrown away.", counts.conflicts);
+    page.one("conclave_forwarded_total", "Transactions sent to the hub.", counts.forwarded);
+    page.one("conclave_instance_is_hub", "Whether the busy rows are kept here.", u8::from(counts.hub == Some(membership.me())));
 }
 
 #[rustfmt::skip]
-fn pages(it: &mut Exposition, pages: &conclave_pages::Statistics) {
+fn pages(page: &mut Exposition, pages: &conclave_pages::Statistics) {
     let bytes = |pages| pages * BLOCK_SIZE as u64;
-    it.one("conclave_cache_capacity_bytes", "Room for pages.", bytes(pages.cache_capacity));
-    it.one("conclave_cache_used_bytes", "Pages in the cache.", bytes(pages.cached_pages));
-    it.one("conclave_cache_misses_total", "Locks asked of the directory.", pages.lock_requests);
-    it.one("conclave_pages_received_total", "Pages received from other caches.", pages.transfers_in);
-    it.one("conclave_pages_sent_total", "Pages sent to other caches.", pages.transfers_out);
-    it.one("conclave_pages_read_total", "Pages read from the disks.", pages.pages_read);
-    it.one("conclave_pages_written_total", "Pages written to the disks.", pages.pages_written);
-    it.one("conclave_pages_evicted_total", "Pages dropped to make room.", pages.evicted_pages);
-    it.one("conclave_pages_repaired_total", "Pages found with a damaged copy, and repaired.", pages.repaired_pages);
-    it.one("conclave_pages_rebuilt_total", "Lost pages rebuilt from the logs.", pages.rebuilt_pages);
-    it.one("conclave_checkpoints_total", "Checkpoints completed.", pages.checkpoints);
-    it.one("conclave_redo_used_bytes", "Of its log, what no checkpoint covers yet.", pages.redo_bytes);
-    it.one("conclave_redo_capacity_bytes", "The size of its log.", pages.redo_capacity);
-    it.one("conclave_redo_writes_total", "Group commits.", pages.redo_writes);
-    it.one("conclave_instance_recovering", "Whether a change of members may be blocking pages.", u8::from(pages.is_recovering));
+    page.one("conclave_cache_capacity_bytes", "Room for pages.", bytes(pages.cache_capacity));
+    page.one("conclave_cache_used_bytes", "Pages in the cache.", bytes(pages.cached_pages));
+    page.one("conclave_cache_misses_total", "Locks asked of the directory.", pages.lock_requests);
+    page.one("conclave_pages_received_total", "Pages received from other caches.", pages.transfers_in);
+    page.one("conclave_pages_sent_total", "Pages sent to other caches.", pages.transfers_out);
+    page.one("conclave_pages_read_total", "Pages read from the disks.", pages.pages_read);
+    page.one("conclave_pages_written_total", "Pages written to the disks.", pages.pages_written);
+    page.one("conclave_pages_evicted_total", "Pages dropped to make room.", pages.evicted_pages);
+    page.one("conclave_pages_repaired_total", "Pages found with a damaged copy, and repaired.", pages.repaired_pages);
+    page.one("conclave_pages_rebuilt_total", "Lost pages rebuilt from the logs.", pages.rebuilt_pages);
+    page.one("conclave_checkpoints_total", "Checkpoints completed.", pages.checkpoints);
+    page.one("conclave_redo_used_bytes", "Of its log, what no checkpoint covers yet.", pages.redo_bytes);
+    page.one("conclave_redo_capacity_bytes", "The size of its log.", pages.redo_capacity);
+    page.one("conclave_redo_writes_total", "Group commits.", pages.redo_writes);
+    page.one("conclave_instance_recovering", "Whether a change of members may be blocking pages.", u8::from(pages.is_recovering));
 }
 
 #[rustfmt::skip]
-fn cluster(it: &mut Exposition, view: &View) {
+fn cluster(page: &mut Exposition, view: &View) {
     let states = view.disks.iter().flat_map(|(id, disk)| {
         [DiskState::Online, DiskState::Resyncing, DiskState::Offline].map(|state| {
             (format!("{},{}", label("disk", id), label("state", lowercase(state))), u8::from(disk.state == state))
@@ -124,41 +124,36 @@ fn cluster(it: &mut Exposition, view: &View) {
     });
     let present = view.group().filter(|(_, disk)| disk.vote).count() as i64;
     let needed = view.vote_disks().count() as i64 / 2 + 1;
-    it.one("conclave_cluster_members", "Instances that are members.", view.members.len());
-    it.one("conclave_cluster_spare_votes", "How many more vote disks may be lost.", present - needed);
-    it.each("conclave_cluster_disk_state", "One for the state that each disk is in.", states);
+    page.one("conclave_cluster_members", "Instances that are members.", view.members.len());
+    page.one("conclave_cluster_spare_votes", "How many more vote disks may be lost.", present - needed);
+    page.each("conclave_cluster_disk_state", "One for the state that each disk is in.", states);
 }
 
-/// Leaving on purpose does not count.
 #[rustfmt::skip]
-fn last_eviction(it: &mut Exposition, history: &[EpochSummary]) {
-    let detection = |event: &Event| match *event {
-        Event::Evicted { reason, detection, .. } if reason != Reason::Left => Some(detection),
-        _ => None,
-    };
-    let last = history.iter().rev().find_map(|epoch| Some((epoch, epoch.events.iter().filter_map(detection).max()?)));
+fn last_eviction(page: &mut Exposition, history: &[EpochSummary]) {
+    let last = history.iter().rev().find_map(|epoch| Some((epoch, epoch.detection()?)));
     let Some((epoch, detection)) = last else { return };
     let steps = [("detection", Some(detection)), ("fencing", epoch.timing.fencing), ("recovery", epoch.timing.recovery)];
     let steps = steps.into_iter().filter_map(|(step, took)| Some((label("step", step), took?.as_secs_f64())));
-    it.one("conclave_cluster_last_eviction_timestamp_seconds", "When an instance was last evicted.", unix_seconds(epoch.proposed_at()));
-    it.each("conclave_cluster_last_eviction_duration_seconds", "How long each step of that took.", steps);
+    page.one("conclave_cluster_last_eviction_timestamp_seconds", "When an instance was last evicted.", unix_seconds(epoch.proposed_at()));
+    page.each("conclave_cluster_last_eviction_duration_seconds", "How long each step of that took.", steps);
 }
 
 #[rustfmt::skip]
-fn scrub(it: &mut Exposition, scrub: &Scrub) {
+fn scrub(page: &mut Exposition, scrub: &Scrub) {
     let remaining = scrub.running.as_ref().map_or(0, |pass| pass.total_bytes - pass.done_bytes);
-    it.one("conclave_cluster_scrub_remaining_bytes", "What the running scrub has yet to check.", remaining);
-    it.one("conclave_cluster_scrub_repairs_total", "Blocks that had a damaged copy, and were mended.", scrub.repaired_total);
-    it.one("conclave_cluster_scrub_unrepairable_blocks", "Damage that the running or the last scrub could not mend.", scrub.unrepairable());
+    page.one("conclave_cluster_scrub_remaining_bytes", "What the running scrub has yet to check.", remaining);
+    page.one("conclave_cluster_scrub_repairs_total", "Blocks that had a damaged copy, and were mended.", scrub.repaired_total);
+    page.one("conclave_cluster_scrub_unrepairable_blocks", "Damage that the running or the last scrub could not mend.", scrub.unrepairable());
     if let Some(ended) = scrub.last.as_ref().and_then(|pass| pass.ended_unix_ms) {
-        it.one("conclave_cluster_last_scrub_timestamp_seconds", "When a scrub last finished.", ended / 1000);
+        page.one("conclave_cluster_last_scrub_timestamp_seconds", "When a scrub last finished.", ended / 1000);
     }
 }
 
 #[rustfmt::skip]
-fn space(it: &mut Exposition, usage: &conclave_storage::Status) {
+fn space(page: &mut Exposition, usage: &conclave_storage::Status) {
     let each = |value: fn(&conclave_storage::DiskUsage) -> u64| usage.disks.iter().map(move |disk| (label("disk", disk.disk), value(disk)));
-    it.each("conclave_cluster_disk_capacity_bytes", "Room for extents on each disk.", each(|disk| disk.capacity_bytes));
-    it.each("conclave_cluster_disk_used_bytes", "Extents that belong to files.", each(|disk| disk.used_bytes));
-    it.each("conclave_cluster_disk_resync_remaining_bytes", "What a resync has yet to copy.", each(|disk| disk.resync.map_or(0, |it| it.total_bytes.saturating_sub(it.done_bytes))));
+    page.each("conclave_cluster_disk_capacity_bytes", "Room for extents on each disk.", each(|disk| disk.capacity_bytes));
+    page.each("conclave_cluster_disk_used_bytes", "Extents that belong to files.", each(|disk| disk.used_bytes));
+    page.each("conclave_cluster_disk_resync_remaining_bytes", "What a resync has yet to copy.", each(|disk| disk.resync.map_or(0, |it| it.total_bytes.saturating_sub(it.done_bytes))));
 }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::step::Findings;
 use self::worker::Worker;
+use crate::status::unix_ms;
 
 /// So much of the problems is kept, for two passes, in one block.
 const PROBLEMS_KEPT: usize = 4;
@@ -133,10 +134,6 @@ impl Pass {
         self.done_bytes = self.total_bytes.min(before + self.offset);
         files.get(index).map(Arc::as_ref)
     }
-}
-
-fn unix_ms(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// One member's handle to the scrub, which it runs if it is or becomes the control node.

@@ -11,7 +11,8 @@ use conclave_tree::Forest;
 
 use super::bookmark::Bookmark;
 use super::step::Findings;
-use super::{Pass, Scrub, Settings, unix_ms};
+use super::{Pass, Scrub, Settings};
+use crate::status::unix_ms;
 
 /// A step that fails this often is reported, and passed over.
 const ATTEMPTS: usize = 5;

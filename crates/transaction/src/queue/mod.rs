@@ -27,10 +27,10 @@ use self::table::{Owner, RowHash, Table, Verdict, Verdicts};
 use crate::{Error, Result, Settings};
 
 /// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
-const MAX_PLACES: usize = 256;
+const PLACES_MAX: usize = 256;
 
 /// A waiter goes on without its place after this many leases, however the queue moves.
-const MAX_LEASES_WAITED: u32 = 3;
+const LEASES_WAITED_MAX: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -189,7 +189,7 @@ impl Places {
         may_wait: bool,
     ) -> Result<bool> {
         let row = rustc_hash::FxBuildHasher.hash_one((tree, key));
-        if self.held.len() >= MAX_PLACES || self.held.contains(&row) {
+        if self.held.len() >= PLACES_MAX || self.held.contains(&row) {
             return Ok(true);
         }
         if self.wait.as_ref().is_none_or(|wait| wait.row != row) {
@@ -227,7 +227,7 @@ impl Places {
         self.stop_waiting();
         let (queues, (sender, verdict)) = (&self.queues, oneshot::channel());
         let (number, deadline) =
-            (queues.new_number(), queues.runtime.now() + queues.lease * MAX_LEASES_WAITED);
+            (queues.new_number(), queues.runtime.now() + queues.lease * LEASES_WAITED_MAX);
         queues.waiting.lock().insert(number, (keeper, sender));
         queues.send(keeper, Message::Join { owner: self.owner, row, number, may_wait });
         self.keepers.extend((!self.keepers.contains(&keeper)).then_some(keeper));
