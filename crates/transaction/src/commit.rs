@@ -164,6 +164,8 @@ impl Transaction {
     pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
         if !self.has_writes() && !self.is_on_snapshot() && reply.len() <= LEFT_REPLY_BYTES_MAX {
             let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
+            self.note_rows();
+            self.places = None;
             self.stopwatch.leave_waiting(Wait::Membership);
             self.database.0.replies.of_reads.owe(happened, ticket, reply, self.stopwatch.clone());
             return Ok(());

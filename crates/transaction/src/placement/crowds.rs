@@ -56,6 +56,10 @@ impl Crowds {
         trees.any(|tree| crowded.iter().any(|it| it.0 == tree))
     }
 
+    pub fn has_trees(&self) -> bool {
+        !self.trees.read().is_empty()
+    }
+
     pub fn note_tree(&self, tree: TreeId) {
         self.trees.write().push((tree, CROWDED_INTERVALS));
     }

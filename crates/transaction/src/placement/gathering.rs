@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::traffic::Writers;
 
-/// Below this many commits a second, moving pages costs nothing that matters.
+/// Below this many commits or moves a second, moving pages costs nothing that matters.
 const LEAST_COMMITS_PER_SECOND: f64 = 500.0;
 
 /// Instances that mostly keep to their own rows do better apart.
@@ -54,6 +54,8 @@ pub(super) struct Load {
     /// At the end, like the capacity.
     pub pages_cached: u64,
     pub cache_capacity: u64,
+    /// Whether it is sending work to the hub that would otherwise have been moving pages.
+    pub is_crowded: bool,
 }
 
 impl Load {
@@ -130,12 +132,14 @@ impl Gathering {
     fn move_share(&mut self, own: Load, all: &[Load], interval: Duration) {
         let sum = |part: fn(&Load) -> u64| all.iter().map(part).sum::<u64>() as f64;
         let (commits, cached) = (sum(|load| load.commits), sum(|load| load.pages_cached));
-        let is_wanted = commits >= LEAST_COMMITS_PER_SECOND * interval.as_secs_f64()
+        // Instances that fight over the same pages may hardly commit at all.
+        let transfers = sum(|load| load.transfers);
+        let is_wanted = commits.max(transfers) >= LEAST_COMMITS_PER_SECOND * interval.as_secs_f64()
             && sum(|load| load.readers) <= MOST_READERS_PER_COMMIT * commits;
         let reads_disks = sum(|load| load.pages_read) > MOST_PAGES_READ_PER_COMMIT * commits;
         let commits_elsewhere = (commits - own.commits as f64).max(1.0);
-        let moves_pages =
-            sum(|load| load.transfers) >= LEAST_TRANSFERS_PER_COMMIT * commits_elsewhere;
+        let moves_pages = transfers >= LEAST_TRANSFERS_PER_COMMIT * commits_elsewhere
+            || all.iter().any(|load| load.is_crowded);
         let would_fit = cached <= (1.0 - ROOM_FOR_GROWTH) * own.cache_capacity as f64;
         self.unwanted_for = if is_wanted { Duration::ZERO } else { self.unwanted_for + interval };
 
@@ -190,7 +194,9 @@ mod tests {
     #[test]
     fn only_shared_writes_that_fit_are_gathered() {
         assert_eq!(first_decision(shared_writes()), 1.0);
-        assert_eq!(first_decision(Load { commits: 10, ..shared_writes() }), 0.0);
+        assert_eq!(first_decision(Load { commits: 10, ..shared_writes() }), 1.0);
+        assert_eq!(first_decision(Load { commits: 10, transfers: 30, ..shared_writes() }), 0.0);
+        assert_eq!(first_decision(Load { transfers: 0, is_crowded: true, ..shared_writes() }), 1.0);
         assert_eq!(first_decision(Load { transfers: 10, ..shared_writes() }), 0.0);
         assert_eq!(first_decision(Load { readers: 50_000, ..shared_writes() }), 0.0);
         assert_eq!(first_decision(Load { pages_cached: 300, ..shared_writes() }), 0.0);

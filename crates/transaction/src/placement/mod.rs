@@ -349,6 +349,7 @@ impl Placement {
             pages_evicted: pages.evicted_pages,
             pages_cached: pages.cached_pages,
             cache_capacity: pages.cache_capacity,
+            is_crowded: self.crowds.has_trees(),
         }
     }
 
