@@ -18,6 +18,9 @@ use crate::{Error, Forest, Leaf, Result, TreeId};
 /// Links followed without waiting, before a lookup counts as a miss.
 const MAX_CACHED_LINKS: usize = 16;
 
+/// After so many, a search that splits keep overtaking follows the links instead.
+const MAX_GUESSES: u32 = 8;
+
 /// A typical leaf's header, fences and slots.
 const WARMED_BYTES: usize = 512;
 
@@ -99,6 +102,8 @@ pub(crate) struct Search {
     links: u32,
     strays: u32,
     was_far: bool,
+    /// How often the hints have been asked again.
+    guesses: u32,
 }
 
 impl Search {
@@ -228,6 +233,10 @@ impl Forest {
         let mut all_found = true;
         for (index, (want, search)) in wants.iter_mut().zip(searches).enumerate() {
             let acquired = want.near.expect("every want was part of the wave");
+            if let Some(page) = self.guess_again(want, acquired, search) {
+                (want.near, all_found) = (Some(page), false);
+                continue;
+            }
             match self.follow(want, acquired) {
                 Trail::Found(latch) if latch.page() == acquired => continue,
                 Trail::Found(latch) => want.near = Some(latch.page()),
@@ -246,6 +255,20 @@ impl Forest {
             all_found = false;
         }
         Ok(all_found)
+    }
+
+    /// A page may split many times while it is waited for, and the hints hear of that. A descent
+    /// would replace them with copies of parents that have yet to.
+    fn guess_again(&self, want: &Want, acquired: PageId, search: &mut Search) -> Option<PageId> {
+        let has_split =
+            matches!(want.bearing(self.pages().read(acquired)?.body()), Bearing::Right(..));
+        if !has_split || search.guesses == MAX_GUESSES {
+            return None;
+        }
+        let page = self.guess(*want)?;
+        let is_right = want.found_in(self.pages().read(page)?.body()).is_some();
+        search.guesses += u32::from(is_right);
+        is_right.then_some(page)
     }
 
     pub(crate) fn find_cached(&self, want: &Want) -> Option<ReadLatch<'_>> {
