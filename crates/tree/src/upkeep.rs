@@ -3,6 +3,7 @@
 //! None of it is needed for a right answer, so it is kept in memory and given up on any error.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_pages::{BODY_SIZE, Claim, Mode, PageId};
 use futures::future::join_all;
@@ -30,12 +31,13 @@ pub(crate) struct Chores {
     merges: Mutex<BTreeSet<Boundary>>,
     added: Notify,
     urgent: Notify,
+    is_bystander: AtomicBool,
 }
 
 impl Chores {
     pub fn new(limit: usize) -> Self {
-        let (posts, merges, added, urgent) = Default::default();
-        Self { limit, posts, merges, added, urgent }
+        let (posts, merges, added, urgent, is_bystander) = Default::default();
+        Self { limit, posts, merges, added, urgent, is_bystander }
     }
 
     /// Cuts the delay short, because someone is held up by splits that are not posted.
@@ -61,6 +63,13 @@ impl Chores {
 }
 
 impl Forest {
+    /// Says whether another instance is doing this one's writing. If so, splits of pages that have
+    /// gone are left to whoever next follows their links. Posting them would take busy leaves from
+    /// their writer, and the links followed on the way would call for more posts, without end.
+    pub fn set_bystander(&self, is_bystander: bool) {
+        self.0.chores.is_bystander.store(is_bystander, Ordering::Relaxed);
+    }
+
     pub(crate) async fn do_chores(self) {
         loop {
             self.0.chores.added.notified().await;
@@ -91,6 +100,9 @@ impl Forest {
     /// Posts the splits known so far. Returns whether that has left splits of inner nodes to post.
     pub(crate) async fn post_splits(&self) -> bool {
         let mut posts = Vec::from_iter(std::mem::take(&mut *self.0.chores.posts.lock()));
+        if self.0.chores.is_bystander.load(Ordering::Relaxed) {
+            posts.retain(|&(_, right)| self.pages().read(right).is_some());
+        }
         posts.retain(|_| !self.0.runtime.buggify("tree: a split is not posted"));
         let parent = |(boundary, _): &Post| (boundary.tree, self.guess(boundary.parent()));
         for wave in posts.chunks(self.0.settings.batch_pages) {

@@ -224,6 +224,7 @@ impl Placement {
         if self.forest.is_small(tree) {
             self.runtime.probe("placement: a small tree was crowded");
             self.crowds.note_tree(tree);
+            self.forest.set_bystander(true);
         }
         true
     }
@@ -317,6 +318,8 @@ impl Placement {
                 return;
             }
             self.crowds.close_interval();
+            let is_sent_away = self.gathered_share() >= 1.0 || self.crowds.has_trees();
+            self.forest.set_bystander(is_sent_away && self.hub() != Some(self.membership.me()));
             let earlier = std::mem::replace(&mut total, self.total_load());
             let (leaves, writers) = self.sampler.take_report();
             let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_understudy());
