@@ -74,3 +74,19 @@ fn a_device_has_one_user_at_a_time() {
     })
     .unwrap();
 }
+
+#[test]
+fn no_file_is_made_in_the_place_of_a_missing_device() {
+    let directory = tempfile::tempdir().unwrap();
+    let (link, device) = (directory.path().join("link"), directory.path().join("device"));
+    std::os::unix::fs::symlink(&device, &link).unwrap();
+    Runtime::run(1, async |runtime| {
+        for path in [&link, std::path::Path::new("/dev/conclave-has-no-such-device")] {
+            let refusal = runtime.open_device(path, Some(1 << 20)).await.err();
+            assert_eq!(refusal.map(|it| it.kind()), Some(ErrorKind::NotFound));
+        }
+        std::fs::write(&device, []).unwrap();
+        assert_eq!(runtime.open_device(&link, Some(1 << 20)).await.unwrap().size(), 1 << 20);
+    })
+    .unwrap();
+}

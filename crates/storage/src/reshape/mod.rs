@@ -78,6 +78,11 @@ pub enum Mistake {
         .bytes.div_ceil(1 << 20)
     )]
     NoRoom { bytes: u64 },
+    #[error(
+        "disk {new} is in use already; replace disk {old} with a disk that has a new id, or run \
+         `conclave disks remove {old}` to do without one"
+    )]
+    NotNew { new: DiskId, old: DiskId },
 }
 
 /// A rebalancing that is under way.
@@ -142,6 +147,11 @@ impl Reshape {
             && leaving.insert(disk)
         {
             check_removal(view, disk)?;
+            // A mistyped id must not turn a replacement into a removal.
+            let is_used = |new: &DiskId| view.mirror_sets.iter().any(|set| set.contains(new));
+            if let Some(new) = self.add.as_ref().map(|new| new.id).filter(is_used) {
+                return Err(Mistake::NotNew { new, old: disk });
+            }
         }
         let before = Geometry::of(view, extent_size);
         let mut disks = before.disks.clone();

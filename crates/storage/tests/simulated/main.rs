@@ -4,6 +4,7 @@ mod files;
 mod mayhem;
 mod metadata;
 mod mirrors;
+mod moves;
 mod quarantine;
 mod reshape;
 mod rollbacks;

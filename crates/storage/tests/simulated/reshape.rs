@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::mayhem::{NODES, start_workers, verify};
 use crate::*;
 
-const CAPACITY: u64 = 8 << 20;
+pub const CAPACITY: u64 = 8 << 20;
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -111,7 +111,7 @@ impl Cluster {
         self.world.within(PATIENCE, self.whole()).await
     }
 
-    async fn mistake(&self, request: Reshape) -> Mistake {
+    pub async fn mistake(&self, request: Reshape) -> Mistake {
         let epoch = self.next_life(1).await.membership.view().epoch;
         let Err(Error::Mistake(mistake)) = self.reshape(&request).await else {
             panic!("{request:?} was not refused")

@@ -19,7 +19,11 @@ const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u64)> {
     let directory = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    if create_size.is_some() {
+    if create_size.is_some() && !path.try_exists()? {
+        // A file in a missing device's place would lie in memory, and be lost with the power.
+        if path.is_symlink() || path.starts_with("/dev") && !path.starts_with("/dev/shm") {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "there is no such device"));
+        }
         fs::create_dir_all(directory)?;
     }
     let mut options = OpenOptions::new();

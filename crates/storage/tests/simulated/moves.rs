@@ -1,0 +1,170 @@
+//! One test for each rule of a move that random faults seldom put to the proof.
+
+use conclave_cluster::DiskState;
+use conclave_simulator::{LinkQuality, Probe, World, simulate};
+use conclave_storage::{Options, Reshape};
+use conclave_types::DiskId;
+use tokio::sync::oneshot;
+
+use crate::mirrors::until_state;
+use crate::reshape::{CAPACITY, remove, replace};
+use crate::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+const NEW: u16 = 9;
+const BLOCKS: u64 = 4;
+
+/// A file of one extent with every block at 1, its copies, and a server for disk [`NEW`].
+async fn prepare(world: &World, options: Options) -> (Cluster, File, Vec<Location>) {
+    let shape = Shape { disk_capacity: CAPACITY, ..Shape::new(3, 4) };
+    let cluster = Cluster::start(world, shape, testing::settings()).await;
+    let group = cluster.group(2).await;
+    let file = group.create("file", BLOCKS * BLOCK, options).await.unwrap();
+    file.write(0, block_of(1).repeat(BLOCKS as usize).into(), Priority::Read).await.unwrap();
+    group.raise_stamp().await.unwrap();
+    cluster.start_disk(NEW);
+    let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap().to_vec();
+    (cluster, file, copies)
+}
+
+/// Pauses the next process that comes to `step`, and returns it.
+fn pause_at(world: &World, step: &'static str) -> impl Future<Output = Process> + use<> {
+    let (sender, receiver) = oneshot::channel();
+    let mut sender = Some(sender);
+    world.observe(move |origin, Probe(name)| {
+        if let Some(sender) = sender.take_if(|_| *name == step) {
+            origin.process.pause();
+            drop(sender.send(origin.process.clone()));
+        }
+    });
+    async { receiver.await.unwrap() }
+}
+
+async fn assert_every_copy_is_whole(cluster: &Cluster, file: &File) {
+    cluster.world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
+    cluster.world.within(PATIENCE, cluster.whole()).await;
+    let copies = file.read_copies(0, (BLOCKS * BLOCK) as usize, Priority::Read).await.unwrap();
+    assert!(copies.agree() && copies.current[0] == block_of(1).repeat(BLOCKS as usize));
+}
+
+#[test]
+fn copies_do_not_agree_while_a_dead_writer_could_have_missed_a_new_one() {
+    simulate(0..2, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let control = pause_at(&world, "storage: step move copied");
+        cluster.begin(&replace(copies[0].disk.0, NEW)).await;
+        let control = control.await;
+        assert!(!file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().agree());
+        control.resume();
+        assert_every_copy_is_whole(&cluster, &file).await;
+    });
+}
+
+#[test]
+fn the_rot_of_the_copy_that_stays_is_not_doubled() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let [old, stays] = [0, 1].map(|it| copies[(world.seed() as usize + it) % 2]);
+        cluster.drive(stays.disk.0).corrupt(device_offset(&cluster.group(1).await, stays));
+        cluster.carry_out(&replace(old.disk.0, NEW)).await;
+        let copies = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap();
+        assert!(copies.current.contains(&block_of(1)));
+    });
+}
+
+#[test]
+fn a_move_is_given_up_if_its_target_loses_what_was_copied() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let control = pause_at(&world, "storage: step move copied some");
+        let at = |rate| Reshape { bytes_per_second: Some(rate), ..Reshape::default() };
+        cluster
+            .begin(&Reshape { bytes_per_second: Some(1), ..replace(copies[0].disk.0, NEW) })
+            .await;
+        control.await.resume();
+        world.sleep(100 * MILLISECOND).await;
+        cluster.disk(NEW).kill();
+        until_state(&cluster, NEW, DiskState::Offline, PATIENCE).await;
+        cluster.drive(NEW).wipe();
+        cluster.disk(NEW).restart();
+        // Its resync knows nothing of a copy that is only being made.
+        until_state(&cluster, NEW, DiskState::Online, PATIENCE).await;
+        cluster.begin(&at(1 << 20)).await;
+        assert_every_copy_is_whole(&cluster, &file).await;
+    });
+}
+
+#[test]
+fn a_target_that_goes_back_to_before_the_copy_is_compared_in_full() {
+    simulate(0..6, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let begun = pause_at(&world, "storage: step move begun");
+        let switched = pause_at(&world, "storage: step move switched");
+        cluster.begin(&replace(copies[0].disk.0, NEW)).await;
+        let control = begun.await;
+        let before = cluster.drive(NEW).snapshot();
+        control.resume();
+        let control = switched.await;
+        cluster.disk(NEW).kill();
+        cluster.drive(NEW).restore(before);
+        cluster.disk(NEW).restart();
+        control.resume();
+        assert_every_copy_is_whole(&cluster, &file).await;
+    });
+}
+
+#[test]
+fn the_metadata_can_be_read_after_moving_to_where_a_file_once_lay() {
+    simulate(0..8, |world| async move {
+        let (cluster, file, _) = prepare(&world, Options::database()).await;
+        let group = cluster.group(1).await;
+        group.create("gone", CAPACITY, Options::database()).await.unwrap();
+        group.delete("gone").await.unwrap();
+        cluster.carry_out(&remove(world.seed() as u16 % 4 + 1)).await;
+        assert_every_copy_is_whole(&cluster, &file).await;
+        assert_sound(&cluster).await;
+    })
+    .assert_reached(&["storage: step metadata moved"]);
+}
+
+#[test]
+fn readers_of_a_plain_file_agree_on_either_side_of_a_switch() {
+    simulate(0..12, |world| async move {
+        let (cluster, _, copies) = prepare(&world, Options::plain()).await;
+        let control = cluster.control().await;
+        let [writer, late] = [0, 1].map(|it| (control + it) % 3 + 1);
+        let slow = |from: Process, to: Process, millis: u32| {
+            let delay = millis * MILLISECOND..millis * 2 * MILLISECOND;
+            world.set_link_quality(&from, &to, LinkQuality { delay, ..LinkQuality::default() });
+        };
+        slow(cluster.node(control), cluster.node(late), 40);
+        copies.iter().for_each(|copy| slow(cluster.node(writer), cluster.disk(copy.disk.0), 40));
+        let file = cluster.file(writer, "file").await;
+        let readers = [cluster.file(control, "file").await, cluster.file(late, "file").await];
+        let write = async {
+            for value in 2.. {
+                write_block(&file, 0, value).await;
+            }
+        };
+        let read = async {
+            let mut seen = 0;
+            for reader in readers.iter().cycle() {
+                let value = read_block(reader, 0).await;
+                assert!(std::mem::replace(&mut seen, value) <= value, "a reader went back");
+            }
+        };
+        let request = replace(copies[0].disk.0, NEW);
+        let moved = world.within(100 * SECOND, cluster.carry_out(&request));
+        tokio::select! { biased; () = write => {}, () = read => {}, () = moved => {} }
+    });
+}
+
+#[test]
+fn a_disk_that_is_in_use_cannot_stand_in_as_a_replacement() {
+    simulate(0..1, |world| async move {
+        let (cluster, ..) = prepare(&world, Options::database()).await;
+        let mistake = conclave_storage::Mistake::NotNew { new: DiskId(2), old: DiskId(1) };
+        assert_eq!(cluster.mistake(replace(1, 2)).await, mistake);
+    });
+}
