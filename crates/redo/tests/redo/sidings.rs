@@ -100,3 +100,46 @@ fn a_discard_that_was_cut_short_is_finished_by_the_next() {
         assert_eq!(group.list().await.unwrap(), before);
     });
 }
+
+#[test]
+fn a_full_siding_takes_no_more_until_the_ring_has_caught_up() {
+    simulate(0..6, |world| async move {
+        let (cluster, writer, disks) = begin(&world).await;
+        let (redo, reader) = (&writer.layers.redo, cluster.next_life(1).await.layers.redo);
+        disks.iter().for_each(|disk| world.cut(&cluster.node(2), &cluster.disk(disk.0)));
+        let mut written = Vec::new();
+        // Each takes a block, and a siding has 32.
+        for number in 0..60 {
+            let record = vec![number; 100];
+            let Ok(end) = world.runtime().timeout(SECOND / 5, commit(redo, &record)).await else {
+                break;
+            };
+            written.push((end.unwrap(), record));
+        }
+        assert!(written.len() > 20);
+
+        cluster.node(2).cut_power();
+        world.repair_network();
+        cluster.members([1]).await;
+        let span = reader.sealed_logs().await.unwrap()[0];
+        assert!(read_all(&reader, span, 8 << 10).await.unwrap()[1..].starts_with(&written));
+    });
+}
+
+#[test]
+fn a_log_is_not_cut_at_a_block_that_only_a_siding_has() {
+    simulate(0..6, |world| async move {
+        let (cluster, writer, of_cut_mark) = begin(&world).await;
+        let redo = &writer.layers.redo;
+        commit(redo, &[1; 128 << 10]).await.unwrap();
+        world.sleep(SECOND).await;
+        let files = writer.layers.group.list().await.unwrap();
+        let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
+        let copies = ring.extents().nth(1).unwrap();
+        for copy in copies.iter().filter(|copy| !of_cut_mark.contains(&copy.disk)) {
+            world.cut(&cluster.node(2), &cluster.disk(copy.disk.0));
+        }
+        let end = world.within(SECOND / 5, commit(redo, b"next")).await.unwrap();
+        assert!(world.runtime().timeout(SECOND / 5, redo.cut(end)).await.is_err());
+    });
+}
