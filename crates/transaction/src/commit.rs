@@ -162,7 +162,9 @@ impl Transaction {
     /// before then, so the caller must tell nobody. `reply` also goes into the redo record, so that
     /// the origin gets it even if this instance dies. Keep it short.
     pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
-        if !self.has_writes() && !self.is_on_snapshot() && reply.len() <= LEFT_REPLY_BYTES_MAX {
+        // Reads that were confirmed earlier have had their instant, and need not still stand.
+        let is_unconfirmed_reader = !self.has_writes() && self.attempt.unconfirmed;
+        if is_unconfirmed_reader && !self.is_on_snapshot() && reply.len() <= LEFT_REPLY_BYTES_MAX {
             let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
             self.note_rows();
             self.places = None;

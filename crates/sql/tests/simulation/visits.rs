@@ -147,6 +147,17 @@ fn a_row_is_let_go_however_its_holder_or_a_waiter_ends() {
 }
 
 #[test]
+fn a_reader_on_the_hub_commits_although_what_it_was_shown_has_changed() {
+    let coverage = simulate(0..4, |world| async move {
+        let (_cluster, mut a, mut b) = busy_table(&world).await;
+        assert_eq!(a.run("BEGIN; SELECT n FROM t WHERE id = 1").await, "0");
+        b.run(ADD).await;
+        a.run("COMMIT").await;
+    });
+    coverage.assert_reached(&[MOVED]);
+}
+
+#[test]
 fn a_pipeline_that_is_flushed_commits_at_its_sync() {
     let coverage = simulate(0..4, |world| async move {
         let (_cluster, mut a, mut b) = busy_table(&world).await;

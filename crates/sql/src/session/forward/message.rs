@@ -82,7 +82,7 @@ pub(super) enum Reply<'a> {
     Queued,
     Lost(SqlError),
     Declined,
-    /// Send it again with all its statements, and their texts.
+    /// Send it again with the texts of its statements, and if that was done, with all of them.
     Unacquainted,
 }
 

@@ -80,11 +80,11 @@ impl Script {
                     self.visit.iter_mut().for_each(|visit| visit.is_over = true);
                     return Err(Stop::Lost(error));
                 }
+                // A guest that began again for want of a text would have to repeat its answers.
+                Reply::Unacquainted if !with_texts => with_texts = true,
                 refusal @ (Reply::Unacquainted | Reply::Declined) => {
                     self.visit.iter_mut().for_each(|visit| visit.steps_there = 0);
-                    if matches!(refusal, Reply::Declined)
-                        || std::mem::replace(&mut with_texts, true)
-                    {
+                    if matches!(refusal, Reply::Declined) || stay.is_none_or(|it| it.known == 0) {
                         runtime.probe("sql: a hub declined a transaction");
                         return Ok(None);
                     }
