@@ -8,13 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use common::leasing::{lease_some, use_tenancy};
 use common::{Workload, apply};
 use conclave_cluster::Config;
 use conclave_disk::DiskServer;
+use conclave_mesh::Channel;
 use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{Error, Pages};
 use conclave_runtime::{Runtime, Scope, Task};
 use conclave_types::NodeId;
+use tokio::sync::RwLock;
 
 const CLIENTS_PER_NODE: usize = 24;
 const STEPS_PER_LIFE: u64 = 2000;
@@ -24,7 +27,7 @@ fn life_count() -> usize {
     std::env::var("CONCLAVE_LIVES").map_or(4, |text| text.parse().expect("a number"))
 }
 
-async fn start_disks(runtime: &Runtime, directory: &Path) -> (Config, Vec<DiskServer>) {
+async fn start_disks(runtime: &Runtime, directory: &Path, port: u16) -> (Config, Vec<DiskServer>) {
     let mut config = Shape::new(3, 3).config();
     let mut servers = Vec::new();
     for (&disk, entry) in &mut config.disks {
@@ -38,8 +41,8 @@ async fn start_disks(runtime: &Runtime, directory: &Path) -> (Config, Vec<DiskSe
     // An address of this process's own, so that nobody takes a port between a node's lives.
     let [_, a, b, c] = (std::process::id() | 1 << 23).to_be_bytes();
     for (node, addresses) in &mut config.nodes {
-        addresses.mesh = format!("127.{a}.{b}.{c}:{}", 7000 + node.0);
-        addresses.heartbeat = format!("127.{a}.{b}.{c}:{}", 7100 + node.0);
+        addresses.mesh = format!("127.{a}.{b}.{c}:{}", port + node.0);
+        addresses.heartbeat = format!("127.{a}.{b}.{c}:{}", port + 100 + node.0);
     }
     (config, servers)
 }
@@ -48,6 +51,10 @@ struct Test {
     config: Config,
     setup: Setup,
     workload: Workload,
+    /// Whether the nodes also lease pages to each other, and each follows the log of the next.
+    cooperates: bool,
+    /// Shared by the work on leased pages that is under way.
+    tenants: RwLock<()>,
     is_stopping: AtomicBool,
 }
 
@@ -78,11 +85,19 @@ async fn live(runtime: &Runtime, test: &Arc<Test>, node: NodeId) -> Option<Pages
     let membership = conclave_cluster::join(runtime, &test.config, node).await.ok()?;
     let pages = test.setup.open(runtime, &membership, apply).await.ok()?;
     pages.ensure_capacity(test.workload.capacity()).await.ok()?;
-    let client = |_| {
+    if test.cooperates {
+        take_leases(&pages, test);
+        runtime.spawn(follow_the_next(pages.clone()));
+    }
+    let client = |number: usize| {
         let (pages, test) = (pages.clone(), test.clone());
         runtime.spawn_owned(async move {
             while !test.is_stopping.load(Ordering::Relaxed) {
-                match test.workload.step(&pages).await {
+                let outcome = match test.cooperates && number.is_multiple_of(4) {
+                    true => lease_and_rest(&pages, &test.workload).await,
+                    false => test.workload.step(&pages).await,
+                };
+                match outcome {
                     Ok(()) | Err(Error::Unavailable) => {}
                     Err(Error::Evicted) => return None,
                     Err(error) => panic!("{error}"),
@@ -97,12 +112,54 @@ async fn live(runtime: &Runtime, test: &Arc<Test>, node: NodeId) -> Option<Pages
     Some(pages)
 }
 
+/// A lessor does not wait for its tenant, so it would run away from it.
+async fn lease_and_rest(pages: &Pages, workload: &Workload) -> Result<(), Error> {
+    lease_some(pages, workload).await?;
+    pages.confirm().await
+}
+
+fn take_leases(pages: &Pages, test: &Arc<Test>) {
+    let (tenant, test) = (pages.clone(), test.clone());
+    pages.membership().mesh().serve(Channel::Forward, move |lessor, parcel| {
+        let (tenancy, test) = (tenant.take_lease(lessor, parcel), test.clone());
+        let work = use_tenancy(tenant.clone(), test.workload.clone(), tenancy);
+        tenant.runtime().spawn(async move {
+            let _working = test.tenants.read().await;
+            if !test.is_stopping.load(Ordering::SeqCst) {
+                work.await;
+            }
+        });
+    });
+}
+
+async fn follow_the_next(pages: Pages) {
+    loop {
+        let (me, view) = (pages.membership().me(), pages.membership().view());
+        let next = view.members.iter().find(|&&it| it > me).or(view.members.first());
+        pages.understudy(next.copied());
+        pages.runtime().sleep(Duration::from_millis(10)).await;
+    }
+}
+
 #[test]
 fn many_threads_lose_nothing_while_nodes_die() {
+    run_lives(Setup::small(200), false);
+}
+
+/// The caches have room for shadows, and leases are so short that many run out while in use.
+#[test]
+fn leases_and_understudies_lose_nothing_while_nodes_die() {
+    let mut setup = Setup::small(4000);
+    setup.pages.lease_limit = Duration::from_millis(2);
+    setup.pages.follow_interval = Duration::from_millis(2);
+    run_lives(setup, true);
+}
+
+fn run_lives(mut setup: Setup, cooperates: bool) {
     let directory = tempfile::tempdir().unwrap();
-    let run = async |runtime: Runtime| {
-        let (config, _servers) = start_disks(&runtime, directory.path()).await;
-        let mut setup = Setup::small(200);
+    let run = async move |runtime: Runtime| {
+        let port = if cooperates { 7200 } else { 7000 };
+        let (config, _servers) = start_disks(&runtime, directory.path(), port).await;
         setup.pages.checkpoint_interval = Duration::from_millis(50);
         setup.pages.checkpoint_duration = Duration::from_millis(50);
         let formatter = conclave_cluster::format(&runtime, &config).await.unwrap();
@@ -110,7 +167,8 @@ fn many_threads_lose_nothing_while_nodes_die() {
         formatter.finish_format().await.unwrap();
 
         let workload = Workload::new(800, 40, 3, 100);
-        let test = Arc::new(Test { config, setup, workload, is_stopping: AtomicBool::new(false) });
+        let (tenants, is_stopping) = Default::default();
+        let test = Arc::new(Test { config, setup, workload, cooperates, tenants, is_stopping });
         let mut nodes: Vec<_> = (1..=3).map(|node| Node::start(&runtime, &test, node)).collect();
         for life in 0..=life_count() {
             if life > 0 {
@@ -124,12 +182,16 @@ fn many_threads_lose_nothing_while_nodes_die() {
             }
         }
 
-        test.is_stopping.store(true, Ordering::Relaxed);
+        test.is_stopping.store(true, Ordering::SeqCst);
+        drop(test.tenants.write().await);
         let mut lives = Vec::new();
         for node in &mut nodes {
             lives.push((&mut node.finished).await.unwrap());
         }
         test.workload.verify(&lives[0].1).await;
+        let counts = Vec::from_iter(lives.iter().map(|(_, pages)| pages.statistics()));
+        assert_eq!(counts.iter().any(|it| it.leases_in > 0), cooperates);
+        assert_eq!(counts.iter().any(|it| it.followed_bytes > 0), cooperates);
     };
     Runtime::run(8, run).unwrap();
 }

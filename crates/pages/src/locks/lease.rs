@@ -197,6 +197,7 @@ impl Visit<'_> {
             }
         }
         frame.end_write();
+        self.instance.arrivals.fetch_add(1, Ordering::Relaxed);
         self.set_access(&mut contents, self.held.lock);
         self.instance.batch_written.notify_waiters();
     }
@@ -221,6 +222,7 @@ impl Visit<'_> {
         image::unpack(image, contents.body_mut());
         (contents.version, contents.logged_at) = (terms.version, LogPosition::default());
         self.frame().begin_lease(&mut contents);
+        instance.arrivals.fetch_add(1, Ordering::Relaxed);
         self.set_access(&mut contents, Some(Mode::Exclusive));
         instance.counters.leases_in.add(1);
         instance.runtime.probe("pages: a page was taken on lease");

@@ -1,46 +1,15 @@
 //! Leases, with either end dying at any step.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use conclave_mesh::Channel;
 use conclave_pages::testing::Setup;
-use conclave_pages::{Error, Event, Mode, Observation, PageId, Pages, Tenancy};
+use conclave_pages::{Event, Observation, PageId};
 use conclave_runtime::Bug;
 use conclave_simulator::{LinkQuality, Mayhem, World, catch_bug, simulate};
-use conclave_types::Member;
 
-use crate::common::Workload;
+use crate::common::leasing::lease;
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change, quiet};
-
-/// Fetches a few pages, and leases them to any member.
-pub async fn lease_some(pages: &Pages, workload: &Workload) -> Result<(), Error> {
-    let (random, view) = (|limit| pages.runtime().random_in(0..limit), pages.membership().view());
-    let ids: BTreeSet<_> =
-        (0..=random(3)).map(|_| workload.page(random(workload.page_count))).collect();
-    let tenant = view.members[random(view.members.len() as u64) as usize];
-    lease(pages, tenant, &Vec::from_iter(ids)).await
-}
-
-async fn lease(pages: &Pages, tenant: Member, ids: &[PageId]) -> Result<(), Error> {
-    let mut claim = pages.claim(pages.age_now());
-    claim.acquire(&Vec::from_iter(ids.iter().map(|&page| (page, Mode::Exclusive)))).await?;
-    let parcel = pages.lease(tenant, ids);
-    pages.membership().mesh().send(tenant, Channel::Forward, |buffer| buffer.extend(&parcel));
-    Ok(())
-}
-
-/// Changes the leased pages, at times together with a busy one, or more than once.
-pub async fn use_tenancy(pages: Pages, workload: Workload, tenancy: Tenancy) {
-    let random = |limit| pages.runtime().random_in(0..limit);
-    let busy = (random(4) == 0).then(|| workload.page(0));
-    let ids = BTreeSet::from_iter(tenancy.pages().iter().copied().chain(busy));
-    let wanted = Vec::from_iter(ids.into_iter().map(|page| (page, Mode::Exclusive)));
-    for _ in (0..=random(2)).filter(|_| !tenancy.pages().is_empty()) {
-        drop(workload.transact(&pages, &wanted).await);
-    }
-}
 
 #[test]
 fn a_tenant_changes_a_page_without_locking_reading_or_writing_it() {
@@ -60,6 +29,21 @@ fn a_tenant_changes_a_page_without_locking_reading_or_writing_it() {
         assert_eq!((tenant.pages_read, tenant.pages_written), (0, 0));
         assert!(lessor.pages_written > 0 && rig.workload.acknowledged() > 0);
         rig.verify_on(3).await;
+    });
+}
+
+/// Whoever relies on having been a member since a page came must notice these too.
+#[test]
+fn a_page_arrives_at_both_ends_of_its_lease() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        let [lessor, tenant] = [1, 2].map(|node| rig.life(node).layers);
+        let to = tenant.membership().me();
+        change(&rig, 1, PageId(0)).await.unwrap();
+        let before = [lessor.arrivals(), tenant.arrivals()];
+        rig.on(1, |pages, _| async move { lease(&pages, to, &[PageId(0)]).await.unwrap() }).await;
+        world.sleep(SECOND).await;
+        assert!(lessor.arrivals() > before[0] && tenant.arrivals() > before[1]);
     });
 }
 

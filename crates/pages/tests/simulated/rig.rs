@@ -9,8 +9,8 @@ use conclave_pages::testing::{self, Cluster, Life, PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Pages};
 use conclave_simulator::World;
 
+use crate::common::leasing::{lease_some, use_tenancy};
 use crate::common::{Workload, apply};
-use crate::leases::{lease_some, use_tenancy};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 
