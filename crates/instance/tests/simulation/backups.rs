@@ -70,8 +70,10 @@ impl Chronicle {
     /// leaving out those that died with their instance.
     async fn verify(&self, run: &Run, versions: &BTreeMap<PageId, Version>, earliest: usize) {
         let lives = loop {
-            let logs = run.any_stack().await.pages.logs().clone();
-            if let Ok(Ok(lives)) = run.runtime.timeout(SECOND, logs.lives()).await {
+            let pages = run.any_stack().await.pages;
+            // An instance that has yet to hear of its eviction takes its own log for open.
+            let lives = async { pages.confirm().await.ok().and(pages.logs().lives().await.ok()) };
+            if let Ok(Some(lives)) = run.runtime.timeout(SECOND, lives).await {
                 break lives;
             }
             run.sleep_up_to(100 * MILLISECOND).await;
