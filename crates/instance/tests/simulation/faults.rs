@@ -51,6 +51,25 @@ const MOMENTS: &[&str] = &[
     ADOPTION,
 ];
 
+const MOMENTS_OF_A_HUB: &[&str] = &[
+    "pages: a page was taken on lease",
+    "pages: a page was taken on lease",
+    "pages: a page was taken on lease",
+    "pages: a section",
+    "snapshot: old rows",
+    "sql: an interactive",
+];
+
+const MOMENTS_OF_SUCCESSION: &[&str] = &[
+    ADOPTION,
+    "redo: sealing",
+    "pages: an understudy recovered",
+    "pages: a lost page was",
+    "pages: a leased page's",
+    "pages: a dead log",
+    "forward: ",
+];
+
 /// Stands for a change of membership, as the page layer takes it up.
 const ADOPTION: &str = "adoption";
 
@@ -108,6 +127,52 @@ impl Faults {
             self.corrupt_a_disk().await;
         }
         self.run.rush(50 * MILLISECOND);
+    }
+
+    /// Strikes the hub or one of its partners again and again, and often another soon afterwards.
+    pub async fn strike_hubs(&self) {
+        for _ in 0..2 * EPISODES {
+            self.world.sleep(self.world.random_duration(SECOND..4 * SECOND)).await;
+            let stack = self.run.any_stack().await;
+            let (statistics, pages) = (stack.database.statistics(), stack.pages);
+            let [hub, understudy] = [statistics.hub, statistics.understudy]
+                .map(|it| it.map_or_else(|| self.run.any_instance(), |member| member.node.0));
+            if self.world.chance(0.5) {
+                stack.runtime.spawn(async move { drop(pages.checkpoint().await) });
+            }
+            self.work_up_to_it().await;
+            let first = *self.world.choose(&[hub, hub, hub, understudy, self.run.any_instance()]);
+            let second = *self.world.choose(&[hub, understudy, self.run.any_instance()]);
+            self.strike_at(self.world.choose::<&str>(MOMENTS_OF_A_HUB), first).await;
+            if self.world.chance(0.6) {
+                self.strike_at(self.world.choose::<&str>(MOMENTS_OF_SUCCESSION), second).await;
+            }
+            self.run.sleep_up_to(self.length()).await;
+            self.nodes.iter().for_each(Process::revive);
+        }
+        self.run.rush(50 * MILLISECOND);
+    }
+
+    /// Stops instance `id` just after anyone has come to `moment`, or else a little later.
+    async fn strike_at(&self, moment: &'static str, id: u16) {
+        self.run.rush(300 * MILLISECOND);
+        if let Some(witness) = self.catch(moment, 300 * MILLISECOND).await {
+            witness.resume();
+        }
+        self.run.sleep_up_to(Duration::from_micros(100 << self.run.below(8))).await;
+        self.run.rush(20 * MILLISECOND);
+        let node = self.run.cluster.node(id);
+        match self.run.below(8) {
+            0..=4 => node.kill(),
+            5 => node.pause(),
+            6 => node.cut_power(),
+            _ => {
+                self.run.expect(Trouble::Drain(id));
+                let stop = self.run.cluster.stop(id, Stop::Drain);
+                let _ = self.run.runtime.timeout(self.length(), stop).await;
+                node.kill();
+            }
+        }
     }
 
     async fn any_passing_fault(&self) {

@@ -34,6 +34,10 @@ pub async fn scenario(world: World) {
 }
 
 pub async fn scenario_of(world: World, shape: Shape) {
+    scenario_with(world, shape, Faults::strike).await;
+}
+
+pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(&Faults)) {
     tracing::info!("{shape:?}");
     let chronicle = shape.backs_up.then(|| Chronicle::begin(&world));
     let cluster =
@@ -47,7 +51,7 @@ pub async fn scenario_of(world: World, shape: Shape) {
         .extend(chronicle.map(|it| run.runtime.spawn_owned(keep_backing_up(ledger.clone(), it))));
 
     let faults = Faults::new(&ledger);
-    faults.strike().await;
+    strike(&faults).await;
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     world.within(PATIENCE, ledger.pay_through_every_instance()).await;
     run.stop();
