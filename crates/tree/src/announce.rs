@@ -1,7 +1,8 @@
 //! Tells every instance's hints how the trees change shape.
 //!
 //! Without this, each split would send seven instances to the wrong leaf once, and they would take
-//! it from its writer to learn so. News is only ever a hint, so it need not be durable or complete.
+//! it from its writer to learn so. News is only ever a hint, so it need not be complete. But it
+//! waits for its redo: a crash would otherwise leave hints of blank pages, which pass for lost ones.
 
 use conclave_mesh::Channel;
 use conclave_pages::{Mode, PageId};
@@ -100,6 +101,9 @@ impl Forest {
             self.0.outbox.added.notified().await;
             self.0.runtime.sleep(self.0.settings.announce_delay).await;
             let unsent = std::mem::take(&mut *self.0.outbox.news.lock());
+            if self.pages().durable(self.pages().log_end()).await.is_err() {
+                return;
+            }
             for message in unsent.chunks(NEWS_PER_MESSAGE).map(codec::encode) {
                 for &peer in membership.view().members.iter().filter(|&&peer| peer != self.0.me) {
                     // A peer that is not keeping up does without.

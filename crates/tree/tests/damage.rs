@@ -5,11 +5,11 @@ mod common;
 
 use std::time::Duration;
 
-use common::{Batch, assert_sound, get, start, write};
+use common::{Batch, assert_sound, get, scan, start, write};
 use conclave_pages::Pages;
 use conclave_pages::testing::{Cluster, PATIENCE, Setup, Shape};
 use conclave_simulator::{Drive, World, simulate};
-use conclave_tree::{Error, Forest, Settings, TreeId};
+use conclave_tree::{Direction, Error, Forest, Settings, TreeId};
 use conclave_types::BLOCK_SIZE;
 
 const ROWS: u8 = 24;
@@ -168,5 +168,37 @@ fn one_disk_of_garbage_costs_no_page_whether_it_was_written_or_not() {
             assert_sound(&forest).await;
         })
         .await;
+    });
+}
+
+/// The splits die with their instance, and so do the first changes of their new pages.
+#[test]
+fn splits_that_never_became_durable_leave_no_hint_of_a_blank_page() {
+    simulate(0..24, |world| async move {
+        let cluster = start(&world, 2, Setup::small(100), Settings::small()).await;
+        let tree = on_node(&cluster, async |forest| {
+            let tree = forest.create_tree().await.unwrap();
+            write(&forest, tree, &rows(1)).await.unwrap();
+            forest.tidy().await;
+            tree
+        })
+        .await;
+        let reader = cluster.next_life(2).await;
+        let count_rows = || {
+            let forest = reader.layers.clone();
+            reader.run(async move { scan(&forest, tree, &[], None, Direction::Forward).await })
+        };
+        assert_eq!(count_rows().await.unwrap().unwrap().len(), usize::from(ROWS));
+
+        cluster.disks().iter().for_each(|disk| world.cut(&cluster.node(1), disk));
+        let writer = cluster.next_life(1).await;
+        writer.runtime.spawn(async move {
+            for row in 0..ROWS {
+                drop(writer.layers.write(tree, &[(&[0, row], Some(&[2; 1800]))]).await);
+            }
+        });
+        world.sleep(Duration::from_millis(90)).await;
+        cluster.node(1).kill();
+        assert_eq!(count_rows().await.unwrap().unwrap().len(), usize::from(ROWS));
     });
 }
