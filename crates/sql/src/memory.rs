@@ -38,7 +38,7 @@ pub(crate) struct Reservation {
     bytes: usize,
 }
 
-/// The memory that one thing holds, of which the first [`GRAIN`] bytes are free.
+/// The memory that one thing holds, of which the first `GRAIN` bytes are free.
 #[derive(Default)]
 pub struct Charge {
     used: usize,
