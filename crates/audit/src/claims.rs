@@ -38,7 +38,7 @@ claims! {
     OneSide: "Only the rightful side serves, and the other refuses everything (promise 3)",
     Files: "A change to a file is whole or absent, and no extent has two owners (promise 4)",
     Backup: "A restored backup is the database at one instant, after the backup began (promise 6)",
-    Planned: "A drain, a backup or a change of instances or disks leaves no outcome unknown",
+    Planned: "An operator's command leaves no outcome unknown, and only what it stops refuses",
     Mended: "A scrub mends every damaged copy, and a disk that is swapped under its server stops it",
     Answered: "Every request is answered, and with no error that it did not earn",
     Recovers: "No process crashes, and after each repair all serve again by themselves (promise 5)",

@@ -34,7 +34,7 @@ impl Testbed {
     }
 
     /// Drains an instance with SIGTERM, starts it again, and waits until it serves. Its clients get
-    /// 57P01, which means "no effect", or 57014 if their statement outlasts the drain's grace.
+    /// 57P01, which means "no effect", or 57P03 if their statement outlasts the drain's grace.
     pub fn drain_and_restart(&self, id: u16) {
         let status = self.terminate(Process::Instance(id));
         assert!(status.success(), "instance {id} ended with {status}");

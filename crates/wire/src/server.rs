@@ -228,7 +228,7 @@ impl State {
         for (signal, canceller) in self.sessions.values() {
             signal.notify_one();
             if welcome == Welcome::Nobody {
-                canceller.cancel();
+                canceller.dismiss();
             }
         }
     }

@@ -6,7 +6,8 @@ use conclave_instance::admin::Error;
 
 use super::Faults;
 use crate::record::{
-    CHECK_VIOLATED, DUPLICATE_KEY, Exchange, Filing, Form, Outcome, Record, Step, Work,
+    CHECK_VIOLATED, DRAINED, DUPLICATE_KEY, Exchange, Filing, Form, NOT_SERVING, Outcome, Record,
+    Step, Work,
 };
 use crate::{Claim, Findings};
 
@@ -42,8 +43,12 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
     }
     for episode in record.episodes.iter().filter(|episode| episode.is_planned) {
         let span = episode.began..episode.whole;
-        let unknown = record.exchanges.iter().filter(|it| it.outcome == Outcome::Unknown);
-        for exchange in unknown.filter(|it| span.contains(&it.answered)) {
+        let is_troubled = |it: &&Exchange| match it.outcome.code() {
+            Some(NOT_SERVING | DRAINED) => !episode.victims.contains(&it.instance),
+            _ => it.outcome == Outcome::Unknown,
+        };
+        let meanwhile = record.exchanges.iter().filter(|it| span.contains(&it.answered));
+        for exchange in meanwhile.filter(is_troubled) {
             findings.note(Claim::Planned, format!("during {}: {exchange}", episode.name));
         }
     }

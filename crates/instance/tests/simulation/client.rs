@@ -170,10 +170,7 @@ impl Client {
                 true
             }
             "53100" => self.run.expects(Trouble::FullGroup),
-            "57014" => {
-                let is_drained = |(id, _): &(u16, _)| self.run.expects(Trouble::Drain(*id));
-                self.has_timeout || self.connection.as_ref().is_some_and(is_drained)
-            }
+            "57014" => self.has_timeout,
             code => self.expected.contains(&code),
         };
         assert!(is_expected, "error {code} ({message}) in answer to {statements:?}");

@@ -173,7 +173,7 @@ fn open_transactions_may_finish_but_not_for_ever() {
         };
         let sleep = ask(&mut sleeper, "SELECT pg_sleep(3600)");
         let (cancelled, ..) = tokio::join!(biased; sleep, world.within(20 * SECOND, stop), clients);
-        assert_eq!(code(&cancelled), Some("57014"));
+        assert_eq!(code(&cancelled), Some("57P03"));
         let mut other = connect(&cluster, 1).await.unwrap();
         assert_eq!(ask(&mut other, "SELECT id FROM counts WHERE n > 0").await.results, [[[1]]]);
     });

@@ -167,7 +167,6 @@ impl Faults {
             5 => node.pause(),
             6 => node.cut_power(),
             _ => {
-                self.run.expect(Trouble::Drain(id));
                 let stop = self.run.cluster.stop(id, Stop::Drain);
                 let _ = self.run.runtime.timeout(self.length(), stop).await;
                 node.kill();
@@ -412,7 +411,6 @@ impl Faults {
         let count = *self.world.choose(&[1, 1, 1, 2, self.nodes.len()]);
         let restart = async |_| {
             let (id, how) = (self.run.any_instance(), [Stop::Drain, Stop::Drain, Stop::Now]);
-            self.run.expect(Trouble::Drain(id));
             let stop = self.run.cluster.stop(id, *self.world.choose(&how));
             let _ = self.run.runtime.timeout(2 * self.length(), stop).await;
             let node = self.run.cluster.node(id);

@@ -104,8 +104,6 @@ pub enum Trouble {
     FullGroup,
     Corruption,
     ReadErrors,
-    /// A drain of this instance cancels those of its clients' statements that outlast its grace.
-    Drain(u16),
 }
 
 /// Cheap to clone.

@@ -461,9 +461,9 @@ impl<'a> Executor<'a> {
     }
 
     fn check_interrupts(&self) -> Flow<()> {
-        let is_asked = self.origin.as_ref().is_some_and(|it| it.identity.canceller.is_cancelled());
-        if is_asked || self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) {
-            return Err(Stop::Interrupted(cancellation(is_asked)));
+        let reason = self.origin.as_ref().and_then(|it| it.identity.canceller.reason());
+        if reason.is_some() || self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) {
+            return Err(Stop::Interrupted(reason.unwrap_or_else(timed_out)));
         }
         Ok(())
     }
@@ -515,9 +515,8 @@ impl<'a> Executor<'a> {
     }
 }
 
-pub(crate) fn cancellation(is_asked: bool) -> SqlError {
-    let cause = if is_asked { "user request" } else { "statement timeout" };
-    error!(QUERY_CANCELED, "canceling statement due to {cause}")
+pub(crate) fn timed_out() -> SqlError {
+    error!(QUERY_CANCELED, "canceling statement due to statement timeout")
 }
 
 /// Runs `future`, unless the client cancels or the deadline passes first.

@@ -9,7 +9,7 @@ use conclave_value::TimeZone;
 
 use super::message::{Call, Message, Reference, Reply, Request, Stay};
 use crate::answers::responses;
-use crate::execute::{cancellation, interruptible};
+use crate::execute::{interruptible, timed_out};
 use crate::session::Identity;
 use crate::session::script::{Ended, Ending, Script};
 use crate::session::step::Step;
@@ -110,7 +110,7 @@ impl Script {
         match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
             Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
             Some(reply) => Ok(reply?),
-            None => Err(Stop::Lost(cancellation(identity.canceller.is_cancelled()))),
+            None => Err(Stop::Lost(identity.canceller.reason().unwrap_or_else(timed_out))),
         }
     }
 
