@@ -29,8 +29,10 @@ use crate::{Error, Result, Settings};
 /// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
 const PLACES_MAX: usize = 256;
 
-/// A waiter goes on without its place after this many leases, however the queue moves.
-const LEASES_WAITED_MAX: u32 = 3;
+/// A waiter goes on without its place after this many leases, however the queue moves. A keeper
+/// that is another instance may be blocked, so that is not waited for as long.
+const LEASES_WAITED_MAX: u32 = 30;
+const LEASES_WAITED_AFAR_MAX: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -226,8 +228,10 @@ impl Places {
     fn ask(&mut self, keeper: Member, row: RowHash, may_wait: bool) {
         self.stop_waiting();
         let (queues, (sender, verdict)) = (&self.queues, oneshot::channel());
+        let is_here = keeper == queues.membership.me();
+        let leases = if is_here { LEASES_WAITED_MAX } else { LEASES_WAITED_AFAR_MAX };
         let (number, deadline) =
-            (queues.new_number(), queues.runtime.now() + queues.lease * LEASES_WAITED_MAX);
+            (queues.new_number(), queues.runtime.now() + queues.lease * leases);
         queues.waiting.lock().insert(number, (keeper, sender));
         queues.send(keeper, Message::Join { owner: self.owner, row, number, may_wait });
         self.keepers.extend((!self.keepers.contains(&keeper)).then_some(keeper));

@@ -51,6 +51,7 @@ pub(super) struct Table {
 
 struct Queue {
     holder: Owner,
+    /// Or since the end of the holder's last wait.
     held_since: Instant,
     waiters: VecDeque<Waiter>,
     /// The sum of the waiters'.
@@ -152,9 +153,10 @@ impl Table {
     }
 
     /// Takes the rows that others wait for from those who have held them since before `cutoff`.
-    /// Returns whether there were any.
+    /// One who is waiting itself is not to blame. Returns whether there were any.
     pub fn expire(&mut self, cutoff: Instant, now: Instant, verdicts: &mut Verdicts) -> bool {
         let stale = self.rows.iter().filter(|(_, it)| it.held_since < cutoff && it.weight > 0);
+        let stale = stale.filter(|(_, queue)| self.parties[&queue.holder].awaited.is_none());
         let stale: Vec<_> = stale.map(|(&row, queue)| (row, queue.holder)).collect();
         for &(row, holder) in &stale {
             self.party(holder).held.retain(|held| *held != row);
@@ -168,10 +170,11 @@ impl Table {
         self.add_weight(row, -weight);
         let queue = self.queue(row);
         let Some(next) = queue.take_next() else { return drop(self.rows.remove(&row)) };
-        (queue.holder, queue.held_since, queue.weight) = (next.owner, now, weight - next.weight);
+        (queue.holder, queue.weight) = (next.owner, weight - next.weight);
         let party = self.party(next.owner);
         party.awaited = None;
         party.held.push(row);
+        party.held.clone().into_iter().for_each(|held| self.queue(held).held_since = now);
         verdicts.push((next.address, Verdict::HandedOn));
     }
 
@@ -266,6 +269,18 @@ mod tests {
             holder
         });
         assert_eq!(order, [1, 2, 3, 4, 5, 6, 7, 100, 8, 9]);
+    }
+
+    #[test]
+    fn time_spent_waiting_does_not_count_against_a_holder() {
+        let (mut table, mut verdicts) = (Table::default(), Verdicts::new());
+        for (number, row) in [(0, 0), (1, 1), (1, 0), (2, 1)] {
+            join(&mut table, number, row);
+        }
+        let (cutoff, later) = (Instant::from_nanos(2), Instant::from_nanos(3));
+        assert!(table.expire(cutoff, later, &mut verdicts));
+        assert!(!table.expire(cutoff, later, &mut verdicts));
+        assert_eq!(verdicts[..], [((MEMBER, 1), Verdict::HandedOn)]);
     }
 
     proptest! {
