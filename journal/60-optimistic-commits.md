@@ -31,6 +31,7 @@ that a write must follow a read of the row.
 order, so only such waiters give up their place, after a second of standstill. Clients that lock in
 order, as the settlement scripts do, are never suspected, however long the queue. The first plan was
 to let any waiter that holds another row give up; at 3,000 connections nearly every waiter does.
+(Replaced by [67](67-interactive-transactions.md), which finds deadlocks exactly.)
 
 Left as it is: a transaction that arrives whole does not queue. It is serializable all the same, but
 can make an interactive one that holds the row fail with 40001, where PostgreSQL would make it wait.

@@ -35,4 +35,4 @@ another schema version, a held table, or more than 2,048 rows or instructions is
 So the hub needs no cancellation, no streaming and no session state.
 
 **Given up.** A cancellation or a timeout cannot be repeated by a second run, so it ends the whole
-transaction, even under a savepoint.
+transaction, even under a savepoint. (No longer: a savepoint now survives both, as in PostgreSQL.)

@@ -65,6 +65,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [62. Finding busy rows, and what goes to the hub](62-finding-busy-rows.md)
 - [63. Learning the outcome of forwarded work](63-outcomes-of-forwarded-work.md)
 - [64. What real machines showed](64-real-machines.md)
+- [67. Interactive transactions on busy rows](67-interactive-transactions.md)
 
 ## SQL
 
