@@ -48,7 +48,7 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
             _ => it.outcome == Outcome::Unknown,
         };
         let meanwhile = record.exchanges.iter().filter(|it| span.contains(&it.answered));
-        for exchange in meanwhile.filter(is_troubled) {
+        for exchange in meanwhile.filter(is_troubled).filter(|it| !is_old_news(record, it)) {
             findings.note(Claim::Planned, format!("during {}: {exchange}", episode.name));
         }
     }
@@ -65,6 +65,21 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
             );
         }
     }
+}
+
+/// A client that is idle while its instance stops learns of that only from its next request.
+fn is_old_news(record: &Record, exchange: &Exchange) -> bool {
+    let own = record.exchanges.iter().filter(|it| it.client == exchange.client);
+    let idle_since = own.map(|it| it.answered).filter(|&end| end <= exchange.sent).max();
+    record.episodes.iter().any(|episode| {
+        let is_explained = match exchange.outcome {
+            Outcome::Unknown => !episode.is_planned,
+            _ => exchange.outcome.code() == Some(DRAINED),
+        };
+        is_explained
+            && episode.victims.contains(&exchange.instance)
+            && idle_since.is_some_and(|idle| (idle..exchange.sent).contains(&episode.repaired))
+    })
 }
 
 /// Whether anything that depends on the data came back.
@@ -134,6 +149,21 @@ mod tests {
         assert_eq!(broken(&record, Faults::Known), []);
         record.episodes[0].is_planned = true;
         assert_eq!(broken(&record, Faults::Known), [Claim::Planned]);
+    }
+
+    #[test]
+    fn only_an_idle_client_may_hear_of_an_earlier_drain() {
+        let judged = |last_busy, outcome| {
+            let mut record = of_one(last_busy, Outcome::Committed);
+            (record.episodes[0].is_planned, record.episodes[0].evicted) = (true, None);
+            let (began, whole) = (seconds(30), seconds(40));
+            record.episodes.push(Episode { began, whole, is_planned: true, ..Episode::default() });
+            record.exchanges.push(exchange(32, 33, outcome, Work::OwnRow));
+            broken(&record, Faults::Known)
+        };
+        assert_eq!(judged(5, refused(DRAINED)), []);
+        assert_eq!(judged(25, refused(DRAINED)), [Claim::Planned]);
+        assert_eq!(judged(5, Outcome::Unknown), [Claim::Planned]);
     }
 
     #[test]
