@@ -61,3 +61,28 @@ two ways, is no longer an error in the page layer, and no test shows that the tr
 
 **Seeds that once failed guard little.** Each of those additions changes what every seed draws, so the listed seeds no longer replay what
 they found. 470 and 566 are among them, and do not pass because of any fix. Only the directed tests keep those cases.
+
+## The second check: changes since df4a72d
+
+By a third review, which also wrote none of the code. It read every hunk that removes or alters a line of a test, a checker or the testbed.
+No test was weakened to hide a wrong answer. Five had become looser than they needed to be.
+
+| change | was the old test wrong? | what was lost |
+|---|---|---|
+| transaction: `a_wide_writer_gets_past_…` stops its 3 s while the simulator holds the pages | Yes: two injected holds of 1.6 s outlast it. | It excused 1.6 s for every hold, though two seeds in three hold for 16 or 320 ms. *Restored:* it excuses the true length. |
+| simulator: 57014 is excused once any instance has drained | It predates drains. | Any client could get it for the rest of the seed. *Restored* in full: a stop now answers 57P03 ([94](94-the-second-audit.md)). |
+| redo: all tests of damage run without sidings (99f0457) | Yes, those that count a block's copies. | The rolled-back disk counts none, and has its sidings again. Nothing damaged a siding: *added* `one_sound_copy_of_a_block_in_a_siding_is_enough`. |
+| simulator: no disk is corrupted while data moves | It predates moves, which would carry the rot into a second failure group. | Nothing moved rotten data. *Added* to the audit as `replace-beside-rot`. |
+| sql: `the_books_verify_while_the_schema_changes` runs 1.6 s longer for each hold (461d445) | Yes: one hold covered its whole load. | The same flat 1.6 s. Left, as it eases only the floor of 20 payments, and no check of an answer. |
+
+| as strict as before | why |
+|---|---|
+| cluster `of_two_dead_mirrors_…`, storage `data_waits_for_the_last_current_disk_…` (29565b9) | They demanded that members stay, which was shown to serve stale pages. Faults, limits and the data read are the same, and a cold start is now demanded. |
+| `unlisted_bytes` (c4b107b) | Its two measurements raced with the file's growth. A leak still shows to the extent. |
+| redo `blocks_beyond_a_torn_write_…` | A torn write leaves what was there before, which is no longer zeros. Zeros have their own tests. |
+| the planted acknowledgement accepts one more symptom | Every planted bug's seed must now pass without the bug. |
+| simulator's backups: ask a confirmed member for the logs' ends | An evicted one took its own log for open, so the oracle expected changes that had died. The comparison is the same. |
+| transaction: forwarded payments are summed over the instances (c6ddb25) | The one that it counted may be the hub. The floor for each is the same. |
+| storage's checker passes over a disk that has been removed | As it does an offline one. |
+| scenario 1 on other machines | The same floor and bounds. It fails if the victim is not the hub, or is brought back early. |
+| the model's votes, the simulator's drains, moves, backups, scrubs and new settings | Additions only. They change what every seed draws, as before. |

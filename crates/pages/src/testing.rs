@@ -23,6 +23,13 @@ pub struct Setup {
     pub pages: Settings,
 }
 
+impl Pages {
+    /// For how long the simulator keeps pages from moving when it has a checkpoint dawdle.
+    pub fn dawdle(&self) -> Duration {
+        self.0.settings.dawdle()
+    }
+}
+
 impl Setup {
     /// Sizes that suit the simulator: a cache of `cache_pages` pages, and logs of 4 MiB.
     pub fn small(cache_pages: u64) -> Self {

@@ -35,6 +35,13 @@ where
     conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open).await
 }
 
+impl Database {
+    /// See [`Pages::dawdle`].
+    pub fn dawdle(&self) -> Duration {
+        self.0.pages.dawdle()
+    }
+}
+
 impl Settings {
     /// Makes the rare paths common with little data and little traffic.
     pub fn small() -> Self {

@@ -131,7 +131,7 @@ impl Instance {
             "a page of section {section} has two owners"
         );
         if self.runtime.buggify("pages: dawdle with gathered pages") {
-            self.runtime.sleep(8 * self.settings.patience).await;
+            self.runtime.sleep(self.settings.dawdle()).await;
         }
         let observe = |is_in_flight| {
             for &(page, owner, _) in &blocks {

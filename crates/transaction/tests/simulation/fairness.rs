@@ -58,8 +58,8 @@ fn a_deadlock_ends_with_one_winner() {
 }
 
 /// Does not count the time for which the simulator itself keeps pages from moving.
-async fn sleep_unstalled(world: &World, mut left: Duration) {
-    let (step, stall) = (Duration::from_millis(10), Duration::from_millis(1600));
+async fn sleep_unstalled(world: &World, stall: Duration, mut left: Duration) {
+    let step = Duration::from_millis(10);
     let (mut stalls, mut stalled_until) = (0, Duration::ZERO);
     while !left.is_zero() {
         world.sleep(step).await;
@@ -91,7 +91,7 @@ fn a_wide_writer_gets_past_busy_narrow_ones() {
             });
         }
         world.sleep(Duration::from_millis(500)).await;
-        let mut transaction = life.layers.begin();
+        let (mut transaction, stall) = (life.layers.begin(), life.layers.dawdle());
         let wide = async {
             committed!(transaction, {
                 let cursor = Cursor::prefix(tree, &[], Direction::Forward, Intent::Write);
@@ -104,7 +104,7 @@ fn a_wide_writer_gets_past_busy_narrow_ones() {
         tokio::select! {
             biased;
             outcome = wide => outcome.unwrap(),
-            () = sleep_unstalled(&world, Duration::from_secs(3)) => panic!("the writer starves"),
+            () = sleep_unstalled(&world, stall, Duration::from_secs(3)) => panic!("the writer starves"),
         }
     });
     coverage.assert_reached(&["transaction: took a turn"]);
