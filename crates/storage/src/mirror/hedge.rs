@@ -9,18 +9,44 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
+use conclave_types::DiskId;
 
 use super::{Disks, Span};
 use crate::Error;
 
 const LATE_AFTER_USUAL_TIMES: u32 = 3;
 
+/// So many reads waiting at a disk count as much as its being twice as slow.
+const QUEUE_WEIGHT: u32 = 4;
+
+/// One read in so many begins with any copy.
+const READS_PER_TRIAL: u64 = 16;
+
 /// Each read moves the usual time by this part of the difference.
 const SMOOTHING: u64 = 64;
 
-/// How long this member's reads have taken lately, in nanoseconds.
+/// Disks with equal remainders by this share one usual time.
+const DISK_SLOTS: usize = 256;
+
+/// How long this member's reads have taken lately.
+pub(super) struct ReadTimes {
+    all: UsualTime,
+    by_disk: [UsualTime; DISK_SLOTS],
+}
+
+/// In nanoseconds.
 #[derive(Default)]
-pub(super) struct UsualTime(AtomicU64);
+struct UsualTime(AtomicU64);
+
+impl ReadTimes {
+    pub fn new() -> Self {
+        Self { all: UsualTime::default(), by_disk: std::array::from_fn(|_| UsualTime::default()) }
+    }
+
+    fn of(&self, disk: DiskId) -> &UsualTime {
+        &self.by_disk[usize::from(disk.0) % DISK_SLOTS]
+    }
+}
 
 impl UsualTime {
     fn get(&self) -> Duration {
@@ -36,16 +62,14 @@ impl UsualTime {
 }
 
 impl Disks {
-    /// Begins with the disk that owes this member the fewest answers, so a slow one gets less to do.
+    /// Begins with the disk that should answer first, so that a slow one gets less to do.
     pub async fn read_soonest(&self, mut span: Span, priority: Priority) -> Result<Bytes, Error> {
-        let routes = self.routes()?;
-        let waiting = |disk| routes.online(disk).map_or(usize::MAX, |it| it.waiting(priority));
-        let least = (0..span.mirrors.len()).min_by_key(|&index| waiting(span.mirrors[index].disk));
-        span.mirrors.rotate_left(least.unwrap_or(0));
-        drop(routes);
+        self.put_quickest_first(&mut span, priority)?;
         let started = self.runtime.now();
-        let patience =
-            self.settings.least_read_patience.max(LATE_AFTER_USUAL_TIMES * self.usual_read.get());
+        let patience = self
+            .settings
+            .least_read_patience
+            .max(LATE_AFTER_USUAL_TIMES * self.read_times.all.get());
         let second = async {
             self.runtime.sleep_until(started + patience).await;
             self.runtime.probe("storage: a late read was sent to another copy");
@@ -59,7 +83,24 @@ impl Disks {
             outcome = second => outcome,
         };
         // One long stall says nothing of what is usual.
-        self.usual_read.note((self.runtime.now() - started).min(2 * patience));
+        let time = (self.runtime.now() - started).min(2 * patience);
+        self.read_times.all.note(time);
+        self.read_times.of(span.mirrors[0].disk).note(time);
         outcome
+    }
+
+    fn put_quickest_first(&self, span: &mut Span, priority: Priority) -> Result<(), Error> {
+        let routes = self.routes()?;
+        let expected = |disk| {
+            let Some(client) = routes.online(disk) else { return Duration::MAX };
+            self.read_times.of(disk).get() * (client.waiting(priority) as u32 + QUEUE_WEIGHT)
+        };
+        let mut first = (0..span.mirrors.len()).min_by_key(|&it| expected(span.mirrors[it].disk));
+        // Otherwise a disk that was slow once would never be tried again.
+        first.take_if(|_| self.runtime.random_in(0..READS_PER_TRIAL) == 0);
+        let count = span.mirrors.len() as u64;
+        span.mirrors
+            .rotate_left(first.unwrap_or_else(|| self.runtime.random_in(0..count) as usize));
+        Ok(())
     }
 }

@@ -11,7 +11,7 @@ use conclave_runtime::{Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 use tokio::sync::Semaphore;
 
-use super::hedge::UsualTime;
+use super::hedge::ReadTimes;
 use super::tracker::Tracker;
 use super::{Bequest, Bequests, Changes, Grain};
 use crate::{Error, Settings};
@@ -26,7 +26,7 @@ pub(crate) struct Disks {
     pub(super) settings: Settings,
     pub grain: Grain,
     pub bequests: Bequests,
-    pub(super) usual_read: UsualTime,
+    pub(super) read_times: ReadTimes,
     state: Watched<State>,
 }
 
@@ -121,7 +121,7 @@ impl Disks {
             settings: settings.clone(),
             grain,
             bequests: Bequests::default(),
-            usual_read: UsualTime::default(),
+            read_times: ReadTimes::new(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
     }
