@@ -356,11 +356,23 @@ mod tests {
         let mut ledger = ledger();
         spoil(&mut ledger);
         let journals = std::slice::from_ref(&ledger.journal);
-        let mut audit = Audit::new(workload(), 0, journals, Part { number: 0, count: 1 });
-        ledger.accounts.iter().for_each(|&row| audit.account(row));
-        ledger.entries.iter().for_each(|&row| audit.entry(row));
-        ledger.transfers.iter().for_each(|&row| audit.transfer(row));
-        conclude(vec![audit.finish()], workload(), 0, journals).problems.join("; ")
+        let read = |part: Part| {
+            let mut audit = Audit::new(workload(), 0, journals, part);
+            let (ids, banks) = (part.of(account_ids(workload())), part.of(0..BANKS));
+            let accounts = ledger.accounts.iter().filter(|row| ids.contains(&row[0]));
+            accounts.for_each(|&row| audit.account(row));
+            let entries = ledger.entries.iter().filter(|row| ids.contains(&row[0]));
+            entries.for_each(|&row| audit.entry(row));
+            let transfers = ledger.transfers.iter().filter(|row| banks.contains(&row[0]));
+            transfers.for_each(|&row| audit.transfer(row));
+            audit.finish()
+        };
+        let in_parts = |count| {
+            let parts = (0..count).map(|number| read(Part { number, count })).collect();
+            conclude(parts, workload(), 0, journals).problems.join("; ")
+        };
+        assert_eq!(in_parts(3).is_empty(), in_parts(1).is_empty(), "{}", in_parts(3));
+        in_parts(1)
     }
 
     #[test]
