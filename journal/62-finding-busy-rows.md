@@ -54,9 +54,7 @@ cached pages, so that the traffic after a bulk load finds them in place.
 ## Not built
 
 - **Several hubs** for unrelated busy sets. There is one.
-- **Sending rows instead of pages** (the origin keeps its quiet leaves locked while the hub commits). It
-  is the next step: with data larger than the caches, *customers* moves 2.4 pages for each transfer, half
-  of all transfers are forwarded, and at 62,000 a second the hub's link is full at 450 MB/s out.
+- **Sending rows instead of pages.** [Leases](52-leasing-quiet-leaves.md) took its place.
 
 ## A change of schema at peak
 
