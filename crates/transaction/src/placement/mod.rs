@@ -207,7 +207,9 @@ impl Placement {
             let routes = self.routes.read();
             let Gathered { share, trees } = &routes.gathered;
             let is_shared = footprint.wants().any(|want| trees.contains(&want.tree));
-            (self.other_hub(&routes)?, if is_shared { *share } else { 0.0 })
+            let hub =
+                if routes.hub.is_some() { self.other_hub(&routes) } else { self.likely_hub() };
+            (hub?, if is_shared { *share } else { 0.0 })
         };
         let chance = || self.runtime.random() as f64 / u64::MAX as f64;
         let is_gathered = share >= 1.0 || (share > 0.0 && chance() < share);
@@ -243,6 +245,13 @@ impl Placement {
             }
             waiting = self.crowds.join(self.pages_of(footprint));
         }
+    }
+
+    /// Where a new member sends crowds while it is still listening for a hub. After a start of the
+    /// whole cluster, that is who will be the hub.
+    fn likely_hub(&self) -> Option<Member> {
+        let hub = self.settings.forwarding.then(|| successor(&self.membership.view(), None))?;
+        Some(hub.member).filter(|&hub| hub != self.membership.me())
     }
 
     fn other_hub(&self, routes: &Routes) -> Option<Member> {
