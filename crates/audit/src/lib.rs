@@ -121,7 +121,7 @@ impl Round {
             tuning: Tuning {
                 redo_target: Some(ByteSize(48 * MIB)),
                 snapshot_memory: Some(ByteSize(2 * MIB)),
-                leasing: (self.placement == Placement::Spread).then_some(false),
+                leasing: Some(self.placement == Placement::Leased),
                 ..Tuning::default()
             },
             threads: Some(3),

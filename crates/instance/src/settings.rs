@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use crate::config::{Config, InstanceConfig};
+use crate::config::{Address, Config, InstanceConfig};
 use crate::scrub;
+
+/// Disks that share a device are slow together, so a detour is only for one that has stopped.
+const DETOUR_AFTER_ON_ONE_MACHINE: Duration = Duration::from_millis(12);
 
 /// The timeouts and sizes of every layer.
 #[derive(Clone, Debug, Default)]
@@ -52,7 +55,13 @@ impl Settings {
         if let Some(memory) = tuning.snapshot_memory {
             settings.transaction.snapshot_memory_bytes = memory.0 as usize;
         }
-        settings.transaction.leasing = tuning.leasing;
+        // Leases and detours both do more work to spare one machine, and so need another.
+        let is_here = |address: &Address| address.shares_a_machine_with(&instance.sql);
+        let is_alone = config.instances.iter().all(|it| is_here(&it.sql));
+        settings.transaction.leasing = tuning.leasing.or(is_alone.then_some(false));
+        if config.disks.iter().all(|disk| is_here(&disk.address)) {
+            settings.pages.redo.detour_after = DETOUR_AFTER_ON_ONE_MACHINE;
+        }
         settings
     }
 }

@@ -13,9 +13,9 @@ use conclave_runtime::Instant;
 
 use crate::ring::SIDINGS;
 
-/// A write is late after this many times the usual latency, within these limits.
+/// A write is late after this many times the usual latency, within limits.
 const LATE_AFTER: f64 = 1.5;
-const PATIENCE: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(250);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Disks that share one device are slow together, and a detour only adds to their work. So patience
 /// grows with each detour that gains nothing, and wanes with each write to the ring. These two
@@ -27,6 +27,7 @@ const STRETCH_MAX: f64 = 16.0;
 pub(crate) struct Detour {
     /// The size of a siding, in blocks.
     length: u64,
+    least_patience: Duration,
     /// Creeps towards the median latency of the ring's writes.
     usual: Duration,
     stretch: f64,
@@ -46,16 +47,17 @@ struct UnderWay {
 }
 
 impl Detour {
-    pub(crate) fn new(length: u64) -> Self {
-        let (usual, in_flight) = (PATIENCE.start, Default::default());
-        Self { length, usual, stretch: 1.0, siding: 0, under_way: None, in_flight }
+    pub(crate) fn new(length: u64, least_patience: Duration) -> Self {
+        let (usual, in_flight) = (least_patience, Default::default());
+        Self { length, least_patience, usual, stretch: 1.0, siding: 0, under_way: None, in_flight }
     }
 
     /// When blocks that have been awaited since `since` count as late.
     pub(crate) fn due(&self, since: Instant) -> Instant {
-        let patience = self.usual.mul_f64(LATE_AFTER).max(PATIENCE.start).mul_f64(self.stretch);
+        let patience =
+            self.usual.mul_f64(LATE_AFTER).max(self.least_patience).mul_f64(self.stretch);
         let since = self.under_way.as_ref().map_or(since, |detour| detour.since.max(since));
-        since + patience.min(PATIENCE.end)
+        since + patience.min(LONGEST_PATIENCE)
     }
 
     /// Turns to a siding: to the last one, unless that is the one which is late.
@@ -111,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_place_is_reused_only_when_its_last_block_is_settled_and_can_no_longer_land() {
-        let mut detour = Detour::new(8);
+        let mut detour = Detour::new(8, Duration::from_millis(2));
         detour.turn(Instant::default());
         assert!(detour.may_write(8, 0) && !detour.may_write(9, 0));
         let siding = detour.begin_write(&(2..4));

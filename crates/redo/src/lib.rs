@@ -137,6 +137,8 @@ pub struct Settings {
     pub write_interval: Duration,
     /// Whether writes that are late go to a siding too.
     pub detours: bool,
+    /// No write is late sooner than this.
+    pub detour_after: Duration,
     /// How far ahead of a ring's first lap fillers are written.
     pub fillers_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
@@ -152,6 +154,7 @@ impl Default for Settings {
             writes_in_flight: 4,
             write_interval: Duration::from_millis(1),
             detours: true,
+            detour_after: Duration::from_millis(2),
             fillers_ahead_bytes: 32 << 20,
             retirement_poll: Duration::from_millis(100),
         }

@@ -28,7 +28,7 @@ pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output =
         pacer: Pacer::new(log.settings.write_interval),
         ahead: Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64),
         backlog: Backlog::new(first),
-        detour: Detour::new(log.ring.siding_blocks),
+        detour: Detour::new(log.ring.siding_blocks, log.settings.detour_after),
         sent: first,
         in_flight: 0,
         log,

@@ -69,7 +69,8 @@ pub struct Tuning {
     /// Whether another instance then keeps copies of those pages, to take over at once.
     pub understudy: Option<bool>,
     /// Whether a transaction's origin fetches and writes its quiet pages, and leases them to that
-    /// instance. By default it does once that has no room for them.
+    /// instance. By default it does once that has no room for them, unless all instances share a
+    /// machine.
     pub leasing: Option<bool>,
     /// Each instance's memory for the old rows that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
