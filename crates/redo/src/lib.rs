@@ -151,7 +151,7 @@ impl Default for Settings {
             capacity_bytes: 256 << 20,
             buffer_bytes: 128 << 20,
             write_bytes: 256 << 10,
-            writes_in_flight: 4,
+            writes_in_flight: 12,
             write_interval: Duration::from_millis(1),
             detours: true,
             detour_after: Duration::from_millis(2),
