@@ -42,6 +42,20 @@ The fixed rule is a little better here, but it would double the redo writes of d
 where a detour cannot help. **The first way of backing off failed:** a bulk load made every detour vain, patience rose to
 its limit, and then no detour was tried that could have brought it down again.
 
+## Writes in flight
+
+A write begins every millisecond, and only four could be in flight, so a log whose disks took longer than 4 ms made commits wait
+for a turn as well. The same kind of run, on other machines, in three successive 30 s:
+
+| policy | p99, ms |
+|---|---|
+| four in flight | 57, 17, 21 |
+| *chosen:* twelve | 29, 16, 19 |
+| twelve, and no backing off | 62, 17, 28 |
+| twelve, and every block written twice (option 3) | 65, 14, 27 |
+
+In the first of those periods the hub was also recovering from a cold start, and more writing only made things worse.
+
 ## What is left
 
 The clients' p99 was still about 30 ms in most seconds of the second run, which mixed these policies; the instances too
