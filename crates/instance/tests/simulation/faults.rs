@@ -73,6 +73,9 @@ const MOMENTS_OF_SUCCESSION: &[&str] = &[
 /// Stands for a change of membership, as the page layer takes it up.
 const ADOPTION: &str = "adoption";
 
+/// Stands for the moment before one chosen instance cuts its own log.
+const CUT: &str = "cut";
+
 /// What the ambush waits for, and whom it tells of the process that it has paused.
 type Ambush = Arc<Mutex<Option<(&'static str, oneshot::Sender<Process>)>>>;
 
@@ -82,6 +85,7 @@ pub struct Faults {
     world: World,
     nodes: Vec<Process>,
     ambush: Ambush,
+    cutter: Arc<Mutex<Option<Process>>>,
     /// When the last operation that was given to a slowed device will have ended.
     slow_until: Mutex<Duration>,
 }
@@ -97,16 +101,22 @@ impl Faults {
                 drop(sender.send(process.clone()));
             }
         };
-        let (at_probes, at_adoptions) = (ambush.clone(), ambush.clone());
+        let (at_probes, at_events) = (ambush.clone(), ambush.clone());
         world.observe(move |origin, Probe(name)| spring(&at_probes, name, &origin.process));
-        world.observe(move |origin, observation: &Observation| {
-            if matches!(observation.event, Event::Adopted { .. }) {
-                spring(&at_adoptions, ADOPTION, &origin.process);
+        let cutter = Arc::new(Mutex::new(None));
+        let chosen = cutter.clone();
+        world.observe(move |origin, Observation { member, event }| match event {
+            Event::Adopted { .. } => spring(&at_events, ADOPTION, &origin.process),
+            Event::Cut { log, .. }
+                if log == member && chosen.lock().as_ref() == Some(&origin.process) =>
+            {
+                spring(&at_events, CUT, &origin.process);
             }
+            _ => {}
         });
         let nodes = run.cluster.nodes();
         let slow_until = Mutex::default();
-        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, ambush, slow_until }
+        Self { run: run.clone(), ledger: ledger.clone(), world, nodes, ambush, cutter, slow_until }
     }
 
     /// Goes through a few episodes. The last one's faults are over, but not its consequences.
@@ -143,7 +153,11 @@ impl Faults {
             self.work_up_to_it().await;
             let first = *self.world.choose(&[hub, hub, hub, understudy, self.run.any_instance()]);
             let second = *self.world.choose(&[hub, understudy, self.run.any_instance()]);
-            self.strike_at(self.world.choose::<&str>(MOMENTS_OF_A_HUB), first).await;
+            if self.world.chance(0.3) {
+                self.kill_before_its_cut(hub).await;
+            } else {
+                self.strike_at(self.world.choose::<&str>(MOMENTS_OF_A_HUB), first).await;
+            }
             if self.world.chance(0.6) {
                 self.strike_at(self.world.choose::<&str>(MOMENTS_OF_SUCCESSION), second).await;
             }
@@ -151,6 +165,17 @@ impl Faults {
             self.nodes.iter().for_each(Process::revive);
         }
         self.run.rush(50 * MILLISECOND);
+    }
+
+    /// The others cut their logs, so that of instance `id` keeps changes older than some that are gone.
+    async fn kill_before_its_cut(&self, id: u16) {
+        let (node, Stack { runtime, pages, .. }) =
+            (self.run.cluster.node(id), self.run.any_stack().await);
+        *self.cutter.lock() = Some(node.clone());
+        runtime.spawn(async move { drop(pages.checkpoint().await) });
+        self.catch(CUT, 2 * SECOND).await;
+        self.run.sleep_up_to(100 * MILLISECOND).await;
+        node.kill();
     }
 
     /// Stops instance `id` just after anyone has come to `moment`, or else a little later.

@@ -35,3 +35,9 @@ fn a_hub_may_die_amid_leases_and_its_partners_after_it() {
 fn forgetting_what_a_dead_hub_did_to_its_leases_is_caught() {
     catch_bug(Bug::ForgetTenantsChanges, 0..100, hubs_are_struck);
 }
+
+#[test]
+fn trusting_a_shadow_past_a_cut_is_caught() {
+    let failure = catch_bug(Bug::TrustOldShadows, 0..400, hubs_are_struck);
+    assert!(failure.contains("stale"), "{failure}");
+}
