@@ -118,12 +118,19 @@ impl Log {
     }
 
     pub(super) fn wants_checkpoint(&self) -> bool {
-        self.end - self.checkpoint_end >= self.checkpoint_after_bytes
+        self.is_between_halves() || self.end - self.checkpoint_end >= self.checkpoint_after_bytes
+    }
+
+    /// A checkpoint has failed, as on eviction. Whoever has the log next must repeat that one.
+    fn is_between_halves(&self) -> bool {
+        self.end == 0
     }
 
     /// Starts the other half with `contents`: the encoding of all that has been appended.
     pub(super) async fn checkpoint(&mut self, contents: Vec<u8>) -> Result<(), Error> {
-        self.checkpoint = self.checkpoint.next();
+        if !self.is_between_halves() {
+            self.checkpoint = self.checkpoint.next();
+        }
         self.write_checkpoint(contents).await
     }
 
