@@ -137,3 +137,22 @@ fn a_shadow_is_not_trusted_past_a_cut() {
     simulate(0..4, a_cut_overtakes_the_shadows);
     assert!(catch_bug(Bug::TrustOldShadows, 0..4, a_cut_overtakes_the_shadows).contains("stale"));
 }
+
+/// In a hurry it passes over a long log, and then the principal dies instead of leaving.
+#[test]
+fn an_understudy_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
+    let coverage = simulate(0..2, |world| async move {
+        let mut setup = Setup::small(1000);
+        setup.pages.scan_chunk_bytes = 8 << 10;
+        let rig = quiet(&world, setup).await;
+        let (understudy, principal) = (rig.life(2).layers, rig.life(3).layers);
+        change_all(&rig, 3).await;
+        principal.hurry_understudy();
+        let follow = || understudy.understudy(Some(principal.membership().me()));
+        world.until(5 * SECOND, follow).await;
+        rig.cluster.node(3).kill();
+        world.sleep(SECOND).await;
+        rig.verify_on(1).await;
+    });
+    coverage.assert_reached(&["pages: an understudy skipped to the end of the log"]);
+}

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_simulator::simulate;
-use conclave_sql::{Request, TransactionStatus};
+use conclave_simulator::{Process, simulate};
+use conclave_sql::{Engine, Request, Settings, TransactionStatus};
+use conclave_transaction::testing;
 use futures::future::{join, join_all};
 
 use crate::connection::extended;
-use crate::{connect, pair, start};
+use crate::{connect, pair, small_settings, start};
 
 const COUNTERS: &str = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0));
                         INSERT INTO t VALUES (1, 10), (2, 10)";
@@ -242,4 +243,29 @@ fn a_session_outlives_its_engine_but_its_transaction_does_not() {
         a.run("EXECUTE add (1)").await;
         assert_eq!(b.run("SELECT n FROM t WHERE id = 1").await, "11");
     });
+}
+
+#[test]
+fn a_commit_that_meets_its_deadline_is_unknown_and_a_read_has_had_no_effect() {
+    let coverage = simulate(0..4, |world| async move {
+        let open = async |runtime, database| {
+            let settings = Settings { request_limit: Duration::from_secs(1), ..small_settings() };
+            Engine::start(runtime, database, settings)
+        };
+        world.configure(|settings| settings.buggify = false);
+        let cluster =
+            testing::start(&world, 1, conclave_transaction::Settings::small(), open).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)").await;
+        // Otherwise the update would be blocked while it loads the catalog, before its commit.
+        let update = "UPDATE t SET n = n + 1 WHERE id = 1";
+        a.run(update).await;
+        for (statement, state) in [(update, "08007"), ("SELECT n FROM t", "57P03")] {
+            cluster.disks().iter().for_each(Process::pause);
+            assert_eq!(a.refusal(statement).await, state);
+            cluster.disks().iter().for_each(Process::resume);
+            assert_eq!(a.run("SELECT n FROM t").await, "2");
+        }
+    });
+    coverage.assert_reached(&["sql: gave up an overdue request"]);
 }
