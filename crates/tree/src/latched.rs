@@ -212,7 +212,8 @@ impl Latched<'_> {
         if !is_contended || node.level() > 0 || node.count() < 2 || node.tree() == TreeId::ROOT {
             return None;
         }
-        let index = node.search(key).ok()?;
+        // An update that needs no space must not wait for any, nor fail in a full disk group.
+        let index = node.search(key).ok().filter(|_| self.forest.0.pool.has_ready())?;
         runtime.probe("tree: a contended leaf was split");
         Some(index.max(1))
     }

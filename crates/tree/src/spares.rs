@@ -87,6 +87,11 @@ impl Pool {
         Self { target, state: Mutex::default(), running_low: Notify::new() }
     }
 
+    /// Whether a split, even of a root, would find its pages at once.
+    pub fn has_ready(&self) -> bool {
+        self.state.lock().ready.len() >= 2
+    }
+
     /// Waits until `spares` has at least `count`.
     pub async fn top_up(self: &Arc<Self>, spares: &mut Spares, count: usize) -> Result<()> {
         while spares.list.len() < count {
