@@ -54,3 +54,17 @@ impl Ahead {
         if self.filled < self.lap_end { self.filled - 1 } else { u64::MAX }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_place_after_the_last_block_that_may_be_written_has_been_filled() {
+        let mut ahead = Ahead::new(10, 1000, 100);
+        let stretch = ahead.begin(10).unwrap();
+        assert_eq!((stretch.start, ahead.limit()), (11, 10));
+        ahead.finish();
+        assert_eq!(ahead.limit(), stretch.end - 1);
+    }
+}

@@ -1,8 +1,9 @@
 //! Blocks that rot, or go back in time, after they were acknowledged.
 
 use conclave_redo::{Error, LogPosition, Settings};
-use conclave_simulator::{Drive, simulate};
-use conclave_types::BLOCK_SIZE;
+use conclave_runtime::Watched;
+use conclave_simulator::{DeviceSpeed, Drive, Probe, simulate};
+use conclave_types::{BLOCK_SIZE, NodeId};
 
 use crate::{Cluster, SECOND, commit, read_all, restart, start};
 
@@ -207,5 +208,33 @@ fn a_directory_that_has_turned_to_zeros_is_an_error_and_not_an_empty_ring() {
         cluster.node(1).restart();
         let redo = cluster.next_life(1).await.layers.redo;
         assert!(matches!(redo.sealed_logs().await, Err(Error::Corrupt { .. })));
+    });
+}
+
+#[test]
+fn mending_the_place_that_the_log_writes_next_does_not_overwrite_a_commit() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let (redo, is_mending) = (cluster.next_life(2).await.layers.redo, Watched::new(false));
+        commit(&redo, b"the first record").await.unwrap();
+        world.sleep(SECOND).await;
+        let copies = both_copies_of(&cluster, b"the first record");
+        copies[0].0.corrupt(copies[0].1 + BLOCK_SIZE as u64);
+        // Writes that are under way together then land in any order.
+        let speed = || DeviceSpeed { latency: SECOND / 1000..SECOND / 20, ..Default::default() };
+        copies.iter().for_each(|(drive, _)| drive.set_speed(speed()));
+        let flag = is_mending.clone();
+        world.observe(move |_, Probe(name)| {
+            if *name == "redo: damaged copies are mended" {
+                flag.set(true);
+            }
+        });
+        let race = async {
+            is_mending.wait_until(|&it| it).await;
+            commit(&redo, b"the second record").await.unwrap();
+        };
+        let (flaws, ()) = tokio::join!(biased; redo.check(NodeId(2), 0..1 << 20, true), race);
+        assert_eq!(flaws.unwrap().damaged, 1);
+        both_copies_of(&cluster, b"the second record");
     });
 }

@@ -116,13 +116,23 @@ fn a_target_that_goes_back_to_before_the_copy_is_compared_in_full() {
 
 #[test]
 fn the_metadata_can_be_read_after_moving_to_where_a_file_once_lay() {
-    simulate(0..8, |world| async move {
-        let (cluster, file, _) = prepare(&world, Options::database()).await;
+    simulate(0..16, |world| async move {
+        let (cluster, ..) = prepare(&world, Options::database()).await;
         let group = cluster.group(1).await;
         group.create("gone", CAPACITY, Options::database()).await.unwrap();
+        for number in 0..world.random_in(0..4) {
+            group.create(&format!("padding-{number}"), 0, Options::plain()).await.unwrap();
+        }
         group.delete("gone").await.unwrap();
-        cluster.carry_out(&remove(world.seed() as u16 % 4 + 1)).await;
-        assert_every_copy_is_whole(&cluster, &file).await;
+        let (control, request) =
+            (pause_at(&world, "storage: step metadata moved"), remove(world.seed() as u16 % 4 + 1));
+        tokio::select! {
+            biased;
+            control = control => drop(control.restart()),
+            () = cluster.carry_out(&request) => {}
+        }
+        world.within(PATIENCE, cluster.whole()).await;
+        assert_every_copy_is_whole(&cluster, &cluster.file(2, "file").await).await;
         assert_sound(&cluster).await;
     })
     .assert_reached(&["storage: step metadata moved"]);
