@@ -31,6 +31,7 @@ use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move};
 use crate::mirror::{ChunkMask, Chunks, Span};
+use crate::node::Node;
 use crate::protocol::MemberRequest;
 use crate::{Error, File};
 
@@ -43,6 +44,12 @@ pub(super) const SWITCH_TURN: RequestId = RequestId {
 
 /// The rate is kept over times this short, so that the disks see no long bursts.
 const BURSTS_PER_SECOND: u64 = 32;
+
+/// The control node may be the hub, whose redo waits behind whatever else it sends at once.
+const SLICE_BYTES: u64 = 256 << 10;
+/// The rest of a window's time is left for its watch, which is not kept long even at a low rate.
+const TRICKLE_SHARE: f64 = 0.7;
+const TRICKLE_MAX: Duration = Duration::from_millis(200);
 
 /// How many extents are asked about at once whether they are holes.
 const HOLES_AT_ONCE: usize = 64;
@@ -181,16 +188,10 @@ impl Mover<'_> {
                 let window = self.next_window(&mut pieces, rate);
                 let mut chunks = Chunks::default();
                 chunks.add(window.iter().map(|it| (target.extent + it.row, it.chunks)));
-                let copy = |priority| {
-                    join_all(
-                        window.iter().map(move |it| self.copy(target, it.row, it.chunks, priority)),
-                    )
-                };
+                let copy = |priority| self.trickle(target, &window, rate, priority);
                 let (copied, written) =
                     self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
-                if copied.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false)
-                    || !self.is_undisturbed().await?
-                {
+                if !copied? || !self.is_undisturbed().await? {
                     return Ok(false);
                 }
                 node.runtime.probe("storage: step move copied some");
@@ -205,6 +206,32 @@ impl Mover<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Copies `window` in slices, spread over most of its time, unless writers are holding back for it.
+    async fn trickle(
+        &self,
+        target: Location,
+        window: &[Piece],
+        rate: u64,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        let Node { runtime, disks, .. } = &*self.control.node;
+        let slices = window.iter().flat_map(|piece| {
+            disks.grain.slices(piece.chunks, SLICE_BYTES).map(|chunks| (piece.row, chunks))
+        });
+        let slices = Vec::from_iter(slices);
+        let seconds = TRICKLE_SHARE * self.bytes_in(window) as f64 / rate as f64;
+        let gap = match window[0].races < RACES_BEFORE_HOLD {
+            true => Duration::from_secs_f64(seconds).min(TRICKLE_MAX) / slices.len() as u32,
+            false => Duration::ZERO,
+        };
+        let copy = |((row, chunks), place): (_, u32)| async move {
+            runtime.sleep(gap * place).await;
+            self.copy(target, row, chunks, priority).await
+        };
+        let copies = join_all(slices.into_iter().zip(0..).map(copy)).await;
+        Ok(!copies.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))
     }
 
     /// Rests until copying `bytes` has taken its time. The rate may be changed meanwhile.

@@ -48,6 +48,14 @@ impl Grain {
         })
     }
 
+    /// Divides `mask` into parts of at most `bytes`, or of one chunk if that is more.
+    pub fn slices(self, mask: ChunkMask, bytes: u64) -> impl Iterator<Item = ChunkMask> {
+        let step = bytes.max(self.chunk_size);
+        let starts = (0..self.extent_size).step_by(step as usize);
+        let slices = starts.map(move |start| self.mask(start..self.extent_size.min(start + step)));
+        slices.map(move |slice| slice & mask).filter(|slice| *slice != 0)
+    }
+
     /// The bytes of an extent that `mask` stands for, in pieces that one request can carry.
     pub fn pieces(self, mask: ChunkMask) -> Vec<Range<u64>> {
         let step = self.chunk_size.min(TRANSFER_MAX as u64);
