@@ -238,3 +238,24 @@ fn a_disk_that_is_away_while_members_leave_is_compared_in_full_only_if_one_of_th
         assert_eq!(world.probe_count(IN_FULL) > 0, (1..=3).contains(&dies));
     });
 }
+
+#[test]
+fn a_bequest_does_not_speak_for_a_member_that_died_after_it_was_made() {
+    simulate(0..4, |world| async move {
+        let (cluster, _) = cluster_with_file(&world, Options::database()).await;
+        let (away, control) = (first_mirrors(&cluster).await[0], cluster.control().await);
+        let [dies, heir] = [0, 1].map(|it| (control + it) % 3 + 1);
+        world.sleep(Duration::from_secs(5)).await;
+        cluster.disk(away).kill();
+        write_block(&cluster.file(dies, "file").await, 0, 2).await;
+        let life = cluster.next_life(control).await;
+        life.layers.bequeath().await.unwrap();
+        cluster.node(dies).kill();
+        cluster.members([control.min(heir), control.max(heir)]).await;
+        life.membership.leave().await;
+        world.heal();
+        assert_sound(&cluster).await;
+        let file = cluster.file(heir, "file").await;
+        assert!(file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().agree());
+    });
+}
