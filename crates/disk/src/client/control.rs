@@ -65,7 +65,7 @@ impl ControlClient {
     }
 
     /// Puts `payload` in the slot of `member`'s node, and reads every slot. The slot is left alone
-    /// if the member has been fenced, or a higher incarnation has written to it.
+    /// if the member has been fenced, or a higher incarnation has written to it and not hung up.
     pub fn beat(&self, member: Member, payload: Bytes) -> Pending<Slots> {
         self.ask_memory(MemoryRequest::Beat { member, payload })
     }

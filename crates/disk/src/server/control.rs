@@ -252,7 +252,9 @@ impl ControlLane {
         check_member(member)?;
         check_size("a heartbeat", &payload, SLOT_BYTES_MAX)?;
         let mut memory = self.memory.lock();
-        let replaced = memory.beats.get(&member.node).is_some_and(|beat| beat.member > member);
+        // One that has hung up may never have been admitted, or belong to an earlier format.
+        let is_ahead = |beat: &Beat| beat.member > member && beat.connected.load(Ordering::Relaxed);
+        let replaced = memory.beats.get(&member.node).is_some_and(is_ahead);
         if !replaced && !self.gate.is_revoked(member) {
             let (arrived, connected) = (self.runtime.now(), connected.clone());
             memory.beats.insert(member.node, Beat { member, payload, arrived, connected });
