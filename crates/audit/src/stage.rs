@@ -104,7 +104,7 @@ pub fn perform_on(
     if !stage.has_forwarded {
         crowd.object(Claim::Exercised, "no transaction was forwarded to a hub");
     }
-    guarded(Claim::Sound, &mut || drop(cluster.succeed(["check"])));
+    stage.check();
     let mut backups = Vec::new();
     for (path, span) in &stage.backups {
         guarded(Claim::Backup, &mut || {
@@ -314,6 +314,14 @@ impl Stage<'_> {
     pub fn any_disk(&self, votes: bool) -> u16 {
         let disks = self.cluster.config().disks.into_iter().filter(|disk| disk.vote == votes);
         any(&Vec::from_iter(disks.map(|disk| disk.id.0)))
+    }
+
+    pub fn check(&self) {
+        let check = self.cluster.run(["check"], &[]);
+        if !check.status.success() {
+            let text = [check.stdout, check.stderr].concat();
+            self.crowd.object(Claim::Sound, String::from_utf8_lossy(&text));
+        }
     }
 
     /// An id that the cluster has never had.

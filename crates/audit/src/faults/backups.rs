@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use conclave_instance::Directory;
 use conclave_testbed::{Options, Process, Testbed};
@@ -16,6 +17,8 @@ use crate::{Claim, Load, MIB};
 
 /// Bytes a second at which a backup lasts through a failure.
 const SLOWLY: u64 = 4 * MIB;
+
+const SLOW_LINK: Duration = Duration::from_millis(40);
 
 fn next_path(stage: &Stage) -> PathBuf {
     stage.cluster.scratch_path(&format!("backup-{}", stage.backups.len()))
@@ -31,6 +34,19 @@ pub fn back_up(stage: &mut Stage) {
     stage.plan(&[]);
     stage.cluster.back_up(&path);
     stage.repair();
+    stage.backups.push((path, began..stage.crowd.now()));
+}
+
+/// The hub is asked for the end of its log long after the others, and commits go on meanwhile.
+pub fn back_up_over_slow_link(stage: &mut Stage, hub: u16) {
+    let (cluster, path, asker) = (stage.cluster, next_path(stage), stage.any_but(&[hub]));
+    let began = stage.crowd.now();
+    stage.strike(&[], None);
+    cluster.delay(Process::Instance(asker), Process::Instance(hub), SLOW_LINK);
+    let through = format!("--instance={asker}");
+    cluster.succeed([OsStr::new("backup"), path.as_os_str(), through.as_ref()]);
+    stage.repair();
+    cluster.heal();
     stage.backups.push((path, began..stage.crowd.now()));
 }
 

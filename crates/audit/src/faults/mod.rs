@@ -141,6 +141,8 @@ pub enum Fault {
     BackUp,
     /// The same while the command, the hub and a disk die
     BackUpThroughFailures,
+    /// The same while one link between instances is slow
+    BackUpOverSlowLink,
     /// A report stays open until the old rows that it needs have been spilled
     LongReport,
     /// Blocks of a running disk are overwritten, and the control node dies during the scrub
@@ -265,6 +267,7 @@ impl Fault {
                 reshaping::replace(stage, vote_disk, Mishap::EverythingDies)
             }
             Self::ReplaceBesideRot => damage::replace_beside_rot(stage, plain_disk),
+            Self::BackUpOverSlowLink => backups::back_up_over_slow_link(stage, hub),
             Self::BackUp => backups::back_up(stage),
             Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
             Self::LongReport => limits::outgrow_snapshot_memory(stage),
@@ -273,6 +276,11 @@ impl Fault {
             Self::FullDisks => limits::fill_disks(stage, hub),
             Self::FullLog => limits::fill_log(stage, hub),
             Self::ClockJumps => limits::jump_clocks(stage, hub),
+        }
+        if Self::RESHAPING.contains(&self) {
+            stage.await_whole();
+            // A write that a move has missed would soon be covered by the next one.
+            stage.check();
         }
     }
 }
