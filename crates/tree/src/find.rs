@@ -16,10 +16,10 @@ use crate::node::{Bearing, Node};
 use crate::{Error, Forest, Leaf, Result, TreeId};
 
 /// Links followed without waiting, before a lookup counts as a miss.
-const MAX_CACHED_LINKS: usize = 16;
+const CACHED_LINKS_MAX: usize = 16;
 
 /// After so many, a search that splits keep overtaking follows the links instead.
-const MAX_GUESSES: u32 = 8;
+const GUESSES_MAX: u32 = 8;
 
 /// A typical leaf's header, fences and slots.
 const WARMED_BYTES: usize = 512;
@@ -29,14 +29,14 @@ const POSTING_PAUSE: Duration = Duration::from_millis(1);
 
 /// A descent over fresh copies goes astray only if a merge overtakes it. If that happens so many
 /// times in a row, the tree is damaged.
-const MAX_STRAYS: u32 = 100;
+const STRAYS_MAX: u32 = 100;
 
 /// Each may have a page on its way here, and a link's queue is bounded.
 const DESCENTS_AT_ONCE: usize = 256;
 
 /// The hints that one round of descents has fetched, and how many of them it keeps: about 5 MiB.
 type FreshHints = Mutex<HashMap<(TreeId, PageId), Arc<Hint>>>;
-const MAX_FRESH_HINTS: usize = 1024;
+const FRESH_HINTS_MAX: usize = 1024;
 
 /// Asks for one leaf.
 #[derive(Clone, Copy, Debug)]
@@ -116,7 +116,7 @@ impl Search {
 
     pub fn went_astray(&mut self, tree: TreeId) -> Result<()> {
         self.strays += 1;
-        if self.strays > MAX_STRAYS {
+        if self.strays > STRAYS_MAX {
             return Err(Error::Damaged(format!("tree {tree} leads to a page that is not its own")));
         }
         Ok(())
@@ -216,7 +216,7 @@ impl Forest {
                 wants[index].near = Some(page);
             }
             let mut shared = shared.lock();
-            if shared.len() > MAX_FRESH_HINTS {
+            if shared.len() > FRESH_HINTS_MAX {
                 shared.clear();
             }
         }
@@ -262,7 +262,7 @@ impl Forest {
     fn guess_again(&self, want: &Want, acquired: PageId, search: &mut Search) -> Option<PageId> {
         let has_split =
             matches!(want.bearing(self.pages().read(acquired)?.body()), Bearing::Right(..));
-        if !has_split || search.guesses == MAX_GUESSES {
+        if !has_split || search.guesses == GUESSES_MAX {
             return None;
         }
         let page = self.guess(*want)?;
@@ -281,7 +281,7 @@ impl Forest {
 
     /// Follows links from `page` towards the wanted node, for as long as the pages are cached.
     fn follow(&self, want: &Want, mut page: PageId) -> Trail<'_> {
-        for _ in 0..MAX_CACHED_LINKS {
+        for _ in 0..CACHED_LINKS_MAX {
             let Some(latch) = self.pages().read(page) else { return Trail::Uncached(page) };
             let (fence, right) = match want.bearing(latch.body()) {
                 Bearing::Here(_) => return Trail::Found(latch),

@@ -1,6 +1,5 @@
 //! Pages that have lost every copy in a way that makes them look as if they had never been written.
 
-#[expect(dead_code, reason = "each test program uses a part of it")]
 mod common;
 
 use std::time::Duration;
