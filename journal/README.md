@@ -95,3 +95,4 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [92. Hostile clients](92-hostile-clients.md)
 - [95. The whole stack in the simulator](95-the-whole-stack-in-the-simulator.md)
 - [97. Attacking leases, the understudy and work on the hub](97-attacking-the-hub.md)
+- [98. An independent review of the lower layers](98-a-review-of-the-lower-layers.md)
