@@ -22,7 +22,7 @@ Two tests were wrong. The oracle of backups could ask an evicted instance where 
 Only 2% of the whole stack's runs found a dead hub's changes to a leased page, and 9% rebuilt a page from its shadow. So
 `hubs.rs` has the same load and oracles with all faults aimed at the hub, its understudy and its lessors, often two in a row.
 Those figures become 57% and 71%. It also kills the hub between the others' cuts and its own, which catches an old shadow
-being trusted at the eighth seed; 400 ordinary ones had not.
+being trusted within 40 seeds; 400 ordinary ones had not.
 
 ## Breaking the rules
 

@@ -15,6 +15,10 @@ async fn hubs_are_struck(world: World) {
     shape.layout.instances = shape.layout.instances.clamp(3, 5);
     (shape.accounts, shape.busy_share) = (500, *world.choose(&[0.3, 0.5]));
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
+    if world.seed().is_multiple_of(3) {
+        // Long enough to outlast an eviction.
+        shape.settings.pages.lease_limit = Duration::from_secs(2);
+    }
     let transaction = &mut shape.settings.transaction;
     (transaction.forwarding, transaction.leasing) = (true, Some(true));
     transaction.understudy_from_share = Some(0.0);
