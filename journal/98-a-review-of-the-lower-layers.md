@@ -26,14 +26,14 @@ with a log, while an `instances add` that races with a `remove` can leave a new 
 - *All at once, in the simulator* (`storage/tests/simulated/together.rs`): three changes of disks, each with a disk returning blank or old in the middle, random
   faults on every process, a scrub, and removed disks coming back as they were while they voted. Seeds 0 to 400 passed.
 - *All at once, on separate machines,* at 40,000 payments a second: a vote disk was replaced during a scrub and a backup, and the instance that was both control node
-  and hub was killed. The books verified, and the backup finished.
+  and hub was killed. The books verified, and so did those restored from that backup, with 12.7 million transfers.
 - *By reasoning alone:* the reuse of sidings and sealing from them; the cold-start rule with one old disk among moves, since each new copy comes from the one it
   replaces; a second formatter after the change to `is_fit`; the backup's instant across an eviction; the pulse; and the gates, trackers and watches on real threads.
 - *Some forty wrong, repeated or interrupted commands* on a small cluster. All the others were refused with a reason, or did what they should.
 
 ## Do the tests judge the rules?
 
-28 rules were broken by hand, one at a time. 22 are now noticed. Many of those are noticed by tests that this review added (`moves.rs`, and others of
+28 rules were broken by hand, one at a time, and the nearest tests were run. 22 are now noticed. Many of those are noticed by tests that this review added (`moves.rs`, and others of
 bequests, sidings, mending and fillers).
 
 | unnoticed | why it may be no more than a second line of defence (reasoned) |
