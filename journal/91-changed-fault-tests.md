@@ -65,7 +65,7 @@ they found. 470 and 566 are among them, and do not pass because of any fix. Only
 ## The second check: changes since df4a72d
 
 By a third review, which also wrote none of the code. It read every hunk that removes or alters a line of a test, a checker or the testbed.
-No test was weakened to hide a wrong answer. Five had become looser than they needed to be.
+No test was weakened to hide a wrong answer. Six had become looser than they needed to be.
 
 | change | was the old test wrong? | what was lost |
 |---|---|---|
@@ -73,6 +73,7 @@ No test was weakened to hide a wrong answer. Five had become looser than they ne
 | simulator: 57014 is excused once any instance has drained | It predates drains. | Any client could get it for the rest of the seed. *Restored* in full: a stop now answers 57P03 ([94](94-the-second-audit.md)). |
 | redo: all tests of damage run without sidings (99f0457) | Yes, those that count a block's copies. | The rolled-back disk counts none, and has its sidings again. Nothing damaged a siding: *added* `one_sound_copy_of_a_block_in_a_siding_is_enough`. |
 | simulator: no disk is corrupted while data moves | It predates moves, which would carry the rot into a second failure group. | Nothing moved rotten data. *Added* to the audit as `replace-beside-rot`. |
+| storage: `the_metadata_can_be_read_…` now kills the control node after the move (8a46468) | No, only weak. | It no longer saw the removal through. *Restored.* |
 | sql: `the_books_verify_while_the_schema_changes` runs 1.6 s longer for each hold (461d445) | Yes: one hold covered its whole load. | The same flat 1.6 s. Left, as it eases only the floor of 20 payments, and no check of an answer. |
 
 | as strict as before | why |
@@ -85,4 +86,8 @@ No test was weakened to hide a wrong answer. Five had become looser than they ne
 | transaction: forwarded payments are summed over the instances (c6ddb25) | The one that it counted may be the hub. The floor for each is the same. |
 | storage's checker passes over a disk that has been removed | As it does an offline one. |
 | scenario 1 on other machines | The same floor and bounds. It fails if the victim is not the hub, or is brought back early. |
+| the audit's leased rounds turn leases on | They are now off by default on one machine. Each fault still waits to see a lease. Only the simulator now lets them begin by themselves. |
 | the model's votes, the simulator's drains, moves, backups, scrubs and new settings | Additions only. They change what every seed draws, as before. |
+
+That review changed two tests itself, and another read both changes: the error that a stopped statement expects (ad265a0), and a
+new check of the audit that took an earlier drain's 57P01 for a new one (4824e57). [Journal 94](94-the-second-audit.md) has both.

@@ -93,6 +93,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [90. The audit](90-the-audit.md)
 - [91. Fault tests that were changed](91-changed-fault-tests.md)
 - [92. Hostile clients](92-hostile-clients.md)
+- [94. The second audit](94-the-second-audit.md)
 - [95. The whole stack in the simulator](95-the-whole-stack-in-the-simulator.md)
 - [97. Attacking leases, the understudy and work on the hub](97-attacking-the-hub.md)
 - [98. An independent review of the lower layers](98-a-review-of-the-lower-layers.md)

@@ -134,6 +134,9 @@ fn the_metadata_can_be_read_after_moving_to_where_a_file_once_lay() {
         world.within(PATIENCE, cluster.whole()).await;
         assert_every_copy_is_whole(&cluster, &cluster.file(2, "file").await).await;
         assert_sound(&cluster).await;
+        cluster.carry_out(&request).await;
+        assert_every_copy_is_whole(&cluster, &cluster.file(2, "file").await).await;
+        assert_sound(&cluster).await;
     })
     .assert_reached(&["storage: step metadata moved"]);
 }
