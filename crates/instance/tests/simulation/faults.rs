@@ -488,11 +488,13 @@ impl Faults {
         self.run.expect(Trouble::FullGroup);
         let fill = |Stack { group, .. }| async move {
             group.create("filler", 0, Options::plain()).await?;
-            let (mut size, mut step) = (0, 1 << 28);
+            let (mut size, mut step, mut has_fitted) = (0, 1 << 28, false);
             while step >= group.extent_size() {
                 match group.extend("filler", size + step).await {
-                    Ok(()) => size += step,
-                    Err(Error::NoSpace { .. }) => step /= 2,
+                    // Two of these did not fit before, so the group has grown: a disk was added.
+                    Ok(()) if has_fitted => (size, step) = (size + step, 2 * step),
+                    Ok(()) => (size, has_fitted) = (size + step, true),
+                    Err(Error::NoSpace { .. }) => (step, has_fitted) = (step / 2, false),
                     Err(error) => return Err(error),
                 }
             }
