@@ -1,7 +1,7 @@
 # Loading in parallel
 
 **Problem.** One large `COPY` writes its table anew on one core: about a million rows a second. Ten times
-eight caches of 512 MiB is 1.2 billion rows, so the size that the brief asks for had never been loaded.
+eight caches of 512 MiB is 1.2 billion rows, so the size that the customer asks for had never been loaded.
 
 **Decision.** No new path in the server. Rows that arrive in order of key already fill their pages and touch
 each once, so the loader sorts, cuts the key space into slices, and sends each through its own connection in
