@@ -27,3 +27,5 @@ Busy accounts are what this system is for, so the default is eight again. For th
 with more cores runs forwarded work on eight workers at most, which is reasoned, not measured. The next
 thing to try is to keep transactions that share a busy row from running at the same time at all, by
 dealing them to one worker. Then the other workers could be many.
+
+(Entry 84 found the cause, and the default is twelve again.)

@@ -87,6 +87,10 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [81. A load generator that shares the machine](81-the-bench.md)
 - [82. What the hub spends on a transfer](82-the-hub.md)
 - [83. More threads on the hub, and the collapse that they found](83-threads-and-turns.md)
+- [84. Why busy rows halved above eight threads](84-latch-convoys.md)
+- [85. What other ledgers showed](85-other-ledgers.md)
+- [86. The first second of a fresh ledger](86-a-sudden-start.md)
+- [87. What helps between machines can hurt on one](87-sharing-one-machine.md)
 
 ## Testing and review
 
