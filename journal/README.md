@@ -54,6 +54,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 
 - [50. Backup: a fuzzy copy, all the redo, and one instant](50-backup.md)
 - [51. Long reports: spilling old rows into trees](51-spilling-old-rows.md)
+- [52. Leasing quiet leaves to the hub](52-leasing-quiet-leaves.md)
 - [53. Loading in parallel](53-loading-in-parallel.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
 - [56. Page layout, splits and their redo](56-page-layout-and-splits.md)
@@ -67,6 +68,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [63. Learning the outcome of forwarded work](63-outcomes-of-forwarded-work.md)
 - [64. What real machines showed](64-real-machines.md)
 - [67. Interactive transactions on busy rows](67-interactive-transactions.md)
+- [68. Ten times the caches](68-ten-times-the-caches.md)
 - [69. Scenario 1 on real machines](69-saturation-on-real-machines.md)
 
 ## SQL
