@@ -15,6 +15,7 @@ second task while the first parses; that gain was not measured.
 | the same mended, eight machines | stalled at 2 million | | each connection began on the leaf that its neighbour was splitting, and chased it |
 | a seed of 512 rows ahead of each slice | 1,000 million, 33.6 GiB | 350 s | 6 connections an instance |
 | the same | 1,225 million, 41 GiB | **281 s** | 12 connections an instance |
+| the same, *customers* | 1,225 million, 41 GiB | 563 s | the cluster idles while the loader makes up and sorts each range |
 
 No instance's memory passed 975 MiB, with caches of 512 MiB.
 
