@@ -49,3 +49,10 @@ cluster service now takes both offline (ef60a12).
 both stay online. Plain files and metadata raise the stamp before they answer, so they lose nothing.
 Database files rely on their logs, which are cut only after a stamp.
 This turned out to be wrong while instances stay alive; journal 35 has the fix.
+
+## Equal is not durable
+
+One seed in 40,000 (121467) left two mirrors different. A write had failed on a full device, but showed in its cache. The resync found the
+block equal to its mirror, wrote nothing, and brought the disk online; a power cut then took the block from that copy. An unflushed
+write of pages could have gone the same way. Every write that a resync *made* was durable, and we had not thought of those that it
+*found*. It now flushes the disk before it ends. A directed test failed in 4 of its 12 seeds before that.

@@ -109,6 +109,10 @@ impl Resync<'_> {
         self.report(0, total_bytes);
         let suspects = self.without_holes(suspects).await?;
         self.copy_all(suspects, total_bytes).await?;
+        // What was found equal may be a failed or unflushed write, that only the disk's cache holds.
+        if !node.disks.flush(self.disk).await? {
+            return Err(Stop::Interrupted);
+        }
 
         // The disk may become the copy that is read, so it must not lack what a dead writer left.
         catalog

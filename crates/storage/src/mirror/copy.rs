@@ -63,6 +63,14 @@ impl Disks {
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
+    /// Makes durable all that `disk` has shown. Returns whether it could, as [`Disks::copy_to`] does.
+    pub async fn flush(&self, disk: DiskId) -> Result<bool, Error> {
+        let routes = self.routes()?;
+        let Some(client) = routes.client(disk) else { return Ok(false) };
+        let flushed = client.flush(Priority::Read).await;
+        Ok(flushed.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+    }
+
     /// Every online copy of `span`, of which `first` is one.
     async fn sources(
         &self,

@@ -397,3 +397,20 @@ fn a_device_that_fails_reads_fails_no_read_of_a_file() {
         assert!(contents.chunks(BLOCK_SIZE).all(|block| value_of(block) == 1));
     });
 }
+
+/// A write that failed may show in the disk's cache, where a resync takes it for one that is there.
+#[test]
+fn what_a_resync_found_in_place_survives_a_power_cut() {
+    simulate(0..12, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let [_, failing] = first_mirrors(&cluster).await;
+        cluster.drive(failing).fail(DeviceFailure::Full);
+        futures::future::join_all((0..4).map(|block| write_block(&file, 2 * block, 2))).await;
+        cluster.drive(failing).repair();
+        until_state(&cluster, failing, DiskState::Online, PATIENCE).await;
+        cluster.stop_everything();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        let file = cluster.file(1, "file").await;
+        assert!(file.read_copies(0, 8 * BLOCK_SIZE, Priority::Read).await.unwrap().agree());
+    });
+}
