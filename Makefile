@@ -11,7 +11,7 @@ demo: build
 test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast
 
-# Every fault of docs/guarantees.md, in about ten minutes. `make test` runs a short form.
+# Every fault of docs/guarantees.md, in about a quarter of an hour. `make test` runs a short form.
 audit: auditor
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
 	target/sweep/conclave-audit faults

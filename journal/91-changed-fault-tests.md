@@ -87,6 +87,8 @@ No test was weakened to hide a wrong answer. Six had become looser than they nee
 | storage's checker passes over a disk that has been removed | As it does an offline one. |
 | scenario 1 on other machines | The same floor and bounds. It fails if the victim is not the hub, or is brought back early. |
 | the audit's leased rounds turn leases on | They are now off by default on one machine. Each fault still waits to see a lease. Only the simulator now lets them begin by themselves. |
+| scenario 1 counts an outside repair from when the victim was last seen out (f4e5795) | The old code blamed a new incarnation's answers on the evicted one. Every answer from the eviction to that moment is still forbidden. It has not been run. |
+| the simulator fills a disk group in growing steps (db2e83c) | It crawled once a disk had been added. It still ends only when one extent does not fit, within the same time. |
 | the model's votes, the simulator's drains, moves, backups, scrubs and new settings | Additions only. They change what every seed draws, as before. |
 
 That review changed two tests itself, and another read both changes: the error that a stopped statement expects (ad265a0), and a

@@ -39,3 +39,11 @@ No wrong answer and no lost commit.
 
 One failure was the audit's own. A client that was idle through one drain read its 57P01 during the next, and the new claim blamed that one.
 Only such a client's first request is now excused (4824e57).
+
+## The last runs
+
+[The guarantees](../docs/guarantees.md) have the figures. At d9d0269 no claim was broken in 17.6 million requests, and the planted early
+acknowledgement was caught. **One round did not finish.** With work spread over caches of 16 MiB and 128 busy clients, the steps of the round
+that changes disks, each with its `check`, took 14 to 18 s at first and 100 s later, and the tenth `check` was stopped after six minutes. The cluster
+was serving and taking checkpoints all the while. The same round ended with work leased or gathered. Whether the check was only slow, or never
+would have ended, was not found out, and the audit puts no limit on a command's time.
