@@ -47,3 +47,6 @@ acknowledgement was caught. **One round did not finish.** With work spread over 
 that changes disks, each with its `check`, took 14 to 18 s at first and 100 s later, and the tenth `check` was stopped after six minutes. The cluster
 was serving and taking checkpoints all the while. The same round ended with work leased or gathered. Whether the check was only slow, or never
 would have ended, was not found out, and the audit puts no limit on a command's time.
+
+At 6ffd581 all 74 faults ran once more under the same load, and every claim held over 6.4 million requests. To save time they ran in four
+lanes, which halved that round, so this run says nothing about the slow `check`.
