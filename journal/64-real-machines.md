@@ -24,3 +24,9 @@ pages now get 48 MiB and a 64th of the cache, instead of 96 MiB, and a merge rea
 **Power loss.** The audit's clients, beside the benchmark, saw every promise hold through real power cuts of
 one vote disk, of all disks, and of everything. The same run exposed the collapse after a change of schema
 that [62](62-finding-busy-rows.md) describes. No test on one machine had combined the two at that rate.
+
+**Old beside new, too late.** Each change after df4a72d was judged on its own, on machines whose speed changed from minute to minute, and I put
+a 30-minute p99 of 60 ms down to them. Only at the end did both versions run alternately on the same machines: df4a72d had 19.5 and 24.3 ms in
+its first two runs, and db2e83c had 31.2 and 109.6; later each had 23 to 24. The understudy's fetching is the suspect, and is untested. That comparison
+should have come first. Two runs were also lost because instances kept running while their disks were wiped; the first time I blamed
+the machines, and it was a fault of the disk server (0764fcb).
