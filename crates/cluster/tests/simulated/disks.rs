@@ -60,7 +60,7 @@ fn a_disk_that_restarts_at_once_is_resynced() {
 }
 
 #[test]
-fn when_every_disk_restarts_the_cluster_starts_cold_and_nothing_needs_a_resync() {
+fn when_every_disk_restarts_the_cluster_begins_cold_and_nothing_needs_a_resync() {
     // Each of the added seeds once failed: on a stale answer, or on a half-open connection.
     simulate(SEEDS.chain([71, 100, 128, 159, 355, 626, 962]), |world| async move {
         let cluster = start_small(&world).await;

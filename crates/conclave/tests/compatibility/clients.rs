@@ -50,7 +50,7 @@ fn pgbench(cluster: &Testbed, instance: u16, arguments: &str) {
 }
 
 #[test]
-fn pgbench_runs_its_own_scripts_in_every_mode() {
+fn the_scripts_of_pgbench_work_in_every_mode() {
     let cluster = start_cluster(false);
     run(&cluster, 1, "pgbench", &["--initialize", "--foreign-keys"]);
     run(&cluster, 1, "pgbench", &["--initialize"]);
