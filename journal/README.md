@@ -55,6 +55,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [50. Backup: a fuzzy copy, all the redo, and one instant](50-backup.md)
 - [51. Long reports: spilling old rows into trees](51-spilling-old-rows.md)
 - [52. Leasing quiet leaves to the hub](52-leasing-quiet-leaves.md)
+- [113. Removing leases](113-removing-leases.md)
 - [53. Loading in parallel](53-loading-in-parallel.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
 - [56. Page layout, splits and their redo](56-page-layout-and-splits.md)

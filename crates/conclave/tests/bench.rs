@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use conclave_instance::config::Tuning;
-use conclave_instance::status::{InstanceStatus, Status};
+use conclave_instance::status::Status;
 use conclave_testbed::{Options, Process, Testbed};
 use serde_json::Value;
 
@@ -77,17 +77,15 @@ fn the_books_verify_after_every_process_is_killed_with_data_far_beyond_the_cache
 }
 
 #[test]
-fn the_books_verify_after_either_end_of_the_leases_is_killed() {
-    let tuning = Tuning { leasing: Some(true), gathering: Some(false), ..Tuning::default() };
+fn the_books_verify_after_an_origin_and_then_the_hub_are_killed() {
+    let tuning = Tuning { gathering: Some(false), ..Tuning::default() };
     let testbed = Testbed::start(PROGRAM, Options { cache: 8 << 20, tuning, ..Options::default() });
-    let tenant = |status: Status| {
-        let has_leases = |it: &InstanceStatus| {
-            it.activity.as_ref().is_some_and(|activity| activity.pages.leases_in > 200)
-        };
-        status.instances.into_iter().find(has_leases).map(|it| it.id.0)
+    let hub_in_use = |status: Status| {
+        let all = status.instances.into_iter().filter_map(|it| Some(it.activity?.transactions));
+        all.filter(|it| it.forwarded > 200).find_map(|it| Some(it.hub?.node.0))
     };
     bench(&testbed, "--case customers --accounts 50000 --history 200000 --duration 12s", || {
-        let hub = testbed.await_until("pages are leased", || tenant(testbed.status()));
+        let hub = testbed.await_until("work is forwarded", || hub_in_use(testbed.status()));
         for victim in [hub % 3 + 1, hub] {
             testbed.restart(Process::Instance(victim));
             testbed.await_all_serving();

@@ -55,10 +55,8 @@ impl Settings {
         if let Some(memory) = tuning.snapshot_memory {
             settings.transaction.snapshot_memory_bytes = memory.0 as usize;
         }
-        // Leases and detours both do more work to spare one machine, and so need another.
+        // A detour does more work to spare one machine, and so needs another.
         let is_here = |address: &Address| address.shares_a_machine_with(&instance.sql);
-        let is_alone = config.instances.iter().all(|it| is_here(&it.sql));
-        settings.transaction.leasing = tuning.leasing.or(is_alone.then_some(false));
         if config.disks.iter().all(|disk| is_here(&disk.address)) {
             settings.pages.redo.detour_after = DETOUR_AFTER_ON_ONE_MACHINE;
         }

@@ -7,7 +7,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `cache` | using and changing the pages that are here |
-//! | `locks` | getting those that are not: claims, the lock protocol, and leases |
+//! | `locks` | getting those that are not: claims, and the lock protocol |
 //! | `peers` | the members, and the messages between them |
 //! | `disk` | reading, writing and evicting pages |
 //! | `checkpoint` | bounding the logs |
@@ -21,8 +21,7 @@
 //!    copy is current.** The directory runs one operation on a page at a time, and after a change of
 //!    membership serves no page of which it is unsure until every member has said what it holds. An
 //!    evicted instance may go on with old copies, so answers must wait for [`Pages::confirm`] or for
-//!    a write to the log, both of which it is refused. A holder that has leased a page stands aside
-//!    for its tenant; `locks::lease` says why all of these invariants survive that, whoever dies.
+//!    a write to the log, both of which it is refused.
 //! 2. **A version leaves its instance, for a peer or a disk, only once its redo is durable.** So the
 //!    logs hold, without gaps, every version that anyone else has seen, and no number is used twice.
 //! 3. **Only a page's owner has it written, once at a time, and stays its owner until the write has
@@ -89,8 +88,7 @@ pub use locks::age::Age;
 pub use locks::claim::{Claim, Delay};
 use locks::directory::Directory;
 use locks::holder::Holder;
-pub use locks::lease::Tenancy;
-use locks::{age, borrow, lease};
+use locks::{age, borrow};
 pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
 pub use peers::roster::NODE_MAX;
 use peers::roster::{Roster, Share};
@@ -155,7 +153,6 @@ struct Instance {
     deferred_recalls: Queue<PageId>,
     undurable_recalls: Queue<(LogPosition, PageId)>,
     tickets: borrow::Tickets,
-    leases: lease::Leases,
 
     inbox: Watched<inbox::Inbox>,
     /// The last generation whose recovery got far enough for every page to be served.
@@ -226,7 +223,6 @@ impl Pages {
             deferred_recalls: Queue::default(),
             undurable_recalls: Queue::default(),
             tickets: borrow::Tickets::default(),
-            leases: lease::Leases::new(),
             inbox: Watched::default(),
             last_opened: Watched::default(),
             arrivals: AtomicU64::new(0),
@@ -302,8 +298,6 @@ impl Instance {
         self.spawn(Self::release_throttled);
         self.spawn(Self::reconsider_recalls);
         self.spawn(Self::send_when_durable);
-        self.spawn(Self::return_when_durable);
-        self.spawn(Self::end_long_leases);
         Ok(())
     }
 

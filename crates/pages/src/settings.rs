@@ -24,8 +24,6 @@ pub struct Settings {
     /// How long a claim keeps pages from younger ones, while it waits for others or works. It
     /// doubles each time that it runs out.
     pub patience: Duration,
-    /// A leased page goes back after between one and two of these, even if it is still wanted.
-    pub lease_limit: Duration,
     /// The most locks that may be asked for at once, which bounds what peers queue in answer.
     pub requests_max: usize,
     /// How long a request may be blocked before it fails.
@@ -73,7 +71,6 @@ impl Default for Settings {
             redo: conclave_redo::Settings::default(),
             turn: Duration::from_millis(4),
             patience: Duration::from_millis(40),
-            lease_limit: Duration::from_millis(250),
             requests_max: 16_384,
             blocked_limit: Duration::from_millis(8500),
             redo_target_bytes: None,

@@ -69,10 +69,6 @@ counters! {
     shadowed_transfers_out,
     /// Bytes of another instance's log that were read as its understudy.
     followed_bytes,
-    /// Pages that other instances leased to this one.
-    leases_in,
-    /// Pages that this instance leased to others.
-    leases_out,
     /// Copies borrowed from another cache or from disk.
     borrowed_pages,
     pages_read,

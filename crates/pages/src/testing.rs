@@ -67,7 +67,6 @@ impl Setup {
             recovery_bytes: *world.choose(&[256, 16_384]) * KIB,
             scan_chunk_bytes: *world.choose(&[8 << 10, 128 << 10]),
             image_after_changes: *world.choose(&[3, 20, 2048]),
-            lease_limit: millis(&[1, 20, 250]),
             requests_max: *world.choose(&[4, 16_384, 16_384]),
             sweep_pages: *world.choose(&[1, 1024]),
             ..small.pages

@@ -8,16 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use common::leasing::{lease_some, use_tenancy};
 use common::{Workload, apply};
 use conclave_cluster::Config;
 use conclave_disk::DiskServer;
-use conclave_mesh::Channel;
 use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{Error, Pages};
 use conclave_runtime::{Runtime, Scope, Task};
 use conclave_types::NodeId;
-use tokio::sync::RwLock;
 
 const CLIENTS_PER_NODE: usize = 24;
 const STEPS_PER_LIFE: u64 = 2000;
@@ -51,10 +48,8 @@ struct Test {
     config: Config,
     setup: Setup,
     workload: Workload,
-    /// Whether the nodes also lease pages to each other, and each follows the log of the next.
-    cooperates: bool,
-    /// Shared by the work on leased pages that is under way.
-    tenants: RwLock<()>,
+    /// Whether each node follows the log of the next.
+    follows: bool,
     is_stopping: AtomicBool,
 }
 
@@ -85,19 +80,14 @@ async fn live(runtime: &Runtime, test: &Arc<Test>, node: NodeId) -> Option<Pages
     let membership = conclave_cluster::join(runtime, &test.config, node).await.ok()?;
     let pages = test.setup.open(runtime, &membership, apply).await.ok()?;
     pages.ensure_capacity(test.workload.capacity()).await.ok()?;
-    if test.cooperates {
-        take_leases(&pages, test);
+    if test.follows {
         runtime.spawn(follow_the_next(pages.clone()));
     }
-    let client = |number: usize| {
+    let client = |_| {
         let (pages, test) = (pages.clone(), test.clone());
         runtime.spawn_owned(async move {
             while !test.is_stopping.load(Ordering::Relaxed) {
-                let outcome = match test.cooperates && number.is_multiple_of(4) {
-                    true => lease_and_rest(&pages, &test.workload).await,
-                    false => test.workload.step(&pages).await,
-                };
-                match outcome {
+                match test.workload.step(&pages).await {
                     Ok(()) | Err(Error::Unavailable) => {}
                     Err(Error::Evicted) => return None,
                     Err(error) => panic!("{error}"),
@@ -110,26 +100,6 @@ async fn live(runtime: &Runtime, test: &Arc<Test>, node: NodeId) -> Option<Pages
         client.await.ok()??;
     }
     Some(pages)
-}
-
-/// A lessor does not wait for its tenant, so it would run away from it.
-async fn lease_and_rest(pages: &Pages, workload: &Workload) -> Result<(), Error> {
-    lease_some(pages, workload).await?;
-    pages.confirm().await
-}
-
-fn take_leases(pages: &Pages, test: &Arc<Test>) {
-    let (tenant, test) = (pages.clone(), test.clone());
-    pages.membership().mesh().serve(Channel::Forward, move |lessor, parcel| {
-        let (tenancy, test) = (tenant.take_lease(lessor, parcel), test.clone());
-        let work = use_tenancy(tenant.clone(), test.workload.clone(), tenancy);
-        tenant.runtime().spawn(async move {
-            let _working = test.tenants.read().await;
-            if !test.is_stopping.load(Ordering::SeqCst) {
-                work.await;
-            }
-        });
-    });
 }
 
 async fn follow_the_next(pages: Pages) {
@@ -146,19 +116,18 @@ fn many_threads_lose_nothing_while_nodes_die() {
     run_lives(Setup::small(200), false);
 }
 
-/// The caches have room for shadows, and leases are so short that many run out while in use.
+/// The caches have room for shadows.
 #[test]
-fn leases_and_understudies_lose_nothing_while_nodes_die() {
+fn understudies_lose_nothing_while_nodes_die() {
     let mut setup = Setup::small(4000);
-    setup.pages.lease_limit = Duration::from_millis(2);
     setup.pages.follow_interval = Duration::from_millis(2);
     run_lives(setup, true);
 }
 
-fn run_lives(mut setup: Setup, cooperates: bool) {
+fn run_lives(mut setup: Setup, follows: bool) {
     let directory = tempfile::tempdir().unwrap();
     let run = async move |runtime: Runtime| {
-        let port = if cooperates { 7200 } else { 7000 };
+        let port = if follows { 7200 } else { 7000 };
         let (config, _servers) = start_disks(&runtime, directory.path(), port).await;
         setup.pages.checkpoint_interval = Duration::from_millis(50);
         setup.pages.checkpoint_duration = Duration::from_millis(50);
@@ -167,8 +136,8 @@ fn run_lives(mut setup: Setup, cooperates: bool) {
         formatter.finish_format().await.unwrap();
 
         let workload = Workload::new(800, 40, 3, 100);
-        let (tenants, is_stopping) = Default::default();
-        let test = Arc::new(Test { config, setup, workload, cooperates, tenants, is_stopping });
+        let is_stopping = AtomicBool::default();
+        let test = Arc::new(Test { config, setup, workload, follows, is_stopping });
         let mut nodes: Vec<_> = (1..=3).map(|node| Node::start(&runtime, &test, node)).collect();
         for life in 0..=life_count() {
             if life > 0 {
@@ -183,15 +152,13 @@ fn run_lives(mut setup: Setup, cooperates: bool) {
         }
 
         test.is_stopping.store(true, Ordering::SeqCst);
-        drop(test.tenants.write().await);
         let mut lives = Vec::new();
         for node in &mut nodes {
             lives.push((&mut node.finished).await.unwrap());
         }
         test.workload.verify(&lives[0].1).await;
         let counts = Vec::from_iter(lives.iter().map(|(_, pages)| pages.statistics()));
-        assert_eq!(counts.iter().any(|it| it.leases_in > 0), cooperates);
-        assert_eq!(counts.iter().any(|it| it.followed_bytes > 0), cooperates);
+        assert_eq!(counts.iter().any(|it| it.followed_bytes > 0), follows);
     };
     Runtime::run(8, run).unwrap();
 }

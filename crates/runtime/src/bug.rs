@@ -57,10 +57,6 @@ bugs! {
     OverlookMovingPages,
     /// Recovery goes ahead while copies from a dead owner are still on their way to the disk.
     GatherPastCensus,
-    /// The owner of a page that was leased to a member that died takes it back as it was.
-    ForgetTenantsChanges,
-    /// Recovery goes ahead while changes to a dead owner's leased page are not yet durable.
-    LeasePastCensus,
     /// An understudy rebuilds a page from its shadow although later changes may have been cut.
     TrustOldShadows,
 

@@ -91,8 +91,6 @@ pub struct Statistics {
     pub busy_ranges: usize,
     /// The part of the quiet transactions that goes to the hub too.
     pub gathered_share: f64,
-    /// Whether forwarded transactions bring their quiet leaves along.
-    pub is_leasing: bool,
 }
 
 impl Database {
@@ -245,7 +243,6 @@ impl Database {
             conflicts: conflicts.get(),
             forwarded: forwarded.get(),
             gathered_share: self.0.placement.gathered_share(),
-            is_leasing: self.0.placement.is_leasing(),
             hub: self.0.placement.hub(),
             understudy: self.0.placement.understudy(),
             busy_ranges: self.0.placement.busy_range_count(),

@@ -54,12 +54,6 @@ impl Footprint {
         self.touches.push(Touch { tree, key: end_of_prefix(prefix), side: Side::Below, intent });
     }
 
-    /// The part of it that `keeps` wants.
-    pub(crate) fn filter(&self, keeps: impl Fn(&Want) -> bool) -> Self {
-        let kept = self.touches.iter().zip(self.wants()).filter(|(_, want)| keeps(want));
-        Self { touches: kept.map(|(touch, _)| touch.clone()).collect() }
-    }
-
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want<'_>> {
         self.touches
             .iter()

@@ -31,9 +31,6 @@ pub struct Settings {
     pub forwarding: bool,
     /// Whether the others are sent there too, while the hub has room for all their pages.
     pub gathering: bool,
-    /// Whether forwarded transactions bring their quiet leaves along. Unless this says, they do
-    /// once the hub has no room for them.
-    pub leasing: Option<bool>,
     /// The hub has an understudy while it has at least this share of the work, if any is given.
     pub understudy_from_share: Option<f64>,
     /// How often traffic is reported to the hub, and the busy ranges announced.
@@ -60,7 +57,6 @@ impl Default for Settings {
             queue_check_interval: Duration::from_millis(200),
             forwarding: true,
             gathering: true,
-            leasing: None,
             understudy_from_share: Some(1.0),
             placement_interval: Duration::from_millis(250),
             busy_touches_per_second: 25,

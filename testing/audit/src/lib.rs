@@ -63,8 +63,6 @@ const MIB: u64 = 1 << 20;
 pub enum Placement {
     /// Caches are small, and pages move between them
     Spread,
-    /// Caches are small, and a transaction leases its quiet leaves to the hub
-    Leased,
     /// The hub holds everything, and its understudy is ready
     Gathered,
 }
@@ -86,7 +84,7 @@ impl Round {
         Self {
             faults: faults.to_vec(),
             instances: 4,
-            placement: Placement::Leased,
+            placement: Placement::Spread,
             load: Load::default(),
             bugs: Vec::new(),
         }
@@ -121,7 +119,6 @@ impl Round {
             tuning: Tuning {
                 redo_target: Some(ByteSize(48 * MIB)),
                 snapshot_memory: Some(ByteSize(2 * MIB)),
-                leasing: Some(self.placement == Placement::Leased),
                 ..Tuning::default()
             },
             threads: Some(3),

@@ -36,7 +36,7 @@ enum Command {
         faults: Vec<Fault>,
         #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=16))]
         instances: u16,
-        /// [default: leased if faults are named, and otherwise each in turn]
+        /// [default: spread if faults are named, and otherwise each in turn]
         #[arg(long, value_enum)]
         placement: Option<Placement>,
         /// Plant a bug, in a program built with the feature planted-bugs
@@ -91,7 +91,7 @@ fn main() -> Result<ExitCode> {
         .map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("conclave")), Ok)?;
     let passed = match command {
         Command::Faults { faults, instances, placement: chosen, bug, load } => {
-            let placement = chosen.unwrap_or(Placement::Leased);
+            let placement = chosen.unwrap_or(Placement::Spread);
             let template = Round { faults, instances, placement, load: load.into(), bugs: bug };
             let rounds = if template.faults.is_empty() {
                 all_rounds(&template, chosen)
@@ -119,7 +119,7 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Every fault once, and those that matter most to leases and to an understudy again.
+/// Every fault once, and those that matter most to a hub and its understudy again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     use Fault::*;
     let apart = [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_UNDERSTUDY].concat();
@@ -134,7 +134,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let groups = plain.chunks(FAULTS_PER_ROUND).chain([Fault::SLOWING, Fault::RESHAPING]);
     let again = [KillHub, PauseHub, KillOne, PauseOne, Mute, DrainHub, KillDuringRecovery];
     let of_the_understudy = [&again, Fault::OF_THE_UNDERSTUDY].concat();
-    let aimed = [(&again[..], Placement::Leased), (&of_the_understudy, Placement::Gathered)];
+    let aimed = [(&again[..], Placement::Spread), (&of_the_understudy, Placement::Gathered)];
     let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
     let round =
         |(faults, placement)| Round { faults: shuffled(faults), placement, ..template.clone() };

@@ -237,16 +237,6 @@ impl Stage<'_> {
     pub fn await_placement(&self, placement: Placement) {
         match placement {
             Placement::Spread => {}
-            Placement::Leased => {
-                let mark = self.cluster.trail().len();
-                self.cluster.await_until("leaves are leased to the hub", || {
-                    let trail = self.cluster.trail();
-                    trail[mark..]
-                        .iter()
-                        .any(|it| it == "pages: a page was taken on lease")
-                        .then_some(())
-                });
-            }
             Placement::Gathered => drop(self.understudy()),
         }
     }

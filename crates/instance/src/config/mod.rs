@@ -30,7 +30,7 @@ const DISK_SIZE_MIN: ByteSize = ByteSize(32 << 20);
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
-# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering, leasing,
+# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering,
 # understudy, snapshot_memory, scrub_interval_hours and scrub_rate.
 
 ";
@@ -68,10 +68,6 @@ pub struct Tuning {
     pub gathering: Option<bool>,
     /// Whether another instance then keeps copies of those pages, to take over at once.
     pub understudy: Option<bool>,
-    /// Whether a transaction's origin fetches and writes its quiet pages, and leases them to that
-    /// instance. By default it does once that has no room for them, unless all instances share a
-    /// machine.
-    pub leasing: Option<bool>,
     /// Each instance's memory for the old rows that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_instance::{Stack, Stop};
-use conclave_pages::{Event, Observation, PageId};
+use conclave_pages::{Event, Observation};
 use conclave_simulator::{
     DeviceFailure, DeviceSpeed, Drive, Fault, Mayhem, Probe, Process, Snapshot, World,
 };
@@ -52,9 +52,9 @@ const MOMENTS: &[&str] = &[
 ];
 
 const MOMENTS_OF_A_HUB: &[&str] = &[
-    "pages: a page was taken on lease",
-    "pages: a page was taken on lease",
-    "pages: a page was taken on lease",
+    "sql: forwarded",
+    "sql: forwarded",
+    "sql: forwarded",
     "pages: a section",
     "snapshot: old rows",
     "sql: an interactive",
@@ -65,7 +65,6 @@ const MOMENTS_OF_SUCCESSION: &[&str] = &[
     "redo: sealing",
     "pages: an understudy recovered",
     "pages: a lost page was",
-    "pages: a leased page's",
     "pages: a dead log",
     "forward: ",
 ];
@@ -141,7 +140,6 @@ impl Faults {
 
     /// Strikes the hub or one of its partners again and again, and often another soon afterwards.
     pub async fn strike_hubs(&self) {
-        self.kill_a_lessor().await;
         for _ in 0..2 * EPISODES {
             self.world.sleep(self.world.random_duration(SECOND..4 * SECOND)).await;
             let stack = self.run.any_stack().await;
@@ -166,25 +164,6 @@ impl Faults {
             self.nodes.iter().for_each(Process::revive);
         }
         self.run.rush(50 * MILLISECOND);
-    }
-
-    /// Leases a page by hand, so that its tenant surely has it until it hears of its lessor's death.
-    async fn kill_a_lessor(&self) {
-        let lease = |lessor: Stack, tenant: Stack| {
-            let (from, to) = (lessor.membership.me(), tenant.membership.me());
-            let pages = (0..lessor.pages.capacity()).map(PageId);
-            let parcel = pages.map(|it| lessor.pages.lease(to, &[it])).find(|it| !it.is_empty())?;
-            Some((from.node.0, tenant.pages.take_lease(from, &parcel)))
-        };
-        for _ in 0..20 {
-            self.world.sleep(50 * MILLISECOND).await;
-            let (lessor, tenant) = (self.run.any_stack().await, self.run.any_stack().await);
-            let leased = lease(lessor, tenant).filter(|(_, it)| !it.pages().is_empty());
-            if let Some((lessor, _tenancy)) = leased {
-                self.run.cluster.node(lessor).restart();
-                return self.world.sleep(SECOND).await;
-            }
-        }
     }
 
     /// The others cut their logs, so that of instance `id` keeps changes older than some that are gone.

@@ -1,5 +1,5 @@
-//! The same load and oracles, on clusters whose hub takes leases and has an understudy, and with
-//! every fault aimed at those. Faults at random find a lease in use in only one run of fifty.
+//! The same load and oracles, on clusters whose hub has an understudy, and with every fault aimed
+//! at those two.
 
 use std::time::Duration;
 
@@ -15,29 +15,17 @@ async fn hubs_are_struck(world: World) {
     shape.layout.instances = shape.layout.instances.clamp(3, 5);
     (shape.accounts, shape.busy_share) = (500, *world.choose(&[0.3, 0.5]));
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
-    if world.seed().is_multiple_of(3) {
-        // Long enough to outlast an eviction.
-        shape.settings.pages.lease_limit = Duration::from_secs(2);
-    }
     let transaction = &mut shape.settings.transaction;
-    (transaction.forwarding, transaction.leasing) = (true, Some(true));
+    transaction.forwarding = true;
     transaction.understudy_from_share = Some(0.0);
     transaction.placement_interval = Duration::from_millis(50);
     scenario_with(world, shape, Faults::strike_hubs).await;
 }
 
 #[test]
-fn a_hub_may_die_amid_leases_and_its_partners_after_it() {
-    simulate(0..12, hubs_are_struck).assert_reached(&[
-        "pages: a leased page's changes were found in a dead log",
-        "pages: a new generation ended a lease",
-        "pages: a lost page was rebuilt from its shadow",
-    ]);
-}
-
-#[test]
-fn forgetting_what_a_dead_hub_did_to_its_leases_is_caught() {
-    catch_bug(Bug::ForgetTenantsChanges, 0..100, hubs_are_struck);
+fn a_hub_may_die_and_its_partners_after_it() {
+    simulate(0..12, hubs_are_struck)
+        .assert_reached(&["pages: a lost page was rebuilt from its shadow"]);
 }
 
 #[test]

@@ -139,5 +139,4 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     sql.small_table_rows = *world.choose(&[5, 2000]);
     sql.stream_chunk_bytes = *world.choose(&[1, 128]) * KIB;
     sql.held_answer_bytes = *world.choose(&[1, 2048]) * KIB;
-    settings.transaction.leasing = *world.choose(&[None, Some(true)]);
 }

@@ -23,8 +23,6 @@ const UNSEEN: u8 = u8::MAX;
 const FULL_CREDIT: u8 = 3;
 const NO_PAGE: u64 = u64::MAX;
 const NEVER: u64 = u64::MAX;
-/// In place of a write's round. A lease keeps a page from being written or dropped as a write does.
-const LEASED: u64 = NEVER - 1;
 
 /// How often a thread that waits for a latch looks whether the frame still holds its page. If not,
 /// it would be waiting out of page order, and could be part of a deadlock.
@@ -194,15 +192,6 @@ impl Frame {
         true
     }
 
-    pub fn begin_lease(&self, _latched: &mut Contents) {
-        self.writing_since.store(LEASED, SeqCst);
-    }
-
-    pub fn is_leased(&self) -> bool {
-        self.writing_since.load(Relaxed) == LEASED
-    }
-
-    /// Ends a write, or a lease.
     pub fn end_write(&self) {
         self.writing_since.store(NEVER, SeqCst);
     }

@@ -67,9 +67,6 @@ impl Record<'_> {
         (self.instance.apply)(latch.contents.body_mut(), change);
         latch.contents.version = latch.version().next();
         entry::append_change(&mut self.entries, latch.page(), latch.version(), change);
-        if latch.frame.is_leased() {
-            self.instance.leases.note_change(latch.page(), latch.version(), change);
-        }
         if !latch.unlogged {
             latch.unlogged = true;
             self.changed_pages += 1;

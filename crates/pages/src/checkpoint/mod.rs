@@ -95,8 +95,6 @@ pub(crate) struct Rounds {
     current: AtomicU64,
     /// Pages that are dirty from before this round must be written before they leave.
     closed: AtomicU64,
-    /// Most pages that were dirty before this round have been written, and it waits for the rest.
-    ending: AtomicU64,
     /// Shared by the cuts and gatherings under way, which a new generation must wait for.
     pub unfinished: Arc<tokio::sync::RwLock<()>>,
     /// The last round finished here, and the end of the log when it began.
@@ -108,10 +106,6 @@ pub(crate) struct Rounds {
 impl Rounds {
     pub fn current(&self) -> Round {
         Round(self.current.load(Ordering::SeqCst))
-    }
-
-    pub fn ending(&self) -> Round {
-        Round(self.ending.load(Ordering::SeqCst))
     }
 
     pub fn is_closed(&self, dirty_since: Round) -> bool {
@@ -202,7 +196,6 @@ impl Instance {
     async fn write_round(self: &Arc<Self>, roster: &Arc<Roster>, round: Round) {
         let batches = Arc::new(Semaphore::new(self.settings.write_batches));
         self.write_most(roster, round, &batches).await;
-        self.rounds.ending.store(round.0, Ordering::SeqCst);
         if !self.runtime.planted(Bug::OverlookMovingPages) {
             self.rounds.closed.store(round.0, Ordering::SeqCst);
             // Whoever looked before the store sends under one of these locks, and so before `meet`.
@@ -234,7 +227,6 @@ impl Instance {
         );
         self.meet(roster, round, Stage::Gathered).await;
 
-        self.rounds.ending.store(round.0, Ordering::SeqCst);
         // What is left at the close delays those who ask for it, so leave little.
         for _ in 0..2 {
             let pages = self.pages_behind(round).await;

@@ -2,8 +2,7 @@
 //!
 //! A `claim` asks for several pages at once, and a `keeper` ties it to each; `age` says who wins a
 //! tie. This instance's `holder` asks the page's `directory`, which has the page's present holder
-//! give it up (`recall`). There are two ways round the lock: a reader may `borrow` a copy, and a
-//! writer may `lease` the page from its owner.
+//! give it up (`recall`). A reader may `borrow` a copy, and do without the lock.
 
 pub(crate) mod age;
 pub(crate) mod borrow;
@@ -11,5 +10,4 @@ pub(crate) mod claim;
 pub(crate) mod directory;
 pub(crate) mod holder;
 pub(crate) mod keeper;
-pub(crate) mod lease;
 pub(crate) mod recall;

@@ -162,7 +162,6 @@ impl Instance {
             }
             Message::ToBorrower(ticket, loan) => self.receive_loan(ticket, loan, image),
             Message::ToDepositor(round, section) => self.end_deposit(sender, round, section),
-            Message::ToLessor(page, reached) => self.receive_return((sender, reached), page, image),
             Message::ToMember(message) => self.inbox.update(|inbox| {
                 if inbox.generation == generation {
                     inbox.note(from, message);

@@ -2,7 +2,7 @@
 //! rely on; only bulk, for recovery and for checkpoints, takes others.
 
 use conclave_mesh::{Channel, Mesh};
-use conclave_redo::{LogPosition, LogSpan};
+use conclave_redo::LogSpan;
 use conclave_types::{Epoch, Member, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,6 @@ pub(crate) enum Message {
     ToBorrower(u64, Loan),
     /// The pages that the receiver gave the sender for this section are on disk.
     ToDepositor(Round, Section),
-    /// The page's lease has ended, and the sender's log is durable up to here. The changes follow.
-    ToLessor(PageId, LogPosition),
     ToMember(ToMember),
 }
 
@@ -192,25 +190,12 @@ impl Post {
     }
 
     pub fn send_to(&self, generation: Epoch, to: Member, message: Message, image: Option<&Body>) {
-        self.send_with(generation, to, message, |buffer| {
-            if let Some(body) = image {
-                image::append(buffer, body);
-            }
-        });
-    }
-
-    /// `append` adds what follows the message.
-    pub fn send_with(
-        &self,
-        generation: Epoch,
-        to: Member,
-        message: Message,
-        append: impl FnOnce(&mut Vec<u8>),
-    ) {
         let envelope = self.envelope(generation, message);
         self.mesh.send(to, Channel::Pages, |buffer| {
             codec::encode_into(&envelope, buffer);
-            append(buffer);
+            if let Some(body) = image {
+                image::append(buffer, body);
+            }
         });
     }
 

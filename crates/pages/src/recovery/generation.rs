@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use conclave_redo::LogSpan;
-use conclave_runtime::{Bug, Instant};
+use conclave_runtime::Instant;
 
 use crate::peers::inbox::Inbox;
 use crate::peers::message::{Message, Selection, ToMember, ToShare};
@@ -70,12 +70,10 @@ impl Instance {
         self.recovered_at.store(u64::MAX, Ordering::Relaxed);
         self.inbox.set(Inbox { generation, ..Inbox::default() });
         self.rounds.enter(generation);
-        let mut orphans = Vec::new();
         for share in Share::all() {
             self.directory(share).adopt(roster.clone(), &mut &self.post);
-            self.holder_of(share).adopt(self, roster.clone(), &mut orphans);
+            self.holder_of(share).adopt(self, roster.clone());
         }
-        self.repossess(orphans);
         self.tickets.cancel_all();
         self.reclaim_deposits(roster);
         self.tell_all(roster, ToMember::Begun);
@@ -109,9 +107,6 @@ impl Instance {
                     Message::ToShare(share, ToShare::Holdings(holdings)),
                 );
             }
-        }
-        if !self.runtime.planted(Bug::LeasePastCensus) {
-            self.redo.durable(self.leases.logged_at()).await?;
         }
         let log = {
             let _all_finished = self.rounds.unfinished.write().await;

@@ -3,8 +3,6 @@
 //! Every change folds its transaction's number into a hash on the page, so a page's state names its
 //! whole history. The oracle knows each state's parent, and which states clients have been told of.
 
-pub mod leasing;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -4,7 +4,6 @@
 mod common;
 mod damage;
 mod faults;
-mod leases;
 mod rig;
 mod scenarios;
 mod understudies;

@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use conclave_mesh::Channel;
 use conclave_pages::testing::{self, Cluster, Life, PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Pages};
 use conclave_simulator::World;
 
-use crate::common::leasing::{lease_some, use_tenancy};
 use crate::common::{Workload, apply};
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -18,7 +16,6 @@ pub const SECOND: Duration = Duration::from_secs(1);
 struct Clients {
     are_running: AtomicBool,
     skip_lulls: AtomicBool,
-    lease: AtomicBool,
     busy: AtomicUsize,
     unavailable: AtomicUsize,
 }
@@ -60,18 +57,6 @@ impl Rig {
         let clients = Arc::new(Clients::default());
         let (its_clients, its_workload) = (clients.clone(), workload.clone());
         let open = move |pages: Pages| {
-            let (tenant, workload, clients) =
-                (pages.clone(), its_workload.clone(), its_clients.clone());
-            pages.membership().mesh().serve(Channel::Forward, move |lessor, parcel| {
-                let tenancy = tenant.take_lease(lessor, parcel);
-                let work = use_tenancy(tenant.clone(), workload.clone(), tenancy);
-                clients.busy.fetch_add(1, Relaxed);
-                let busy = Busy(clients.clone());
-                tenant.runtime().spawn(async move {
-                    work.await;
-                    drop(busy);
-                });
-            });
             for _ in 0..3 {
                 pages.runtime().spawn(client(
                     pages.clone(),
@@ -99,19 +84,9 @@ impl Rig {
         self.clients.skip_lulls.store(is_storm, Relaxed);
     }
 
-    /// Has the clients lease pages to other nodes in half of their steps.
-    pub fn start_leasing(&self) {
-        self.clients.lease.store(true, Relaxed);
-    }
-
     pub async fn stop_clients(&self) {
         self.clients.are_running.store(false, Relaxed);
         self.world.until(PATIENCE, || self.clients.busy.load(Relaxed) == 0).await;
-        if self.clients.lease.load(Relaxed) {
-            // Long enough for the last parcels to arrive.
-            self.world.sleep(SECOND).await;
-            self.world.until(PATIENCE, || self.clients.busy.load(Relaxed) == 0).await;
-        }
     }
 
     /// How many requests were blocked for too long.
@@ -181,12 +156,7 @@ async fn client(pages: Pages, workload: Workload, clients: Arc<Clients>) {
             }
             clients.busy.fetch_add(1, Relaxed);
             let _busy = Busy(clients.clone());
-            let leases = clients.lease.load(Relaxed) && runtime.random_in(0..2) == 0;
-            match if leases {
-                lease_some(&pages, &workload).await
-            } else {
-                workload.step(&pages).await
-            } {
+            match workload.step(&pages).await {
                 Ok(()) => {}
                 Err(Error::Unavailable) => drop(clients.unavailable.fetch_add(1, Relaxed)),
                 Err(Error::Evicted) => return,

@@ -4,9 +4,6 @@
 //! is evicted before it answers, the origin looks in its sealed log: the ticket is there exactly if
 //! the transaction committed. Only if that part of the log is gone, or no verdict comes in time, is
 //! the outcome unknown.
-//!
-//! A request may bring its quiet leaves along, on lease, so that the hub neither reads nor writes
-//! them. The hub latches them like any others, so nothing here depends on that.
 
 pub(crate) mod errands;
 pub(crate) mod replies;
@@ -17,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{Age, LogPosition, PageId, Pages, Tenancy};
+use conclave_pages::{Age, LogPosition, Pages};
 use conclave_runtime::{Instant, Runtime};
 use conclave_types::{HashMap, Member, codec};
 use futures::FutureExt;
@@ -57,18 +54,15 @@ pub struct Forwarded {
     pub request: Bytes,
     /// For [`crate::Transaction::time_with`].
     pub stopwatch: Stopwatch,
-    /// For [`crate::Transaction::hold`].
-    pub leased: Tenancy,
 }
 
-/// Followed by any leased pages, and the bytes of the request or the reply.
+/// Followed by the bytes of the request or the reply.
 #[derive(Serialize, Deserialize)]
 enum Header {
     /// `weight` is that of the origin's stopwatch.
     Request {
         number: u64,
         weight: u32,
-        parcel_bytes: usize,
     },
     Reply {
         number: u64,
@@ -131,12 +125,11 @@ impl Forwarder {
         forwarder
     }
 
-    /// Sends `request`, and leases `leaves` to the hub. The answer is dropped if it is unknown.
+    /// Sends `request` to the hub. The answer is dropped if it is unknown.
     pub fn send(
         &self,
         hub: Member,
         request: &[u8],
-        leaves: &[PageId],
         weight: u32,
     ) -> Result<oneshot::Receiver<Result<Bytes>>> {
         let (outcome, answered) = oneshot::channel();
@@ -156,11 +149,9 @@ impl Forwarder {
             state.unanswered.insert(number, entry);
             number
         };
-        let parcel = self.pages.lease(hub, leaves);
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            let header = Header::Request { number, weight, parcel_bytes: parcel.len() };
+            let header = Header::Request { number, weight };
             codec::encode_into(&header, buffer);
-            buffer.extend_from_slice(&parcel);
             buffer.extend_from_slice(request);
         });
         Ok(answered)
@@ -210,19 +201,11 @@ impl Forwarder {
                     let entry = forwarder.state.lock().unanswered.remove(&number);
                     drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
                 }
-                (Header::Request { number, weight, parcel_bytes }, rest) => {
-                    let (parcel, request) = rest.split_at(parcel_bytes);
-                    let leased = forwarder.pages.take_lease(from, parcel);
+                (Header::Request { number, weight }, request) => {
                     let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_errand(weight);
-                    forwarder.errands.push(Forwarded {
-                        origin: from,
-                        ticket,
-                        request,
-                        stopwatch,
-                        leased,
-                    });
+                    forwarder.errands.push(Forwarded { origin: from, ticket, request, stopwatch });
                 }
             }
         });

@@ -119,16 +119,6 @@ impl Gathering {
         Gathered { share: self.share, trees: self.shared_trees.keys().copied().collect() }
     }
 
-    /// Leases begin when the hub goes to the disks for data that it has no room for. They last while
-    /// there is traffic, unless all that is in use turns out to fit after all.
-    pub fn calls_for_leases(&self, was_leasing: bool, own: Load, all_data_fits: bool) -> bool {
-        let pages = (own.pages_read + own.pages_evicted) as f64;
-        let is_straining = own.commits > QUIET_TRANSACTIONS
-            && pages > MOST_PAGES_READ_PER_COMMIT * own.commits as f64;
-        let goes_on = was_leasing && self.unwanted_for <= LINGER;
-        !self.is_rising && !all_data_fits && (is_straining || goes_on)
-    }
-
     fn move_share(&mut self, own: Load, all: &[Load], interval: Duration) {
         let sum = |part: fn(&Load) -> u64| all.iter().map(part).sum::<u64>() as f64;
         let (commits, cached) = (sum(|load| load.commits), sum(|load| load.pages_cached));

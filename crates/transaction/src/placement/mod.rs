@@ -11,9 +11,6 @@
 //! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
 //! leaves (`crowds`), and the hub having room for everything (`gathering`).
 //!
-//! When it has not, the origin fetches a transaction's quiet leaves and leases them to the hub, so
-//! that all instances' caches and paths to the disks share that work.
-//!
 //! The hub keeps its role until it dies or drains, or hands it on while all is quiet. Instances that
 //! disagree for a moment about it, or about the ranges, only move some pages.
 
@@ -83,8 +80,6 @@ struct Routes {
     hub: Option<Hub>,
     ranges: BusyRanges,
     gathered: Gathered,
-    /// Whether origins fetch the quiet leaves of what they forward, and lease them to the hub.
-    is_leasing: bool,
     understudy: Option<Understudy>,
 }
 
@@ -172,22 +167,6 @@ impl Placement {
 
     pub fn gathered_share(&self) -> f64 {
         self.routes.read().gathered.share
-    }
-
-    pub fn is_leasing(&self) -> bool {
-        self.routes.read().is_leasing
-    }
-
-    /// What the footprint will write, apart from the leaves that belong on the hub.
-    pub fn quiet_writes(&self, footprint: &Footprint) -> Footprint {
-        let routes = self.routes.read();
-        let is_crowded = |want: &Want| {
-            let leaf = self.forest.guess(*want).map(|page| (want.tree, page));
-            self.crowds.find(leaf.into_iter()).is_some()
-        };
-        footprint.filter(|want| {
-            want.mode == Mode::Exclusive && !routes.ranges.contain(want) && !is_crowded(want)
-        })
     }
 
     pub fn busy_range_count(&self) -> usize {
@@ -375,7 +354,6 @@ impl Placement {
     fn judge_interval(&self, hub: Hub, own: Report, view: &View) -> Routes {
         let (interval, own_load) = (self.settings.placement_interval, own.load);
         let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
-        let was_leasing = self.is_leasing();
         let judge = &mut *self.judge.lock();
         judge.hear(hub.member, own);
         judge.loads.retain(|&member, _| view.contains(member));
@@ -397,10 +375,7 @@ impl Placement {
             self.runtime.probe("placement: quiet transactions were gathered");
         }
         let understudy = self.name_understudy(judge, (own_load, &loads), gathered.share, view);
-        let fits = self.forest.pages().capacity() <= own_load.cache_capacity;
-        let is_called_for = judge.gathering.calls_for_leases(was_leasing, own_load, fits);
-        let is_leasing = self.settings.leasing.unwrap_or(is_called_for);
-        Routes { hub: Some(hub), ranges, gathered, is_leasing, understudy }
+        Routes { hub: Some(hub), ranges, gathered, understudy }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {

@@ -7,7 +7,7 @@ mod route;
 
 use std::sync::Arc;
 
-use conclave_pages::{Age, Claim, Mode, PageId, Tenancy};
+use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_runtime::Instant;
 use conclave_tree::{Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, NodeId};
@@ -40,10 +40,6 @@ pub struct Transaction {
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
     pub(crate) stopwatch: Stopwatch,
-    /// The leaves that have been fetched to go to the hub with it.
-    to_lease: Vec<PageId>,
-    /// Those that came here with it.
-    leased: Tenancy,
     conflicts: u32,
     reads_lost: usize,
     /// When the present run of conflicts began.
@@ -95,8 +91,6 @@ impl Transaction {
             will_write: false,
             coverage: Coverage::All,
             stopwatch: Stopwatch::default(),
-            to_lease: Vec::new(),
-            leased: Tenancy::default(),
             conflicts: 0,
             reads_lost: 0,
             conflicting_since: None,

@@ -1,13 +1,11 @@
 //! Before a transaction runs: sending it to the hub, or fetching its leaves to run it here.
 
 use bytes::Bytes;
-use conclave_pages::Tenancy;
 use conclave_tree::Want;
 use conclave_types::Member;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::database::Shared;
 use crate::footprint::Landmarks;
 use crate::profile::Waiting;
 use crate::{Error, Footprint, Result, Wait};
@@ -16,9 +14,6 @@ impl Transaction {
     /// Returns the instance that had better run this whole transaction, or else prefetches for it.
     pub async fn route_or_prefetch(&mut self, footprint: &Footprint) -> Result<Option<Member>> {
         if let Some(hub) = self.database.route(footprint) {
-            if self.database.0.placement.is_leasing() {
-                Box::pin(self.fetch_quiet_leaves(footprint)).await;
-            }
             return Ok(Some(hub));
         }
         self.give_way().await;
@@ -42,29 +37,13 @@ impl Transaction {
         }
     }
 
-    /// Fetches the leaves that the hub had better not. Whatever this fails to get, the hub will.
-    async fn fetch_quiet_leaves(&mut self, footprint: &Footprint) {
-        let Shared { placement, forest, .. } = &*self.database.0;
-        let quiet = placement.quiet_writes(footprint);
-        let mut wants: SmallVec<[Want; 8]> = quiet.wants().collect();
-        let waiting = self.stopwatch.wait(Wait::PageTransfer);
-        let is_fetched = tokio::select! {
-            biased;
-            fetched = forest.acquire(&mut self.claim, &mut wants) => fetched.is_ok(),
-            _ = placement.route_while_waiting(&quiet) => false,
-        };
-        self.to_lease = wants.iter().filter_map(|want| want.near).filter(|_| is_fetched).collect();
-        self.blame_delay(waiting);
-    }
-
     /// Has `hub` run `request` in this transaction's place, and returns its handler's reply.
     /// `Conflict` means that the hub died and the request surely had no effect.
     pub async fn forward(&mut self, hub: Member, request: &[u8]) -> Result<Bytes> {
         let (shared, weight) = (&self.database.0, self.stopwatch.weight());
         shared.counters.forwarded.increment();
         let waiting = self.stopwatch.wait(Wait::Forwarding);
-        let answer =
-            shared.forwarder.send(hub, request, &std::mem::take(&mut self.to_lease), weight);
+        let answer = shared.forwarder.send(hub, request, weight);
         self.claim.release();
         let reply = answer?.await.unwrap_or(Err(Error::Unknown));
         if weight > 0 && !shared.membership.view().contains(hub) {
@@ -73,25 +52,16 @@ impl Transaction {
         reply
     }
 
-    /// Keeps the leaves that came with forwarded work, until the transaction is dropped.
-    pub fn hold(&mut self, leased: Tenancy) {
-        self.leased = leased;
-    }
-
     /// Fetches the footprint's leaves in one wave, and keeps them until `confirm` or `commit`.
     pub async fn prefetch(&mut self, footprint: &Footprint) -> Result<()> {
         if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {
             return Ok(());
         }
         let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
-        for want in wants.iter_mut().filter(|_| !self.leased.pages().is_empty()) {
-            let is_there = |page| self.database.0.forest.read_at(page, *want, |_| ()).is_some();
-            want.near = self.leased.pages().iter().copied().find(|&page| is_there(page));
-        }
         let forest = &self.database.0.forest;
         let mut acquired = Ok(());
         // One that has lost its leaves before must keep them, which only a claim does.
-        if self.conflicts > 1 || !self.leased.pages().is_empty() || !forest.warm(&mut wants) {
+        if self.conflicts > 1 || !forest.warm(&mut wants) {
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
             acquired = Box::pin(forest.acquire(&mut self.claim, &mut wants)).await;
             self.blame_delay(waiting);

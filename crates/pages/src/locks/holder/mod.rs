@@ -17,7 +17,6 @@ use crate::cache::FrameId;
 use crate::checkpoint::Round;
 use crate::locks::age::Age;
 use crate::locks::keeper::{Keeper, Keepers, Pins};
-use crate::locks::lease::Lease;
 use crate::locks::recall::Recall;
 use crate::page::{Body, Mode, PageId, Version};
 use crate::peers::message::{ToDirectory, ToHolder};
@@ -49,7 +48,6 @@ struct Activity {
     keepers: Keepers,
     request: Option<Request>,
     recall: Option<Recall>,
-    lease: Option<Lease>,
     is_loading: bool,
     /// Whether the evictor has been asked for a frame.
     is_starved: bool,
@@ -62,11 +60,7 @@ struct Activity {
 impl Activity {
     /// Whether the page must keep its frame, whoever else could use it.
     fn is_under_way(&self) -> bool {
-        self.is_coming() || self.recall.is_some() || self.lease.is_some()
-    }
-
-    fn is_coming(&self) -> bool {
-        self.request.is_some() || self.is_loading || self.sweep.is_some()
+        self.request.is_some() || self.recall.is_some() || self.is_loading || self.sweep.is_some()
     }
 }
 
@@ -180,24 +174,6 @@ impl Holder {
         if self.slots.get(&page).is_some_and(|slot| slot.activity.is_some()) {
             self.update(instance, page, |_, activity| change(&mut activity.keepers));
         }
-    }
-
-    pub fn lease(&self, page: PageId) -> Option<Lease> {
-        self.slots.get(&page)?.activity.as_ref()?.lease
-    }
-
-    /// Changes the page's lease. `change` is told whether the page is too busy for a new one.
-    pub fn with_lease(
-        &mut self,
-        instance: &Arc<Instance>,
-        page: PageId,
-        change: impl FnOnce(&mut Visit<'_>, &mut Option<Lease>, bool),
-    ) {
-        let is_lost = self.backlog.contains_key(&page);
-        self.update(instance, page, |visit, activity| {
-            let is_busy = is_lost || activity.is_coming() || activity.lease.is_some();
-            change(visit, &mut activity.lease, is_busy);
-        });
     }
 
     /// Looks again at a recall that was put off.

@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-use conclave_redo::LogPosition;
-use conclave_types::Member;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Held, Holder};
 use crate::Instance;
 use crate::checkpoint::Round;
-use crate::locks::lease::Lease;
 use crate::page::PageId;
 use crate::peers::message::{Holding, Selection};
 use crate::peers::roster::Roster;
@@ -17,29 +14,10 @@ use crate::recovery::lost::LostRedo;
 
 impl Holder {
     /// Enters a new generation. Recalls are forgotten, so no page leaves on an old one's behalf.
-    /// Taken pages are given up, and those whose tenants have just left are added to `orphans`.
-    pub fn adopt(
-        &mut self,
-        instance: &Arc<Instance>,
-        roster: Arc<Roster>,
-        orphans: &mut Vec<(PageId, Member, LogPosition)>,
-    ) {
-        let before = std::mem::replace(&mut self.roster, roster);
+    pub fn adopt(&mut self, instance: &Arc<Instance>, roster: Arc<Roster>) {
+        self.roster = roster;
         for page in self.active_pages() {
             self.update(instance, page, |visit, activity| {
-                match activity.lease {
-                    Some(Lease::Taken(lessor, _)) => {
-                        instance.runtime.probe("pages: a new generation ended a lease");
-                        activity.lease = None;
-                        visit.move_out(lessor);
-                    }
-                    Some(Lease::Let(tenant, reached))
-                        if before.contains(tenant) && !visit.roster.contains(tenant) =>
-                    {
-                        orphans.push((page, tenant, reached));
-                    }
-                    Some(Lease::Let(..)) | None => {}
-                }
                 if activity.recall.take().is_some() && visit.access().is_some() {
                     visit.set_access(&mut visit.frame().contents.write(), visit.held.lock);
                 }

@@ -131,9 +131,6 @@ impl<'a> Visit<'a> {
 
     pub(super) fn advance(&mut self, activity: &mut Activity, redo: Option<&LostRedo>) {
         activity.keepers.update(self.access());
-        if activity.lease.is_some() {
-            return;
-        }
         let is_wanted = activity.is_under_way() || !activity.keepers.is_empty();
         if let Some(redo) = redo.filter(|_| is_wanted) {
             return self.begin_rebuild(activity, redo);

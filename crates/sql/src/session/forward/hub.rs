@@ -70,7 +70,6 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch);
-    script.work.transaction.hold(forwarded.leased);
     let mut footprint = Footprint::default();
     if name.is_none()
         && script
