@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Engine;
 use crate::catalog::Table;
-use crate::execute::check_row;
+use crate::change::check_row;
 use crate::stop::{Flow, Stop, fail};
 
 /// A snapshot is given up when the membership changes.

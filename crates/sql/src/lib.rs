@@ -2,7 +2,9 @@
 //!
 //! A [`Session`] turns a client's messages into steps (`session`). A statement is parsed once for
 //! each instance (`statement`), bound to a catalog (`bind`, `catalog`) to make a plan (`plan`), and
-//! run on a transaction of the layer below (`execute`, `routine`, `define`).
+//! run on a transaction of the layer below. Of the modules that run it, each uses only those before
+//! it: `execute` (expressions and queries), `change` (rows), `define` (the schema), `routine`
+//! (PL/pgSQL) and `respond` (answers).
 //!
 //! # Invariants
 //!
@@ -35,6 +37,7 @@ mod answers;
 mod bind;
 mod busiest;
 mod catalog;
+mod change;
 mod check;
 mod configuration;
 mod deadline;
@@ -44,6 +47,7 @@ mod execute;
 mod memory;
 mod plan;
 mod protocol;
+mod respond;
 mod routine;
 mod session;
 mod statement;

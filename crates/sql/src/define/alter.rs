@@ -5,14 +5,16 @@ use std::sync::Arc;
 use conclave_syntax::ast::{self, AlterAction, ConstraintKind};
 use conclave_value::Value;
 
+use super::Definer;
 use super::drop::depended_on;
 use super::table::{append_constraint, validate_default};
 use crate::bind::Binder;
 use crate::catalog::*;
-use crate::execute::{Executor, Frame, TableReader, check_row};
+use crate::change::check_row;
+use crate::execute::{Frame, TableReader};
 use crate::stop::{Flow, error, fail};
 
-impl Executor<'_> {
+impl Definer<'_, '_> {
     pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Flow<()> {
         if let (Err(error), false) =
             (self.catalog().table(&alter.name), self.catalog().is_name_taken(&alter.name))
@@ -21,7 +23,7 @@ impl Executor<'_> {
         }
         for action in &alter.actions {
             let old = self.catalog().table(&alter.name)?.clone();
-            self.await_access(&old).await?;
+            self.executor.await_access(&old).await?;
             Box::pin(self.alter(&old, action)).await?;
             match action {
                 AlterAction::DropColumn { cascade, .. }
@@ -73,7 +75,7 @@ impl Executor<'_> {
                 }
                 column.default =
                     default.as_ref().map(|value| ColumnDefault::Text(value.text.clone()));
-                validate_default(self.catalog(), column, &self.work.context)?;
+                validate_default(self.catalog(), column, &self.executor.work.context)?;
                 self.put_table(new).await
             }
             AlterAction::SetNotNull { column: name, not_null } => {
@@ -98,18 +100,18 @@ impl Executor<'_> {
     }
 
     pub(super) async fn put_table(&mut self, table: Table) -> Flow<()> {
-        self.work.put_object(Object::Table(Arc::new(table))).await
+        self.executor.work.put_object(Object::Table(Arc::new(table))).await
     }
 
     /// Puts a stricter definition in the catalog, if every row meets it.
     async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
-        self.steady(std::slice::from_ref(old)).await?;
+        self.changer().steady(std::slice::from_ref(old)).await?;
         let new = Arc::new(new);
         let mut reader = TableReader::whole(&new);
-        while let Some(row) = reader.next(self).await? {
-            check_row(&new, row, &self.work.context)?;
+        while let Some(row) = reader.next(self.executor).await? {
+            check_row(&new, row, &self.executor.work.context)?;
         }
-        self.work.put_object(Object::Table(new)).await
+        self.executor.work.put_object(Object::Table(new)).await
     }
 
     async fn add_column(
@@ -126,9 +128,12 @@ impl Executor<'_> {
         };
         let mut frame = Frame::new(&[], slot_count);
         if default.is_volatile() {
-            return self.rebuild(old, new, &[Path::Primary], Some((&default, &mut frame))).await;
+            return self
+                .changer()
+                .rebuild(old, new, &[Path::Primary], Some((&default, &mut frame)))
+                .await;
         }
-        column.missing = self.value(&default, &mut frame).await?;
+        column.missing = self.executor.value(&default, &mut frame).await?;
         if column.not_null && column.missing.is_null() {
             self.put_verified(old, new).await
         } else {
@@ -138,17 +143,18 @@ impl Executor<'_> {
 
     async fn add_constraint(&mut self, old: &Arc<Table>, constraint: &ast::Constraint) -> Flow<()> {
         let mut new = Table::clone(old);
-        append_constraint(self.catalog(), &mut new, constraint, &self.work.context)?;
+        append_constraint(self.catalog(), &mut new, constraint, &self.executor.work.context)?;
         match &constraint.kind {
             ConstraintKind::PrimaryKey(_) => self.rekey(old, new).await,
             ConstraintKind::Unique(_) => {
-                self.rebuild(old, new, &[Path::Index(old.indexes.len())], None).await
+                self.changer().rebuild(old, new, &[Path::Index(old.indexes.len())], None).await
             }
             ConstraintKind::Check(_) => self.put_verified(old, new).await,
             ConstraintKind::ForeignKey(_) => {
                 let key = new.foreign_keys.last().expect("it was just added");
-                self.steady(&[old.clone(), self.catalog().table(&key.parent)?.clone()]).await?;
-                self.verify_references(old, key).await?;
+                let tables = [old.clone(), self.catalog().table(&key.parent)?.clone()];
+                self.changer().steady(&tables).await?;
+                self.changer().verify_references(old, key).await?;
                 self.put_table(new).await
             }
         }
@@ -157,13 +163,13 @@ impl Executor<'_> {
     /// Writes the table anew, under another primary key or none.
     async fn rekey(&mut self, old: &Arc<Table>, mut new: Table) -> Flow<()> {
         new.lay_out();
-        self.rebuild(old, new, &old.paths().collect::<Vec<_>>(), None).await
+        self.changer().rebuild(old, new, &old.paths().collect::<Vec<_>>(), None).await
     }
 
     /// Drops the table's constraint or index of this name.
     pub(super) async fn drop_part(&mut self, table: &str, name: &str, cascade: bool) -> Flow<()> {
         let mut old = self.catalog().table(table)?.clone();
-        self.await_access(&old).await?;
+        self.executor.await_access(&old).await?;
         if let Some(path) = old.paths().find(|&path| old.name_of(path) == name) {
             let columns = old.columns_of(path);
             let is_last =
@@ -183,7 +189,7 @@ impl Executor<'_> {
             return self.rekey(&old, new).await;
         }
         for index in new.indexes.extract_if(.., |index| index.name == name) {
-            self.work.transaction.drop_tree(index.tree)?;
+            self.executor.work.transaction.drop_tree(index.tree)?;
         }
         new.checks.retain(|check| check.name != name);
         new.foreign_keys.retain(|key| key.name != name);
@@ -206,7 +212,7 @@ impl Executor<'_> {
             .into());
         }
         let mut child = Table::clone(self.catalog().table(&referrer.child.name)?);
-        self.await_access(&child).await?;
+        self.executor.await_access(&child).await?;
         child.foreign_keys.retain(|key| key.name != *name);
         self.put_table(child).await
     }
@@ -241,9 +247,9 @@ impl Executor<'_> {
         self.claim_name(name, false)?;
         let referrers = self.catalog().referrers(old).iter().map(|referrer| referrer.child.clone());
         let tables: Vec<_> = referrers.chain([old.clone()]).collect();
-        self.work.change_catalog(ObjectKey::Relation(old.name.clone()), None).await?;
+        self.executor.work.change_catalog(ObjectKey::Relation(old.name.clone()), None).await?;
         for table in tables {
-            self.await_access(&table).await?;
+            self.executor.await_access(&table).await?;
             let mut table = Table::clone(&table);
             let parents = table.foreign_keys.iter_mut().map(|key| &mut key.parent);
             parents
@@ -254,7 +260,8 @@ impl Executor<'_> {
         }
         for sequence in self.sequences_of(&old.name, |_| true) {
             let owner = sequence.owner.as_ref().map(|(_, column)| (name.to_owned(), *column));
-            self.work
+            self.executor
+                .work
                 .put_object(Object::Sequence(Arc::new(Sequence {
                     owner,
                     ..Sequence::clone(&sequence)

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use conclave_syntax::ast::{self, ObjectKind, ObjectName};
 use conclave_value::{Result, SqlError};
 
+use super::Definer;
 use crate::bind::bind_stored_view;
 use crate::catalog::{Catalog, ColumnDefault, Object, Path, Table, View};
-use crate::execute::Executor;
 use crate::stop::{Flow, error, fail, unsupported};
 
 pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
@@ -57,7 +57,7 @@ pub(super) fn find_object(
     object.ok_or_else(|| error!(UNDEFINED_OBJECT, "{noun} \"{name}\" does not exist"))
 }
 
-impl Executor<'_> {
+impl Definer<'_, '_> {
     pub(super) async fn drop_objects(
         &mut self,
         statement: &ast::DropStatement,
@@ -112,16 +112,20 @@ impl Executor<'_> {
     pub(super) async fn remove(&mut self, object: &Object) -> Flow<()> {
         match object {
             Object::Table(table) => {
-                self.await_access(table).await?;
-                table.trees().try_for_each(|tree| self.work.transaction.drop_tree(tree))?;
+                self.executor.await_access(table).await?;
+                table
+                    .trees()
+                    .try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
                 for sequence in self.sequences_of(&table.name, |_| true) {
                     Box::pin(self.remove(&Object::Sequence(sequence))).await?;
                 }
             }
-            Object::Sequence(sequence) => self.work.transaction.drop_tree(sequence.tree)?,
+            Object::Sequence(sequence) => {
+                self.executor.work.transaction.drop_tree(sequence.tree)?
+            }
             _ => {}
         }
-        self.work.change_catalog(object.key(), None).await
+        self.executor.work.change_catalog(object.key(), None).await
     }
 
     async fn drop_dependents(&mut self, object: &Object, cascade: bool) -> Flow<()> {
@@ -147,7 +151,7 @@ impl Executor<'_> {
                         .into());
                     }
                 }
-                self.await_access(&table).await?;
+                self.executor.await_access(&table).await?;
                 self.put_table(table).await?;
             }
             Object::Role(role) => {

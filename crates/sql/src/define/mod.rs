@@ -10,10 +10,31 @@ use conclave_syntax::ast::Statement;
 use conclave_value::SqlError;
 
 use crate::Severity;
+use crate::catalog::Catalog;
+use crate::change::Changer;
 use crate::execute::{Executor, Outcome};
 use crate::stop::{Flow, error, fail, unsupported};
 
-impl Executor<'_> {
+/// Runs one statement that changes the schema.
+pub(crate) struct Definer<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+}
+
+impl<'e, 'a> Definer<'e, 'a> {
+    pub fn new(executor: &'e mut Executor<'a>) -> Self {
+        Self { executor }
+    }
+
+    fn catalog(&self) -> &Catalog {
+        self.executor.catalog()
+    }
+
+    fn changer(&mut self) -> Changer<'_, 'a> {
+        Changer::new(self.executor)
+    }
+}
+
+impl Definer<'_, '_> {
     pub async fn define(&mut self, statement: &Statement) -> Flow<Outcome> {
         match statement {
             Statement::Vacuum(tables) | Statement::Analyze(tables) => {
@@ -25,18 +46,19 @@ impl Executor<'_> {
             }
             Statement::Set { name, value, local } => {
                 return self
+                    .executor
                     .set_parameter(name, value.as_deref(), *local)
                     .map(|()| Outcome::of("SET"));
             }
             Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
             _ => self.require_administrator()?,
         }
-        self.identity()?;
-        self.refuse_if_read_only("a change of schema")?;
-        if self.open_statements > 0 {
+        self.executor.identity()?;
+        self.executor.refuse_if_read_only("a change of schema")?;
+        if self.executor.open_statements > 0 {
             unsupported!("changing the schema while a statement is reading tables");
         }
-        self.work.expect_writes();
+        self.executor.work.expect_writes();
         let verb = match statement {
             Statement::CreateTable(create) => {
                 self.create_table(create).await.map(|()| "CREATE TABLE")
@@ -84,7 +106,7 @@ impl Executor<'_> {
     }
 
     fn require_administrator(&self) -> Flow<()> {
-        if self.role.is_some() {
+        if self.executor.role.is_some() {
             fail!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied: only an administrator may change the schema"
@@ -102,7 +124,7 @@ impl Executor<'_> {
         if !error.message.contains("already exists") {
             error.state = conclave_value::SqlState::SUCCESSFUL_COMPLETION;
         }
-        self.notice(Severity::Notice, error)
+        self.executor.notice(Severity::Notice, error)
     }
 
     /// Whether to go on and create a relation of this name.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use conclave_syntax::ast::{self, Language, ParameterMode, Privilege};
 use conclave_value::Type;
 
+use super::Definer;
 use crate::bind::{Binder, bind_stored_view, bind_view};
 use crate::catalog::*;
-use crate::execute::Executor;
 use crate::routine::Source;
 use crate::stop::{Flow, fail};
 
-impl Executor<'_> {
+impl Definer<'_, '_> {
     pub(super) async fn create_sequence(
         &mut self,
         name: &str,
@@ -43,7 +43,7 @@ impl Executor<'_> {
             );
         }
         let sequence = Sequence {
-            id: SequenceId(self.random()),
+            id: SequenceId(self.executor.random()),
             name: name.to_owned(),
             tree: Table::NO_TREE,
             start,
@@ -56,7 +56,7 @@ impl Executor<'_> {
             owner,
             grants: Grants::default(),
         };
-        self.put_sequence(sequence).await
+        self.executor.put_sequence(sequence).await
     }
 
     pub(super) async fn restart_sequence_at(&mut self, name: &str, value: Option<i64>) -> Flow<()> {
@@ -69,7 +69,7 @@ impl Executor<'_> {
                 "RESTART value ({value}) must lie between {minimum} and {maximum}"
             );
         }
-        self.restart_sequence(&sequence, value.into()).await
+        self.executor.restart_sequence(&sequence, value.into()).await
     }
 
     pub(super) async fn create_view(
@@ -111,8 +111,8 @@ impl Executor<'_> {
             _ => drop(self.claim_name(name, false)?),
         }
         let view = View { name: name.to_owned(), text: query.text.clone(), columns, grants };
-        bind_stored_view(self.catalog(), &view, &self.work.context)?;
-        self.work.put_object(Object::View(Arc::new(view))).await?;
+        bind_stored_view(self.catalog(), &view, &self.executor.work.context)?;
+        self.executor.work.put_object(Object::View(Arc::new(view))).await?;
         self.require_sound_views()
     }
 
@@ -171,10 +171,10 @@ impl Executor<'_> {
         for Parameter { default, base, .. } in &routine.parameters {
             let mut binder = Binder::new(self.catalog(), Vec::new());
             default.as_ref().map(|text| binder.stored_expression(text, *base)).transpose()?;
-            binder.require_lasting(&self.work.context)?;
+            binder.require_lasting(&self.executor.work.context)?;
         }
         let routine = Arc::new(routine);
         Source::parse(routine.clone()).validate(self.catalog())?;
-        self.work.put_object(Object::Routine(routine)).await
+        self.executor.work.put_object(Object::Routine(routine)).await
     }
 }

@@ -8,19 +8,19 @@ use conclave_syntax::ast::{self, ObjectKind, Privilege};
 use conclave_value::Result;
 use ring::{digest, hmac, pbkdf2};
 
+use super::Definer;
 use super::drop::find_object;
 use crate::catalog::{Grants, Object, Role};
-use crate::execute::Executor;
 use crate::stop::{Flow, fail};
 
 const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 
-impl Executor<'_> {
+impl Definer<'_, '_> {
     pub(super) async fn create_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
         if matches!(name, Grants::EVERYONE | "none") || name.starts_with("pg_") {
             fail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
-        if self.catalog().role(name).is_some() || *self.identity()?.user.name == *name {
+        if self.catalog().role(name).is_some() || *self.executor.identity()?.user.name == *name {
             fail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
         }
         self.put_role(
@@ -38,7 +38,7 @@ impl Executor<'_> {
 
     pub(super) async fn alter_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
         // Anyone may change their own password.
-        if self.role.as_deref() != Some(name)
+        if self.executor.role.as_deref() != Some(name)
             || options.login.is_some()
             || options.superuser.is_some()
             || options.connection_limit.is_some()
@@ -56,16 +56,16 @@ impl Executor<'_> {
         role.is_superuser = options.superuser.unwrap_or(role.is_superuser);
         role.connection_limit = options.connection_limit.unwrap_or(role.connection_limit);
         if let Some(password) = &options.password {
-            let salt = [(); 2].map(|()| self.engine.runtime().random().to_le_bytes());
+            let salt = [(); 2].map(|()| self.executor.engine.runtime().random().to_le_bytes());
             let password = password.as_deref().filter(|password| !password.is_empty());
             role.verifier = password.map(|password| scram_verifier(password, salt.as_flattened()));
         }
-        self.work.put_object(Object::Role(Arc::new(role))).await
+        self.executor.work.put_object(Object::Role(Arc::new(role))).await
     }
 
     pub(super) async fn grant(&mut self, grant: &ast::Grant, is_granted: bool) -> Flow<()> {
         use Privilege::*;
-        let catalog = self.work.catalog.clone();
+        let catalog = self.executor.work.catalog.clone();
         if let Some(role) = grant
             .roles
             .iter()
@@ -104,9 +104,9 @@ impl Executor<'_> {
                 grant.roles.iter().for_each(|role| grants.set(role, *privilege, is_granted));
             }
             if let Object::Table(table) = &object {
-                self.await_access(table).await?;
+                self.executor.await_access(table).await?;
             }
-            self.work.put_object(object).await?;
+            self.executor.work.put_object(object).await?;
         }
         Ok(())
     }

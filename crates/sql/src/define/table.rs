@@ -5,15 +5,16 @@ use std::sync::Arc;
 use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction, Statement};
 use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
+use super::Definer;
 use super::invent_name;
 use crate::bind::{Binder, bind, bind_check, bind_view};
 use crate::catalog::*;
-use crate::execute::{Executor, Frame, Outcome, RowStore};
+use crate::execute::{Frame, Outcome, RowStore};
 use crate::stop::{Flow, error, fail, unsupported};
 
 const COLUMNS_MAX: usize = 1600;
 
-impl Executor<'_> {
+impl Definer<'_, '_> {
     pub(super) async fn create_table(&mut self, create: &ast::CreateTable) -> Flow<()> {
         if !self.claim_name(&create.name, create.if_not_exists)? {
             return Ok(());
@@ -38,7 +39,7 @@ impl Executor<'_> {
         constraints
             .sort_by_key(|constraint| matches!(constraint.kind, ConstraintKind::ForeignKey(_)));
         for constraint in constraints {
-            append_constraint(self.catalog(), &mut table, constraint, &self.work.context)?;
+            append_constraint(self.catalog(), &mut table, constraint, &self.executor.work.context)?;
         }
         self.put_empty(table).await
     }
@@ -47,9 +48,9 @@ impl Executor<'_> {
     async fn put_empty(&mut self, mut table: Table) -> Flow<()> {
         table.lay_out();
         for path in table.paths() {
-            table.set_tree(path, self.empty_tree("table").await?);
+            table.set_tree(path, self.executor.empty_tree("table").await?);
         }
-        self.work.put_object(Object::Table(Arc::new(table))).await
+        self.executor.work.put_object(Object::Table(Arc::new(table))).await
     }
 
     pub(super) async fn create_table_as(
@@ -91,9 +92,9 @@ impl Executor<'_> {
             returning: Vec::new(),
         };
         let plan = bind(self.catalog(), &Statement::Insert(Box::new(insert)), &[])?;
-        let outcome = self
-            .run(&plan, &mut Frame::new(&[], plan.slot_count), &mut RowStore::default(), 0)
-            .await?;
+        let (mut frame, mut changer) = (Frame::new(&[], plan.slot_count), self.changer());
+        changer.enter(&plan, &mut frame).await?;
+        let outcome = changer.modify_many(&plan, &mut frame, &mut RowStore::default()).await?;
         Ok(Outcome { verb: "SELECT", ..outcome })
     }
 
@@ -136,7 +137,7 @@ impl Executor<'_> {
         }
         let column =
             Column { name, declared, not_null, default, missing: Value::Null, is_dropped: false };
-        validate_default(self.catalog(), &column, &self.work.context)?;
+        validate_default(self.catalog(), &column, &self.executor.work.context)?;
         table.stored.push(table.columns.len());
         table.columns.push(column);
         Ok(())
@@ -164,7 +165,7 @@ impl Executor<'_> {
             is_unique: create.unique,
             is_constraint: false,
         });
-        self.rebuild(&old, new, &[Path::Index(old.indexes.len())], None).await
+        self.changer().rebuild(&old, new, &[Path::Index(old.indexes.len())], None).await
     }
 
     pub(super) async fn truncate(
@@ -180,7 +181,7 @@ impl Executor<'_> {
                 continue;
             }
             let table = self.catalog().table(&name)?.clone();
-            self.authorize(&Object::Table(table.clone()), Privilege::Truncate)?;
+            self.executor.authorize(&Object::Table(table.clone()), Privilege::Truncate)?;
             for referrer in self.catalog().referrers(&table).to_vec() {
                 if names.contains(&referrer.child.name) {
                     continue;
@@ -198,14 +199,14 @@ impl Executor<'_> {
                     SUCCESSFUL_COMPLETION,
                     "truncate cascades to table \"{}\"", referrer.child.name
                 );
-                self.notice(crate::Severity::Notice, notice)?;
+                self.executor.notice(crate::Severity::Notice, notice)?;
                 names.push(referrer.child.name.clone());
             }
-            self.await_access(&table).await?;
-            table.trees().try_for_each(|tree| self.work.transaction.drop_tree(tree))?;
+            self.executor.await_access(&table).await?;
+            table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
             self.put_empty(Table::clone(&table)).await?;
             for sequence in self.sequences_of(&name, |_| restart_identity) {
-                self.restart_sequence(&sequence, sequence.start.into()).await?;
+                self.executor.restart_sequence(&sequence, sequence.start.into()).await?;
             }
         }
         Ok(())

@@ -11,10 +11,9 @@ use std::time::Duration;
 
 use conclave_transaction::{Error, Transaction, TreeId, Wait};
 
-use super::{Executor, TableReader};
+use super::Executor;
 use crate::Engine;
 use crate::catalog::{Catalog, Hold, Object, ObjectKey, Table, write_change};
-use crate::plan::{Action, Body, Plan};
 use crate::stop::{Flow, Stop, error, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -88,13 +87,13 @@ impl Executor<'_> {
     }
 
     /// Whether no other transaction can change the table.
-    fn is_held(&self, table: &Table) -> bool {
+    pub fn is_held(&self, table: &Table) -> bool {
         self.work.is_fresh(table.tree)
             || self.catalog().hold_on(table.tree).is_some_and(|hold| self.is_mine(hold))
     }
 
     /// Whether the table's trees are all there is to it, and stay as they are.
-    pub(super) fn is_still(&self, table: &Table) -> bool {
+    pub fn is_still(&self, table: &Table) -> bool {
         self.is_held(table) && !self.work.written.contains(&table.tree)
     }
 
@@ -149,7 +148,7 @@ impl Executor<'_> {
     }
 
     /// Keeps other writers out of the tables. The first time, that ends in a conflict.
-    pub(super) async fn hold(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+    pub async fn hold(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
         self.identity()?;
         let mut trees = Vec::new();
         for table in tables {
@@ -175,34 +174,5 @@ impl Executor<'_> {
         };
         change_holds(engine, all_or_none).await?;
         Err(Stop::Conflict)
-    }
-
-    /// For a transaction that has read too much to be checked at commit: what stands still needs no
-    /// check. That does not help with a table that a statement does not scan, so it is left alone.
-    pub(super) async fn steady_sources(&mut self, plan: &Plan) -> Flow<()> {
-        let mut sources = plan.uses.tables.clone();
-        if let Body::Modify(modify) = &plan.body
-            && (matches!(modify.action, Action::Insert { .. }) || modify.source.is_single())
-        {
-            sources.retain(|table| table.tree != modify.table.tree);
-        }
-        self.steady(&sources).await
-    }
-
-    /// Prepares for reading the tables whole: a large one is held, and a small one is simply read
-    /// as part of the transaction.
-    pub(crate) async fn steady(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
-        let mut large = Vec::new();
-        for table in tables {
-            self.await_access(table).await?;
-            let (mut reader, mut count) = (TableReader::whole(table), 0);
-            let limit =
-                if self.is_held(table) { 0 } else { self.engine.settings().small_table_rows };
-            while count < limit && reader.next(self).await?.is_some() {
-                count += 1;
-            }
-            large.extend((count == limit).then(|| table.clone()));
-        }
-        self.hold(&large).await
     }
 }

@@ -1,23 +1,17 @@
-//! Runs plans within a transaction.
+//! Evaluates expressions and queries within a transaction.
+//!
+//! Changes of rows (`change`), of the schema (`define`) and routines (`routine`) are built on this
+//! module, in that order. It knows none of them: an expression reaches a routine through [`Caller`].
 
-mod group;
+mod access;
+mod builtin;
 mod hold;
-mod join;
-mod load;
-mod modify;
-mod output;
-mod recursion;
-mod reference;
-mod rewrite;
-mod rows;
-mod scan;
+mod query;
 mod sequence;
 mod store;
+mod stream;
 mod tape;
-mod task;
-mod window;
 mod work;
-mod write;
 
 use std::future::{Ready, pending, ready};
 use std::pin::pin;
@@ -26,26 +20,24 @@ use std::time::Duration;
 
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::{Savepoint, Wait};
+use conclave_transaction::{Savepoint, TreeId, Wait};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
-pub(crate) use self::output::Portal;
-pub(crate) use self::rows::Cursor;
-pub(crate) use self::scan::TableReader;
+use self::query::Memo;
+pub(crate) use self::query::{Cursor, TableReader};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
-pub(crate) use self::tape::Draws;
-use self::task::Memo;
+pub(crate) use self::stream::Portal;
+pub(crate) use self::tape::{Draws, Load};
 pub(crate) use self::work::{Mark, Work};
-pub(crate) use self::write::check_row;
-use crate::catalog::{Catalog, Object};
+use crate::catalog::{Catalog, Object, RoutineId};
 use crate::memory::{Charge, GRAIN, size_of_values};
 use crate::plan::effort::Effort;
-use crate::plan::{Body, Evaluator, Expression, Halt, Plan, Query, Slot, Task, Uses};
+use crate::plan::{Evaluator, Expression, Halt, Query, Slot, Task, Uses};
 use crate::session::Identity;
 use crate::stop::{Flow, Stop, error, fail, not_serving};
-use crate::{Client, Disconnected, Engine, Response, Severity};
+use crate::{Client, Engine, Response, Severity};
 
 /// Rows or instructions between two pauses: some hundreds of microseconds.
 const TICKS_PER_PAUSE: u32 = 2048;
@@ -57,6 +49,15 @@ const EFFORT_PER_PAUSE: usize = 4 << 20;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 type MostlyReady<'a, T> = Either<Ready<Flow<T>>, BoxFuture<'a, Flow<T>>>;
+
+/// Calls a routine with arguments from the frame, and adds its result to the rows.
+pub(crate) type Caller = for<'s> fn(
+    &'s mut Executor<'_>,
+    RoutineId,
+    &'s [Expression],
+    &'s mut Frame,
+    &'s mut RowStore,
+) -> BoxFuture<'s, Flow<()>>;
 
 /// The session's side of a transaction. Forwarded work has none.
 pub(crate) struct Origin<'a> {
@@ -74,6 +75,7 @@ pub(crate) struct Executor<'a> {
     pub engine: &'a Engine,
     pub work: &'a mut Work,
     pub origin: Option<Origin<'a>>,
+    caller: Caller,
     /// Whose grants apply, if anyone's do.
     pub role: Option<Arc<str>>,
     /// Zero outside routines. Each adds how deeply the statement that called it is nested.
@@ -103,16 +105,16 @@ pub(crate) struct Frame {
     pub slots: Vec<Value>,
     /// The results of uncorrelated subqueries, by the address of their task.
     memos: Vec<(usize, Memo)>,
-    preludes: Vec<RowStore>,
+    pub preludes: Vec<RowStore>,
     /// Of the statement that is running in it.
     pub nesting: usize,
     pub reads_tables: bool,
     /// Its functions may change the tables that it reads.
-    is_disturbed: bool,
+    pub is_disturbed: bool,
     /// Where it began, if there may be changes since then that it must not see.
     pub as_of: Option<Savepoint>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
-    verifies: bool,
+    pub verifies: bool,
     /// For the long values in it.
     charge: Charge,
 }
@@ -142,18 +144,24 @@ impl Frame {
         Self { slots, ..Self::default() }
     }
 
-    fn save(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
+    pub fn save(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
         slots.iter().map(|&slot| self.slots[slot].clone())
     }
 
-    fn restore(&mut self, slots: impl IntoIterator<Item = Slot>, values: &[Value]) {
+    pub fn restore(&mut self, slots: impl IntoIterator<Item = Slot>, values: &[Value]) {
         slots.into_iter().zip(values).for_each(|(slot, value)| self.slots[slot] = value.clone());
     }
 }
 
 impl<'a> Executor<'a> {
-    pub fn new(engine: &'a Engine, work: &'a mut Work, origin: Option<Origin<'a>>) -> Self {
+    pub fn new(
+        engine: &'a Engine,
+        work: &'a mut Work,
+        origin: Option<Origin<'a>>,
+        caller: Caller,
+    ) -> Self {
         Self {
+            caller,
             engine,
             work,
             origin,
@@ -202,9 +210,9 @@ impl<'a> Executor<'a> {
         self.check_interrupts()
     }
 
-    /// For a handler that has caught an error in the middle of a bulk load.
-    pub fn stop_loading(&mut self) {
-        self.is_loading = false;
+    /// Begins or ends a bulk load, and returns whether one was under way.
+    pub fn set_loading(&mut self, is_loading: bool) -> bool {
+        std::mem::replace(&mut self.is_loading, is_loading)
     }
 
     pub fn authorize(&self, object: &Object, privilege: Privilege) -> Flow<()> {
@@ -236,59 +244,7 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// Runs a statement to its end, and adds its rows to `rows`. A query stops at `enough` rows.
-    pub async fn run(
-        &mut self,
-        plan: &Plan,
-        frame: &mut Frame,
-        rows: &mut RowStore,
-        enough: usize,
-    ) -> Flow<Outcome> {
-        self.enter(&plan.uses, frame)?;
-        if self.work.prefers_loads && plan.uses.scans {
-            Box::pin(self.steady_sources(plan)).await?;
-        }
-        match &plan.body {
-            Body::Modify(modify) if plan.preludes.is_empty() && modify.source.is_single() => {
-                self.modify_one(modify, frame, rows).await
-            }
-            Body::Call(call) => {
-                self.call(call.routine, &call.arguments, frame, rows).await?;
-                Ok(Outcome::of("CALL"))
-            }
-            _ => self.run_other(plan, frame, rows, enough).await,
-        }
-    }
-
-    /// Boxed, so that the futures of the commonest statements stay small.
-    fn run_other<'s>(
-        &'s mut self,
-        plan: &'s Plan,
-        frame: &'s mut Frame,
-        rows: &'s mut RowStore,
-        enough: usize,
-    ) -> BoxFuture<'s, Flow<Outcome>> {
-        match &plan.body {
-            Body::Query(query) if plan.preludes.is_empty() => Box::pin(async move {
-                Ok(Outcome::counted("SELECT", self.collect(query, frame, rows, enough).await?))
-            }),
-            Body::Query(_) | Body::Modify(_) => Box::pin(self.modify_many(plan, frame, rows)),
-            Body::Block(source) => Box::pin(self.run_block(source)),
-            Body::Define(statement) => Box::pin(self.define(statement)),
-            Body::Explain(lines) => Box::pin(async move {
-                for line in lines {
-                    rows.push([Value::text(line.as_str())], self.engine)?;
-                }
-                Ok(Outcome::of("EXPLAIN"))
-            }),
-            Body::Call(_) | Body::CopyOut(..) => Box::pin(async {
-                Err(SqlError::unsupported("COPY TO in a routine, or with a data-modifying WITH,")
-                    .into())
-            }),
-        }
-    }
-
-    async fn collect(
+    pub async fn collect(
         &mut self,
         query: &Query,
         frame: &mut Frame,
@@ -296,7 +252,7 @@ impl<'a> Executor<'a> {
         enough: usize,
     ) -> Flow<u64> {
         let mut cursor = Cursor::Fresh;
-        while rows.len() < enough && self.next(&query.node, &mut cursor, frame).await? {
+        while rows.len() < enough && cursor.next(&query.node, self, frame).await? {
             self.add_row(&query.outputs, frame, rows).await?;
         }
         Ok(rows.len() as u64)
@@ -398,7 +354,7 @@ impl<'a> Executor<'a> {
         })
     }
 
-    async fn values<'e>(
+    pub async fn values<'e>(
         &mut self,
         expressions: impl IntoIterator<Item = &'e Expression>,
         frame: &mut Frame,
@@ -410,7 +366,7 @@ impl<'a> Executor<'a> {
         Ok(values)
     }
 
-    async fn all_hold(&mut self, conditions: &[Expression], frame: &mut Frame) -> Flow<bool> {
+    pub async fn all_hold(&mut self, conditions: &[Expression], frame: &mut Frame) -> Flow<bool> {
         for condition in conditions {
             if !self.value(condition, frame).await?.is_true() {
                 return Ok(false);
@@ -485,33 +441,17 @@ impl<'a> Executor<'a> {
         self.deadline.map_or(soon, |deadline| deadline.min(soon))
     }
 
-    /// Waits for the client, but not past an interruption or an eviction, nor for long if writers
-    /// are waiting meanwhile.
-    async fn await_client<T>(
-        &mut self,
-        wait: for<'c> fn(&'c mut dyn Client) -> BoxFuture<'c, Result<T, Disconnected>>,
-    ) -> Flow<T> {
-        let (engine, started) = (self.engine, self.engine.runtime().now());
-        // From now on it goes at the client's pace.
-        self.identity()?.deadline.lift();
-        let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
-        loop {
-            let (deadline, origin) = (self.next_look(), self.origin()?);
-            if let Some(result) =
-                interruptible(engine, origin.identity, Some(deadline), wait(origin.client)).await
-            {
-                return Ok(result?);
+    pub async fn empty_tree(&mut self, purpose: &str) -> Flow<TreeId> {
+        self.identity()?;
+        let tree = match self.work.tape.take_tree(purpose) {
+            Some(tree) => tree,
+            None => {
+                let tree = self.engine.database().create_tree().await?;
+                self.work.tape.record_tree(purpose, tree.clone());
+                tree
             }
-            self.pause().await?;
-            let silence = engine.runtime().now().duration_since(started);
-            if self.work.tape.has_holds() && silence > engine.settings().holder_silence_limit {
-                let error = error!(
-                    QUERY_CANCELED,
-                    "canceling statement: the client is silent, and writers are kept out of a table"
-                );
-                return Err(Stop::Lost(error));
-            }
-        }
+        };
+        self.work.attach(tree)
     }
 }
 

@@ -221,7 +221,9 @@ impl Executor<'_> {
                 work.read_catalog(engine).await?;
                 let Some(sequence) = find(&work.catalog) else { return Ok(None) };
                 let origin = self.origin.as_mut().map(Origin::reborrow);
-                Executor::new(engine, &mut work, origin).restart_sequence(&sequence, first).await?;
+                Executor::new(engine, &mut work, origin, self.caller)
+                    .restart_sequence(&sequence, first)
+                    .await?;
                 work.transaction.commit().await?;
                 Ok(find(&work.catalog))
             };

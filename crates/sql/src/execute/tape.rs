@@ -19,12 +19,12 @@ pub(crate) struct Tape {
     /// Empty trees, each with its purpose and whether this run has taken it.
     trees: Vec<(String, FreshTree, bool)>,
     copies: Vec<CopyData>,
-    pub(super) loads: Vec<Load>,
+    pub(crate) loads: Vec<Load>,
     pub(super) holds: Option<Holds>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Source {
+pub(crate) enum Source {
     Random,
     Clock,
     Sequence(TreeId),
@@ -45,7 +45,7 @@ struct Track {
 
 /// What the client sent for one `COPY FROM`.
 #[derive(Default)]
-pub(super) struct CopyData {
+pub(crate) struct CopyData {
     statement: u32,
     pub bytes: Vec<u8>,
     pub is_complete: bool,
@@ -55,7 +55,7 @@ pub(super) struct CopyData {
 
 /// Trees that a later run may take as they are, if it would build them from the same.
 #[derive(Clone)]
-pub(super) struct Load {
+pub(crate) struct Load {
     pub statement: u32,
     /// Of the tables that were built and read.
     pub basis: Hash,
@@ -93,18 +93,18 @@ impl Tape {
         self.copies.clear();
     }
 
-    pub(super) fn take_tree(&mut self, purpose: &str) -> Option<FreshTree> {
+    pub(crate) fn take_tree(&mut self, purpose: &str) -> Option<FreshTree> {
         let (_, tree, is_taken) =
             self.trees.iter_mut().find(|(own, _, taken)| own == purpose && !taken)?;
         *is_taken = true;
         Some(tree.clone())
     }
 
-    pub(super) fn record_tree(&mut self, purpose: &str, tree: FreshTree) {
+    pub(crate) fn record_tree(&mut self, purpose: &str, tree: FreshTree) {
         self.trees.push((purpose.to_owned(), tree, true));
     }
 
-    pub(super) fn copy_data(&mut self, statement: u32) -> &mut CopyData {
+    pub(crate) fn copy_data(&mut self, statement: u32) -> &mut CopyData {
         let position = self.copies.iter().position(|copy| copy.statement == statement);
         let position = position.unwrap_or_else(|| {
             self.copies.push(CopyData { statement, ..CopyData::default() });
@@ -116,20 +116,20 @@ impl Tape {
 
 impl Draws {
     /// Drops what earlier runs drew from here on.
-    pub(super) fn forget_rest(&mut self, source: Source) {
+    pub(crate) fn forget_rest(&mut self, source: Source) {
         let tracks = self.0.iter_mut().filter(|track| track.source == source);
         tracks.for_each(|track| track.values.truncate(track.position));
     }
 
     /// The value that an earlier run drew at this point.
-    pub(super) fn repeat(&mut self, source: Source) -> Option<i64> {
+    pub(crate) fn repeat(&mut self, source: Source) -> Option<i64> {
         let track = self.0.iter_mut().find(|track| track.source == source)?;
         let value = *track.values.get(track.position)?;
         track.position += 1;
         Some(value)
     }
 
-    pub(super) fn record(&mut self, source: Source, value: i64) -> i64 {
+    pub(crate) fn record(&mut self, source: Source, value: i64) -> i64 {
         match self.0.iter_mut().find(|track| track.source == source) {
             Some(track) if track.values.len() < DRAWS_MAX => {
                 track.values.push(value);
@@ -141,17 +141,17 @@ impl Draws {
         value
     }
 
-    pub(super) fn rename(&mut self, from: Source, to: Source) {
+    pub(crate) fn rename(&mut self, from: Source, to: Source) {
         self.0.iter_mut().filter(|track| track.source == from).for_each(|track| track.source = to);
     }
 
-    pub(super) fn positions(&self) -> Vec<usize> {
+    pub(crate) fn positions(&self) -> Vec<usize> {
         self.0.iter().map(|track| track.position).collect()
     }
 
     /// Forgets what was drawn since `positions`. It is in a load that later runs take as it is, so
     /// they must not be handed it again.
-    pub(super) fn forget_since(&mut self, positions: &[usize]) {
+    pub(crate) fn forget_since(&mut self, positions: &[usize]) {
         for (at, track) in self.0.iter_mut().enumerate() {
             track.position = positions.get(at).copied().unwrap_or(0);
             track.values.truncate(track.position);

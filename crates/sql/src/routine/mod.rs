@@ -7,6 +7,7 @@
 
 mod compile;
 mod control;
+mod dispatch;
 mod run;
 mod variables;
 
@@ -17,6 +18,8 @@ use conclave_syntax::ast::{self, Condition, RaiseLevel};
 use conclave_transaction::TreeId;
 use conclave_value::{DeclaredType, Result, SqlError, SqlState};
 
+pub(crate) use self::dispatch::run as run_statement;
+pub(crate) use self::run::call;
 pub(crate) use self::variables::Variables;
 use crate::Field;
 use crate::catalog::{Catalog, Grants, Routine, RoutineId};

@@ -6,7 +6,7 @@ use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::BoxFuture;
 
-use super::{Instruction, Program, Protection, Raise, Source, Targets};
+use super::{Instruction, Program, Protection, Raise, Source, Targets, dispatch};
 use crate::catalog::RoutineId;
 use crate::execute::{Executor, Frame, Mark, Outcome, RowStore};
 use crate::plan::{Body, Expression, Plan, Slot};
@@ -52,51 +52,70 @@ struct Loop {
     next: usize,
 }
 
-impl Executor<'_> {
-    /// Calls a routine with arguments from the caller's frame, and adds its result to `rows`.
-    pub fn call<'s>(
-        &'s mut self,
-        id: RoutineId,
-        arguments: &'s [Expression],
-        caller: &'s mut Frame,
-        rows: &'s mut RowStore,
-    ) -> BoxFuture<'s, Flow<()>> {
-        Box::pin(async move {
-            let mut frame = Frame::new(&[], self.catalog().program(id)?.slot_count);
-            for (slot, argument) in arguments.iter().enumerate() {
-                frame.slots[slot] = self.value(argument, caller).await?;
-            }
-            let program = self.catalog().program(id)?.clone();
-            let routine = &program.source.routine;
-            if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
-                let nulls = routine.results().into_iter().map(|_| Value::Null);
-                return Ok(if routine.returns_set {
-                    Ok(())
-                } else {
-                    rows.push(nulls, self.engine)
-                }?);
-            }
-            let before = (self.open_statements, self.queues, self.as_of);
-            self.as_of = caller.as_of.filter(|_| !routine.volatile);
-            let role = if routine.security_definer { self.role.take() } else { None };
-            self.open_statements += usize::from(caller.reads_tables);
-            // What a procedure reads reaches its client only through its outputs.
-            self.queues &= !routine.is_procedure
-                || routine.parameters.iter().any(|parameter| parameter.is_output);
-            let result = self.interpret(program, caller.nesting, &mut frame, rows).await;
-            (self.open_statements, self.queues, self.as_of) = before;
-            self.role = self.role.take().or(role);
-            result
-        })
-    }
-
-    pub async fn run_block(&mut self, source: &Arc<Source>) -> Flow<Outcome> {
-        let program = Program::of_source(self.catalog(), source);
-        let queues = std::mem::take(&mut self.queues);
+/// Calls a routine with arguments from the caller's frame, and adds its result to `rows`.
+pub(crate) fn call<'s>(
+    executor: &'s mut Executor<'_>,
+    id: RoutineId,
+    arguments: &'s [Expression],
+    caller: &'s mut Frame,
+    rows: &'s mut RowStore,
+) -> BoxFuture<'s, Flow<()>> {
+    Box::pin(async move {
+        let mut frame = Frame::new(&[], executor.catalog().program(id)?.slot_count);
+        for (slot, argument) in arguments.iter().enumerate() {
+            frame.slots[slot] = executor.value(argument, caller).await?;
+        }
+        let program = executor.catalog().program(id)?.clone();
+        let routine = &program.source.routine;
+        if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
+            let nulls = routine.results().into_iter().map(|_| Value::Null);
+            return Ok(if routine.returns_set {
+                Ok(())
+            } else {
+                rows.push(nulls, executor.engine)
+            }?);
+        }
+        let before = (executor.open_statements, executor.queues, executor.as_of);
+        executor.as_of = caller.as_of.filter(|_| !routine.volatile);
+        let role = if routine.security_definer { executor.role.take() } else { None };
+        executor.open_statements += usize::from(caller.reads_tables);
+        // What a procedure reads reaches its client only through its outputs.
+        executor.queues &=
+            !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
         let result =
-            self.interpret(program, 0, &mut Frame::default(), &mut RowStore::default()).await;
-        self.queues = queues;
-        result.map(|()| Outcome::of("DO"))
+            Interpreter::new(executor).interpret(program, caller.nesting, &mut frame, rows).await;
+        (executor.open_statements, executor.queues, executor.as_of) = before;
+        executor.role = executor.role.take().or(role);
+        result
+    })
+}
+
+pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
+    let program = Program::of_source(executor.catalog(), source);
+    let queues = std::mem::take(&mut executor.queues);
+    let result = Interpreter::new(executor)
+        .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
+        .await;
+    executor.queues = queues;
+    result.map(|()| Outcome::of("DO"))
+}
+
+fn store(executor: &Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
+    for (slot, value) in targets {
+        frame.slots[*slot] = value.evaluate(row, &executor.work.context)?;
+    }
+    Ok(())
+}
+
+/// Runs one call of a routine.
+struct Interpreter<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+    activation: Activation,
+}
+
+impl<'e, 'a> Interpreter<'e, 'a> {
+    fn new(executor: &'e mut Executor<'a>) -> Self {
+        Self { executor, activation: Activation::default() }
     }
 
     async fn interpret(
@@ -106,33 +125,33 @@ impl Executor<'_> {
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<()> {
-        let (outer_depth, depth) = (self.depth, self.depth + nesting + CALL_DEPTH);
+        let (outer_depth, depth) =
+            (self.executor.depth, self.executor.depth + nesting + CALL_DEPTH);
         if depth > DEPTH_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
-        let (mut activation, mut catalog_changes) =
-            (Activation::default(), self.work.catalog_changes);
+        let mut catalog_changes = self.executor.work.catalog_changes;
         frame.slots.resize(program.slot_count, Value::Null);
-        while activation.position < program.instructions.len() {
-            self.depth = depth;
-            self.tick().await?;
-            let position = activation.position;
-            activation.position += 1;
-            match self.execute(&program, position, &mut activation, frame, rows).await {
+        while self.activation.position < program.instructions.len() {
+            self.executor.depth = depth;
+            self.executor.tick().await?;
+            let position = self.activation.position;
+            self.activation.position += 1;
+            match self.execute(&program, position, frame, rows).await {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
                     rows.drop_unfinished();
-                    self.catch(error, &program, position, &mut activation, frame)?;
+                    self.catch(error, &program, position, frame)?;
                 }
                 Err(stop) => return Err(stop),
             }
-            if catalog_changes != self.work.catalog_changes {
-                program = program.recompile(self.catalog(), activation.position)?;
-                catalog_changes = self.work.catalog_changes;
+            if catalog_changes != self.executor.work.catalog_changes {
+                program = program.recompile(self.executor.catalog(), self.activation.position)?;
+                catalog_changes = self.executor.work.catalog_changes;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
         }
-        self.depth = outer_depth;
+        self.executor.depth = outer_depth;
         Ok(())
     }
 
@@ -140,27 +159,27 @@ impl Executor<'_> {
         &mut self,
         program: &Program,
         position: usize,
-        activation: &mut Activation,
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<()> {
         if let Some(uses) = &program.uses[position] {
-            self.enter(uses, frame)?;
+            self.executor.enter(uses, frame)?;
         }
         match &program.instructions[position] {
             Instruction::Assign(slot, value) => {
-                frame.slots[*slot] = self.value(value, frame).await?
+                frame.slots[*slot] = self.executor.value(value, frame).await?
             }
-            Instruction::Jump(target) => activation.position = *target,
+            Instruction::Jump(target) => self.activation.position = *target,
             Instruction::JumpUnless(condition, target) => {
-                if !self.value(condition, frame).await?.is_true() {
-                    activation.position = *target;
+                if !self.executor.value(condition, frame).await?.is_true() {
+                    self.activation.position = *target;
                 }
             }
             Instruction::Run { plan, into, strict } => {
                 let mut result = RowStore::default();
                 let enough = if into.is_some() { 1 + usize::from(*strict) } else { usize::MAX };
-                let outcome = self.run(plan, frame, &mut result, enough).await?;
+                let outcome =
+                    dispatch::run(self.executor, plan, frame, &mut result, enough).await?;
                 if let Some(targets) = into {
                     self.take_result(plan, &result, targets, *strict, frame)?;
                 }
@@ -172,10 +191,11 @@ impl Executor<'_> {
                 }
             }
             Instruction::Open { plan, name } => {
-                Box::pin(self.open_loop(plan, *name, activation, frame)).await?
+                Box::pin(self.open_loop(plan, *name, frame)).await?
             }
             Instruction::Fetch { name, shape, into, exit } => {
-                let state = activation
+                let state = self
+                    .activation
                     .loops
                     .iter_mut()
                     .find(|state| state.name == *name)
@@ -185,37 +205,33 @@ impl Executor<'_> {
                 }
                 state.next += 1;
                 match state.rows.get(state.next - 1) {
-                    Some(row) => self.store(into, row, frame)?,
-                    None => (state.rows, activation.position) = (RowStore::default(), *exit),
+                    Some(row) => store(self.executor, into, row, frame)?,
+                    None => (state.rows, self.activation.position) = (RowStore::default(), *exit),
                 }
             }
-            Instruction::Emit(values) => self.add_row(values, frame, rows).await?,
+            Instruction::Emit(values) => self.executor.add_row(values, frame, rows).await?,
             Instruction::Raise(raise) => Box::pin(self.raise(raise, frame)).await?,
-            Instruction::Reraise(state) => return Err(activation.error(*state).clone().into()),
+            Instruction::Reraise(state) => {
+                return Err(self.activation.error(*state).clone().into());
+            }
             Instruction::Diagnose(state, field, targets) => {
-                let text = field_of(activation.error(*state), *field).unwrap_or_default();
-                self.store(targets, &[Value::text(text)], frame)?;
+                let text = field_of(self.activation.error(*state), *field).unwrap_or_default();
+                store(self.executor, targets, &[Value::text(text)], frame)?;
             }
             Instruction::Protect(protection) => {
-                activation.guards.retain(|(guard, _)| guard.body.contains(&position));
-                activation.guards.push(((**protection).clone(), self.work.mark()));
+                self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
+                self.activation.guards.push(((**protection).clone(), self.executor.work.mark()));
             }
             Instruction::Fail(error) => return Err(error.clone().into()),
         }
         Ok(())
     }
 
-    async fn open_loop(
-        &mut self,
-        plan: &Plan,
-        name: Slot,
-        activation: &mut Activation,
-        frame: &mut Frame,
-    ) -> Flow<()> {
-        activation.loops.retain(|state| state.name < name);
+    async fn open_loop(&mut self, plan: &Plan, name: Slot, frame: &mut Frame) -> Flow<()> {
+        self.activation.loops.retain(|state| state.name < name);
         let (mut rows, shape) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
-        self.run(plan, frame, &mut rows, usize::MAX).await?;
-        activation.loops.push(Loop { name, shape, rows, next: 0 });
+        dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await?;
+        self.activation.loops.push(Loop { name, shape, rows, next: 0 });
         Ok(())
     }
 
@@ -231,21 +247,15 @@ impl Executor<'_> {
             Some(_) if result.len() > 1 && (strict || matches!(plan.body, Body::Modify(_))) => {
                 fail!(TOO_MANY_ROWS, "query returned more than one row")
             }
-            Some(row) => self.store(targets, row, frame),
+            Some(row) => store(self.executor, targets, row, frame),
             None if strict => fail!(NO_DATA_FOUND, "query returned no rows"),
-            None => self.store(
+            None => store(
+                self.executor,
                 targets,
                 &vec![Value::Null; plan.fields.as_ref().map_or(0, Vec::len)],
                 frame,
             ),
         }
-    }
-
-    fn store(&self, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
-        for (slot, value) in targets {
-            frame.slots[*slot] = value.evaluate(row, &self.work.context)?;
-        }
-        Ok(())
     }
 
     /// Hands an error at `position` to the innermost handler that wants it, or else to the caller.
@@ -254,7 +264,6 @@ impl Executor<'_> {
         error: SqlError,
         program: &Program,
         position: usize,
-        activation: &mut Activation,
         frame: &mut Frame,
     ) -> Flow<()> {
         let wants = |condition: &Condition| match condition {
@@ -263,17 +272,17 @@ impl Executor<'_> {
             }
             Condition::State(state) => state.covers(error.state),
         };
-        while let Some((guard, mark)) = activation.guards.pop() {
+        while let Some((guard, mark)) = self.activation.guards.pop() {
             let handler =
                 guard.handlers.iter().find(|(conditions, _)| conditions.iter().any(wants));
             if let Some((_, start)) = handler.filter(|_| guard.body.contains(&position)) {
-                self.work.roll_back_to(&mark);
-                self.stop_loading();
-                activation.position = *start;
+                self.executor.work.roll_back_to(&mark);
+                self.executor.set_loading(false);
+                self.activation.position = *start;
                 frame.slots[guard.state] = Value::text(error.state.as_str());
                 frame.slots[guard.state + 1] = Value::text(error.message.as_str());
-                activation.caught.retain(|(own, _)| *own != guard.state);
-                activation.caught.push((guard.state, error));
+                self.activation.caught.retain(|(own, _)| *own != guard.state);
+                self.activation.caught.push((guard.state, error));
                 return Ok(());
             }
         }
@@ -285,15 +294,17 @@ impl Executor<'_> {
     async fn raise(&mut self, raise: &Raise, frame: &mut Frame) -> Flow<()> {
         let mut message = String::new();
         for part in &raise.message {
-            match self.value(part, frame).await? {
+            match self.executor.value(part, frame).await? {
                 Value::Null => message.push_str("<NULL>"),
-                value => message.push_str(&value.to_text(&self.work.context)),
+                value => message.push_str(&value.to_text(&self.executor.work.context)),
             }
         }
         let mut options = [None, None, None];
         for (text, option) in options.iter_mut().zip([&raise.detail, &raise.hint, &raise.code]) {
             if let Some(value) = option {
-                *text = Some(self.value(value, frame).await?.to_text(&self.work.context));
+                *text = Some(
+                    self.executor.value(value, frame).await?.to_text(&self.executor.work.context),
+                );
             }
         }
         let [detail, hint, code] = options;
@@ -313,11 +324,11 @@ impl Executor<'_> {
         (error.detail, error.hint) = (detail, hint);
         match raise.level {
             RaiseLevel::Debug | RaiseLevel::Log => {}
-            RaiseLevel::Info => self.notice(Severity::Info, error)?,
-            RaiseLevel::Notice => self.notice(Severity::Notice, error)?,
-            RaiseLevel::Warning => self.notice(Severity::Warning, error)?,
+            RaiseLevel::Info => self.executor.notice(Severity::Info, error)?,
+            RaiseLevel::Notice => self.executor.notice(Severity::Notice, error)?,
+            RaiseLevel::Warning => self.executor.notice(Severity::Warning, error)?,
             RaiseLevel::Exception => return Err(error.into()),
         }
-        self.relieve(false).await
+        self.executor.relieve(false).await
     }
 }

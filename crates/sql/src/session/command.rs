@@ -9,6 +9,7 @@ use super::script::Ending;
 use super::step::{Arguments, Run, Step, result_fields};
 use crate::configuration::Configuration;
 use crate::execute::{Executor, Mark, Outcome};
+use crate::respond::Responder;
 use crate::statement::Statement;
 use crate::stop::{Flow, error, fail};
 use crate::{Field, Formats, Response, Severity};
@@ -85,7 +86,7 @@ impl Block {
             Step::Resume { portal, limit } => {
                 executor.work.read_catalog(executor.engine).await?;
                 executor.begin_statement()?;
-                Box::pin(executor.resume_portal(*portal, *limit)).await
+                Box::pin(Responder::new(executor).resume_portal(*portal, *limit)).await
             }
             Step::Fail(error) => {
                 executor.work.statement += 1;
@@ -113,7 +114,7 @@ impl Block {
                     self.warn_if_implicit("SET LOCAL", executor)?;
                 }
                 if let ("role", Some(role)) = (name.as_str(), value.as_deref()) {
-                    executor.require_role(role).await?;
+                    require_role(executor, role).await?;
                 }
                 executor.set_parameter(name, value.as_deref(), *local).map(|()| "SET")?
             }
@@ -140,7 +141,7 @@ impl Block {
             Some(Deallocate(Some(_))) => "DEALLOCATE",
             Some(_) => crate::stop::unsupported!("this statement here"),
         };
-        executor.complete(Outcome::of(verb))
+        Responder::new(executor).complete(Outcome::of(verb))
     }
 
     async fn control(
@@ -264,7 +265,7 @@ fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {
         executor.work.answers.put(&Response::RowDescription(fields.clone(), Formats::default()))?;
     }
     let put = |row: Vec<&str>| {
-        executor.put_row(
+        Responder::new(executor).put_row(
             &fields,
             &run.formats,
             &row.into_iter().map(Value::text).collect::<Vec<_>>(),
@@ -281,7 +282,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     (executor.queues, executor.is_query) = (work.is_interactive, plan.is_plain_query());
     if !work.portals.is_empty() && !plan.is_plain_query() {
-        Box::pin(executor.drain_portals()).await?;
+        Box::pin(Responder::new(executor).drain_portals()).await?;
     }
     if let Some(fields) = run.describes.then(|| result_fields(plan)).flatten() {
         executor.work.answers.put(&Response::RowDescription(fields, Formats::default()))?;
@@ -291,19 +292,24 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
         .filter(|_| plan.fields.is_some() && !matches!(plan.body, crate::plan::Body::CopyOut(..)))
     {
         Some((portal, limit)) => {
-            Box::pin(executor.open_portal(portal, plan, arguments, &run.formats, limit)).await
+            Box::pin(Responder::new(executor).open_portal(
+                portal,
+                plan,
+                arguments,
+                &run.formats,
+                limit,
+            ))
+            .await
         }
-        None => executor.answer(plan, arguments, &run.formats).await,
+        None => Responder::new(executor).answer(plan, arguments, &run.formats).await,
     }
 }
 
-impl Executor<'_> {
-    async fn require_role(&mut self, role: &str) -> Flow<()> {
-        self.work.read_catalog(self.engine).await?;
-        let is_own = self.work.configuration.show("session_authorization")?.1 == role;
-        if role != "none" && !is_own && self.catalog().role(role).is_none() {
-            fail!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist");
-        }
-        Ok(())
+async fn require_role(executor: &mut Executor<'_>, role: &str) -> Flow<()> {
+    executor.work.read_catalog(executor.engine).await?;
+    let is_own = executor.work.configuration.show("session_authorization")?.1 == role;
+    if role != "none" && !is_own && executor.catalog().role(role).is_none() {
+        fail!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist");
     }
+    Ok(())
 }

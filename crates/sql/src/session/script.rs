@@ -14,7 +14,7 @@ use super::step::Step;
 use super::visit::{Visit, Whereabouts};
 use crate::execute::{Executor, Origin, Work};
 use crate::stop::{Flow, Stop};
-use crate::{Client, Engine, Response};
+use crate::{Client, Engine, Response, routine};
 
 /// A hub declines work that was planned for an older schema. It is planned and sent again, so many
 /// times at most: run here, all such work at once would pull the busy pages away from the hub.
@@ -261,7 +261,8 @@ impl Script {
             errand.require_version(&self.work.catalog)?;
         }
         let origin = origin.map(Origin::reborrow);
-        let (mut executor, mut failed) = (Executor::new(engine, &mut self.work, origin), None);
+        let (mut executor, mut failed) =
+            (Executor::new(engine, &mut self.work, origin, routine::call), None);
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let Work { answers, statement, .. } = &*executor.work;

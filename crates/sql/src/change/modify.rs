@@ -7,24 +7,16 @@ use conclave_transaction::{Footprint, Intent};
 use conclave_types::HashSet;
 use conclave_value::Value;
 
-use super::reference::Pending;
+use super::Changer;
 use super::write::check_row;
-use super::{Cursor, Executor, Frame, Outcome, RowStore};
 use crate::catalog::{Path, encode_columns};
+use crate::execute::{Cursor, Frame, Outcome, RowStore};
 use crate::memory::Charge;
 use crate::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan};
 use crate::stop::{Flow, fail, unsupported};
 
 /// How many rows' pages are fetched together.
 const WAVE: usize = 256;
-
-/// What the changes of one statement share.
-#[derive(Default)]
-struct Pass {
-    pending: Pending,
-    /// The keys of the rows that an upsert of several has written.
-    upserted: Option<HashSet<Vec<u8>>>,
-}
 
 /// How far the source of a statement's changes has been read.
 #[derive(Default)]
@@ -60,58 +52,67 @@ impl Modify {
     }
 }
 
-impl Executor<'_> {
+impl Changer<'_, '_> {
+    /// Readies `frame` for a statement, and holds the tables that it cannot read otherwise.
+    pub async fn enter(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<()> {
+        self.executor.enter(&plan.uses, frame)?;
+        if self.executor.work.prefers_loads && plan.uses.scans {
+            Box::pin(self.steady_sources(plan)).await?;
+        }
+        Ok(())
+    }
+
     /// For a source of one row at most, there is nothing to keep apart.
-    pub(super) async fn modify_one(
+    pub async fn modify_one(
         &mut self,
         modify: &Modify,
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<Outcome> {
-        self.refuse_if_read_only(modify.name())?;
+        self.executor.refuse_if_read_only(modify.name())?;
         self.begin_writing(&modify.table).await?;
-        if !self.next(&modify.source, &mut Cursor::Fresh, frame).await? {
+        if !Cursor::Fresh.next(&modify.source, self.executor, frame).await? {
             return Ok(modify.outcome(0));
         }
         self.work_out(modify, frame).await?;
         frame.verifies = frame.is_disturbed;
-        let mut pass = Pass::default();
-        let is_changed = self.apply(modify, frame, &mut pass).await?;
+        let is_changed = self.apply(modify, frame).await?;
         if is_changed && !modify.returning.is_empty() {
-            self.add_row(&modify.returning, frame, rows).await?;
+            self.executor.add_row(&modify.returning, frame, rows).await?;
         }
-        if !pass.pending.is_empty() {
-            Box::pin(self.settle_references(pass.pending)).await?;
+        if !self.pending.is_empty() {
+            Box::pin(self.settle_references()).await?;
         }
         Ok(modify.outcome(is_changed.into()))
     }
 
     /// Runs a change of many rows, or any statement that has changes in its `WITH` clause.
-    pub(super) async fn modify_many(
+    pub async fn modify_many(
         &mut self,
         plan: &Plan,
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<Outcome> {
         // A function or another part of a `WITH` may change a row after it was found.
-        frame.verifies = frame.is_disturbed || !plan.preludes.is_empty() || self.work.prefers_loads;
-        let mut pass = Pass::default();
+        frame.verifies =
+            frame.is_disturbed || !plan.preludes.is_empty() || self.executor.work.prefers_loads;
         for prelude in &plan.preludes {
             let mut returned = RowStore::default();
-            self.change_rows(plan, prelude, frame, &mut pass, Some(&mut returned)).await?;
+            self.change_rows(plan, prelude, frame, Some(&mut returned)).await?;
             frame.preludes.push(returned);
         }
         let outcome = match &plan.body {
-            Body::Query(query) => {
-                Outcome::counted("SELECT", self.collect(query, frame, rows, usize::MAX).await?)
-            }
+            Body::Query(query) => Outcome::counted(
+                "SELECT",
+                self.executor.collect(query, frame, rows, usize::MAX).await?,
+            ),
             Body::Modify(modify) => {
                 let returned = Some(rows).filter(|_| !modify.returning.is_empty());
-                modify.outcome(self.change_rows(plan, modify, frame, &mut pass, returned).await?)
+                modify.outcome(self.change_rows(plan, modify, frame, returned).await?)
             }
             _ => unreachable!("nothing else changes rows"),
         };
-        self.settle_references(pass.pending).await?;
+        self.settle_references().await?;
         Ok(outcome)
     }
 
@@ -120,24 +121,23 @@ impl Executor<'_> {
         plan: &Plan,
         modify: &Modify,
         frame: &mut Frame,
-        pass: &mut Pass,
         returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
         if let Node::CopyIn(copy) = &modify.source {
             self.announce_copy(copy, &modify.table).await?;
         }
-        self.refuse_if_read_only(modify.name())?;
-        self.await_access(&modify.table).await?;
+        self.executor.refuse_if_read_only(modify.name())?;
+        self.executor.await_access(&modify.table).await?;
         let updates = matches!(
             &modify.action,
             Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
         );
-        pass.upserted = updates.then(HashSet::default);
-        if self.catalog().may_watch(&plan.uses.routines, &modify.table) {
-            return self.apply_each(modify, frame, pass, returned).await;
+        self.upserted = updates.then(HashSet::default);
+        if self.executor.catalog().may_watch(&plan.uses.routines, &modify.table) {
+            return self.apply_each(modify, frame, returned).await;
         }
         match Box::pin(self.stage_or_load(plan, modify, frame)).await? {
-            Staged::Rows(staged) => self.apply_all(modify, &staged, frame, pass, returned).await,
+            Staged::Rows(staged) => self.apply_all(modify, &staged, frame, returned).await,
             Staged::Loaded(count) => Ok(count),
         }
     }
@@ -152,7 +152,7 @@ impl Executor<'_> {
     ) -> Flow<RowStore> {
         let mut staged = RowStore::default();
         while staged.bytes() <= bytes_max && self.next_change(modify, changes, frame).await? {
-            staged.push(frame.save(&modify.carried), self.engine)?;
+            staged.push(frame.save(&modify.carried), self.executor.engine)?;
         }
         Ok(staged)
     }
@@ -168,7 +168,7 @@ impl Executor<'_> {
             modify.action,
             Action::Update { is_joined: true, .. } | Action::Delete { is_joined: true }
         );
-        while self.next(&modify.source, &mut changes.cursor, frame).await? {
+        while changes.cursor.next(&modify.source, self.executor, frame).await? {
             if is_joined {
                 let mut key = Vec::new();
                 modify.table.encode_key(modify.old_row(frame), &mut key);
@@ -176,7 +176,7 @@ impl Executor<'_> {
                 if !changes.found.insert(key) {
                     continue;
                 }
-                changes.charge.add(bytes, self.engine)?;
+                changes.charge.add(bytes, self.executor.engine)?;
             }
             self.work_out(modify, frame).await?;
             return Ok(true);
@@ -189,10 +189,10 @@ impl Executor<'_> {
         match &modify.action {
             Action::Insert { values, .. } => {
                 for (slot, value) in (modify.new..).zip(values) {
-                    frame.slots[slot] = self.value(value, frame).await?;
+                    frame.slots[slot] = self.executor.value(value, frame).await?;
                 }
                 if modify.table.key.is_empty() {
-                    let key = self.engine.database().unique_key();
+                    let key = self.executor.engine.database().unique_key();
                     frame.slots[modify.new + values.len()] = Value::Bytes(key[..].into());
                 }
             }
@@ -201,7 +201,7 @@ impl Executor<'_> {
                     frame.slots[modify.new + column] = frame.slots[modify.old + column].clone();
                 }
                 for (column, value) in assignments {
-                    frame.slots[modify.new + column] = self.value(value, frame).await?;
+                    frame.slots[modify.new + column] = self.executor.value(value, frame).await?;
                 }
             }
             Action::Delete { .. } => {}
@@ -213,14 +213,13 @@ impl Executor<'_> {
         &mut self,
         modify: &Modify,
         frame: &mut Frame,
-        pass: &mut Pass,
         mut returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
         self.begin_writing(&modify.table).await?;
         let (mut changes, mut count) = (Changes::default(), 0);
         while self.next_change(modify, &mut changes, frame).await? {
-            self.tick().await?;
-            count += self.apply_and_return(modify, frame, pass, &mut returned).await?;
+            self.executor.tick().await?;
+            count += self.apply_and_return(modify, frame, &mut returned).await?;
         }
         Ok(count)
     }
@@ -230,12 +229,11 @@ impl Executor<'_> {
         &mut self,
         modify: &Modify,
         frame: &mut Frame,
-        pass: &mut Pass,
         returned: &mut Option<&mut RowStore>,
     ) -> Flow<u64> {
-        let is_changed = self.apply(modify, frame, pass).await?;
+        let is_changed = self.apply(modify, frame).await?;
         if is_changed && let Some(rows) = returned {
-            self.add_row(&modify.returning, frame, rows).await?;
+            self.executor.add_row(&modify.returning, frame, rows).await?;
         }
         Ok(is_changed.into())
     }
@@ -245,13 +243,12 @@ impl Executor<'_> {
         modify: &Modify,
         staged: &RowStore,
         frame: &mut Frame,
-        pass: &mut Pass,
         mut returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
         self.begin_writing(&modify.table).await?;
         let mut count = 0;
         for position in 0..staged.len() {
-            self.tick().await?;
+            self.executor.tick().await?;
             if position % WAVE == 0 && matches!(modify.action, Action::Insert { .. }) {
                 self.prefetch_inserts(modify, staged, position).await?;
             }
@@ -259,7 +256,7 @@ impl Executor<'_> {
                 modify.carried.iter().copied(),
                 staged.get(position).expect("it is there"),
             );
-            count += self.apply_and_return(modify, frame, pass, &mut returned).await?;
+            count += self.apply_and_return(modify, frame, &mut returned).await?;
         }
         Ok(count)
     }
@@ -273,19 +270,19 @@ impl Executor<'_> {
         let (table, mut footprint) = (&modify.table, Footprint::default());
         for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
             for path in table.unique_paths() {
-                encode_columns(table.columns_of(path), row, &mut self.work.key);
-                footprint.add_key(table.tree_of(path), &self.work.key, Intent::Write);
+                encode_columns(table.columns_of(path), row, &mut self.executor.work.key);
+                footprint.add_key(table.tree_of(path), &self.executor.work.key, Intent::Write);
             }
         }
-        Ok(self.work.transaction.prefetch(&footprint).await?)
+        Ok(self.executor.work.transaction.prefetch(&footprint).await?)
     }
 
     /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
-    async fn apply(&mut self, modify: &Modify, frame: &mut Frame, pass: &mut Pass) -> Flow<bool> {
+    async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
         let (has_old, has_new) = match &modify.action {
             Action::Insert { on_conflict: None, .. } => (false, true),
             Action::Insert { on_conflict: Some(clause), .. } => {
-                match Box::pin(self.resolve_conflict(modify, clause, frame, pass)).await? {
+                match Box::pin(self.resolve_conflict(modify, clause, frame)).await? {
                     Some(is_update) => (is_update, true),
                     None => return Ok(false),
                 }
@@ -298,10 +295,10 @@ impl Executor<'_> {
         if let (Some(old), true) = (old, frame.verifies) {
             Box::pin(self.verify_unchanged(modify, old)).await?;
         }
-        self.write_row(&modify.table, old, new, &mut pass.pending).await?;
-        if let (Some(upserted), Some(new)) = (&mut pass.upserted, new) {
-            modify.table.encode_key(new, &mut self.work.key);
-            upserted.insert(self.work.key.clone());
+        self.write_row(&modify.table, old, new).await?;
+        if let (Some(upserted), Some(new)) = (&mut self.upserted, new) {
+            modify.table.encode_key(new, &mut self.executor.work.key);
+            upserted.insert(self.executor.work.key.clone());
         }
         Ok(true)
     }
@@ -309,7 +306,7 @@ impl Executor<'_> {
     async fn verify_unchanged(&mut self, modify: &Modify, old: &[Value]) -> Flow<()> {
         let (table, mut key, mut current) = (&modify.table, Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
-        let value = self.work.transaction.get(table.tree, &key, Intent::Write).await?;
+        let value = self.executor.work.transaction.get(table.tree, &key, Intent::Write).await?;
         let is_there = value
             .map(|value| table.decode(&key, value, |_| true, &mut current))
             .transpose()?
@@ -326,20 +323,19 @@ impl Executor<'_> {
         modify: &Modify,
         clause: &OnConflict,
         frame: &mut Frame,
-        pass: &Pass,
     ) -> Flow<Option<bool>> {
-        check_row(&modify.table, modify.new_row(frame), &self.work.context)?;
+        check_row(&modify.table, modify.new_row(frame), &self.executor.work.context)?;
         let Some(key) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
             return Ok(Some(false));
         };
         let Some(assignments) = &clause.assignments else { return Ok(None) };
-        if pass.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key)) {
+        if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key)) {
             fail!(
                 CARDINALITY_VIOLATION,
                 "ON CONFLICT DO UPDATE command cannot affect row a second time"
             );
         }
-        if !self.all_hold(clause.filter.as_slice(), frame).await? {
+        if !self.executor.all_hold(clause.filter.as_slice(), frame).await? {
             return Ok(None);
         }
         let row = self.assigned_row(modify.old_row(frame).to_vec(), assignments, frame).await?;
@@ -354,7 +350,7 @@ impl Executor<'_> {
         frame: &mut Frame,
     ) -> Flow<Vec<Value>> {
         for (column, value) in assignments {
-            row[*column] = self.value(value, frame).await?;
+            row[*column] = self.executor.value(value, frame).await?;
         }
         Ok(row)
     }
@@ -371,14 +367,18 @@ impl Executor<'_> {
             // A key with a null in it is never found: its entries go on with the row's key.
             encode_columns(table.columns_of(path), modify.new_row(frame), &mut key);
             if path != Path::Primary {
-                let Some(row_key) =
-                    self.get(table, table.tree_of(path), &key, Intent::Write, None).await?
+                let Some(row_key) = self
+                    .executor
+                    .get(table, table.tree_of(path), &key, Intent::Write, None)
+                    .await?
                 else {
                     continue;
                 };
                 key = row_key.to_vec();
             }
-            if let Some(value) = self.get(table, table.tree, &key, Intent::Write, None).await? {
+            if let Some(value) =
+                self.executor.get(table, table.tree, &key, Intent::Write, None).await?
+            {
                 table.decode(
                     &key,
                     value,

@@ -5,14 +5,15 @@
 
 use conclave_transaction::{self as transaction, Direction, FreshTree, Intent, Rows};
 
+use super::Changer;
 use super::load::Loader;
 use super::modify::Changes;
 use super::write::check_row;
-use super::{Executor, Frame, RowStore, TableReader};
+use crate::execute::{Frame, RowStore, TableReader};
 use crate::plan::{Action, Modify};
 use crate::stop::{Flow, fail};
 
-impl Executor<'_> {
+impl Changer<'_, '_> {
     /// Builds all the table's trees as they are after the staged changes and the rest of them.
     pub(super) async fn rewrite(
         &mut self,
@@ -21,13 +22,13 @@ impl Executor<'_> {
         changes: &mut Changes,
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
-        self.engine.runtime().probe("sql: rewrote a table for an update or a delete");
+        self.executor.engine.runtime().probe("sql: rewrote a table for an update or a delete");
         let table = &modify.table;
-        let mut loader = Loader::new(self, table, &table.paths().collect::<Vec<_>>());
+        let mut loader = Loader::new(self.executor, table, &table.paths().collect::<Vec<_>>());
         let (mut old_keys, mut key, mut count) =
-            (self.engine.database().bulk_load(), Vec::new(), 0);
+            (self.executor.engine.database().bulk_load(), Vec::new(), 0);
         self.let_go().await?;
-        self.is_loading = true;
+        self.executor.set_loading(true);
         loop {
             // The last staged change leaves the frame as the source expects to find it.
             if let Some(row) = staged.get(count) {
@@ -38,16 +39,16 @@ impl Executor<'_> {
             table.encode_key(modify.old_row(frame), &mut key);
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
-                check_row(table, modify.new_row(frame), &self.work.context)?;
-                loader.push(modify.new_row(frame), &self.work.context).await?;
+                check_row(table, modify.new_row(frame), &self.executor.work.context)?;
+                loader.push(modify.new_row(frame), &self.executor.work.context).await?;
             }
             count += 1;
-            self.tick().await?;
+            self.executor.tick().await?;
         }
-        self.is_loading = false;
+        self.executor.set_loading(false);
         drop(staged);
         self.copy_other_rows(modify, &old_keys.finish().await?, &mut loader).await?;
-        Ok((loader.finish(&self.work.context).await?, count as u64))
+        Ok((loader.finish(&self.executor.work.context).await?, count as u64))
     }
 
     async fn copy_other_rows(
@@ -56,12 +57,12 @@ impl Executor<'_> {
         old_keys: &FreshTree,
         loader: &mut Loader,
     ) -> Flow<()> {
-        let database = self.engine.database();
+        let database = self.executor.engine.database();
         let mut cursor =
             transaction::Cursor::prefix(old_keys.id(), &[], Direction::Forward, Intent::Read);
         let (mut batch, mut position) = (Rows::default(), 0);
         let (mut reader, mut key) = (TableReader::whole(&modify.table), Vec::new());
-        while let Some(row) = reader.next(self).await? {
+        while let Some(row) = reader.next(self.executor).await? {
             if position == batch.len() {
                 (batch, position) = (database.scan_still(&mut cursor).await?, 0);
             }
@@ -69,7 +70,7 @@ impl Executor<'_> {
             if batch.get(position).is_some_and(|(old_key, _)| old_key == key) {
                 position += 1;
             } else {
-                loader.push(row, &self.work.context).await?;
+                loader.push(row, &self.executor.work.context).await?;
             }
         }
         // A hold is void after an eviction. Then this error is never confirmed.

@@ -7,9 +7,10 @@ use conclave_syntax::ast::ReferentialAction;
 use conclave_transaction::Intent;
 use conclave_value::{Value, key};
 
+use super::Changer;
 use super::write::differ;
-use super::{Executor, TableReader};
 use crate::catalog::{Catalog, ForeignKey, Referrer, Table};
+use crate::execute::TableReader;
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, error};
 
@@ -69,30 +70,32 @@ impl Pending {
     }
 }
 
-impl Executor<'_> {
-    pub(super) async fn settle_references(&mut self, mut pending: Pending) -> Flow<()> {
-        while let Some((referrer, event)) = pending.0.pop_front() {
-            self.tick().await?;
+impl Changer<'_, '_> {
+    pub(super) async fn settle_references(&mut self) -> Flow<()> {
+        while let Some((referrer, event)) = self.pending.0.pop_front() {
+            self.executor.tick().await?;
             match event {
                 Event::Refers(values) => {
                     self.require_parent(&referrer.child, referrer.key(), &values).await?
                 }
-                Event::Leaves(old, new) => {
-                    self.follow_parent(&referrer, &old, new, &mut pending).await?
-                }
+                Event::Leaves(old, new) => self.follow_parent(&referrer, &old, new).await?,
             }
         }
         Ok(())
     }
 
     async fn has_parent(&mut self, foreign_key: &ForeignKey, values: &[Value]) -> Flow<bool> {
-        let parent = self.catalog().table(&foreign_key.parent)?.clone();
+        let parent = self.executor.catalog().table(&foreign_key.parent)?.clone();
         let path = parent
             .unique_path_on(&foreign_key.parent_columns)
             .expect("a referenced key cannot be dropped");
         let mut sought = Vec::new();
         values.iter().for_each(|value| key::encode(value, &mut sought));
-        Ok(self.get(&parent, parent.tree_of(path), &sought, Intent::Read, None).await?.is_some())
+        Ok(self
+            .executor
+            .get(&parent, parent.tree_of(path), &sought, Intent::Read, None)
+            .await?
+            .is_some())
     }
 
     async fn require_parent(
@@ -105,7 +108,7 @@ impl Executor<'_> {
             return Ok(());
         }
         let (table, name) = (&child.name, &key.name);
-        let described = child.describe_key(&key.columns, values, &self.work.context);
+        let described = child.describe_key(&key.columns, values, &self.executor.work.context);
         let error = error!(
             FOREIGN_KEY_VIOLATION,
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
@@ -123,8 +126,8 @@ impl Executor<'_> {
         const REMEMBERED_MAX: usize = 100_000;
         let (mut reader, mut verified) =
             (TableReader::whole(child), conclave_types::HashSet::default());
-        let was_loading = std::mem::replace(&mut self.is_loading, true);
-        while let Some(row) = reader.next(self).await? {
+        let was_loading = self.executor.set_loading(true);
+        while let Some(row) = reader.next(self.executor).await? {
             if let Some(values) =
                 pick_whole(&key.columns, row).filter(|values| !verified.contains(values))
             {
@@ -135,7 +138,7 @@ impl Executor<'_> {
                 verified.insert(values);
             }
         }
-        self.is_loading = was_loading;
+        self.executor.set_loading(was_loading);
         Ok(())
     }
 
@@ -144,22 +147,22 @@ impl Executor<'_> {
         referrer: &Referrer,
         old: &[Value],
         new: Option<Vec<Value>>,
-        pending: &mut Pending,
     ) -> Flow<()> {
         let (child, key) = (&referrer.child, referrer.key());
         let action = if new.is_some() { key.on_update } else { key.on_delete };
         if action == ReferentialAction::NoAction && self.has_parent(key, old).await? {
             return Ok(());
         }
-        let (mut reader, mut children) = (children_of(child, key, old), super::RowStore::default());
-        while let Some(row) = reader.next(self).await? {
+        let (mut reader, mut children) =
+            (children_of(child, key, old), crate::execute::RowStore::default());
+        while let Some(row) = reader.next(self.executor).await? {
             if pick(&key.columns, row) != old {
                 continue;
             }
             if matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict) {
                 return Err(self.still_referenced(referrer, old)?.into());
             }
-            children.push(row.iter().cloned(), self.engine)?;
+            children.push(row.iter().cloned(), self.executor.engine)?;
         }
         let replacement = if action == ReferentialAction::Cascade {
             new
@@ -172,7 +175,7 @@ impl Executor<'_> {
                 .as_ref()
                 .map(|values| self.with_values(child, row, &key.columns, values));
             self.begin_writing(child).await?;
-            self.write_row(child, Some(row), changed.transpose()?.as_deref(), pending).await?;
+            self.write_row(child, Some(row), changed.transpose()?.as_deref()).await?;
         }
         Ok(())
     }
@@ -192,7 +195,7 @@ impl Executor<'_> {
             let widest = if declared.base.is_integer() { Type::Int8 } else { declared.base };
             let cast =
                 Cast::find(widest, declared, Coercion::Assignment).expect("the types are akin");
-            row[column] = cast.apply(value.clone(), &self.work.context)?;
+            row[column] = cast.apply(value.clone(), &self.executor.work.context)?;
         }
         Ok(row)
     }
@@ -204,8 +207,11 @@ impl Executor<'_> {
     ) -> Flow<conclave_value::SqlError> {
         let ForeignKey { name, parent, parent_columns, .. } = referrer.key();
         let child = &referrer.child.name;
-        let described =
-            self.catalog().table(parent)?.describe_key(parent_columns, values, &self.work.context);
+        let described = self.executor.catalog().table(parent)?.describe_key(
+            parent_columns,
+            values,
+            &self.executor.work.context,
+        );
         let error = error!(
             FOREIGN_KEY_VIOLATION,
             "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on table \"{child}\""

@@ -7,26 +7,24 @@
 
 use std::sync::Arc;
 
-use conclave_transaction::{BulkLoad, Error, FreshTree, TreeId};
+use conclave_transaction::{BulkLoad, Error, FreshTree};
 use conclave_types::codec;
-use conclave_value::copy::{CopyDecoder, CopyFormat, CopyOptions};
+use conclave_value::copy::{CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
 
+use super::Changer;
 use super::modify::{Changes, Staged};
-use super::rows::state;
-use super::tape::Load;
 use super::write::{check_key_length, check_row};
-use super::{Cursor, Executor, Frame, RowStore, TableReader};
 use crate::answers::{Hash, Hasher};
 use crate::catalog::{Object, Path, Table};
-use crate::plan::{Action, CopyIn, Expression, Modify, Plan};
-use crate::stop::{Flow, Stop, not_serializable};
-use crate::{CopyInput, Format, Response};
+use crate::execute::Load;
+use crate::execute::{Executor, Frame, RowStore, TableReader};
+use crate::plan::{Action, Body, CopyIn, Expression, Modify, Plan};
+use crate::stop::{Flow, Stop};
+use crate::{Format, Response};
 
 /// In a transaction that was too large, inserts beyond this many bytes are loaded in bulk.
 const SMALL_INSERT_BYTES: usize = 64 << 10;
-/// How much of the data that was kept is decoded at a time.
-const FEED_BYTES: usize = 64 << 10;
 
 /// Builds some of a table's trees from its rows.
 pub(super) struct Loader {
@@ -80,32 +78,11 @@ fn explain(table: &Table, path: Path, error: Error, context: &Context) -> Stop {
     }
 }
 
-pub(crate) struct CopyState {
-    decoder: CopyDecoder,
-    row: Vec<Value>,
-    /// How many of the kept bytes the decoder has had.
-    position: usize,
-    is_finished: bool,
-}
-
-pub(super) fn copy_format(options: &CopyOptions) -> Format {
+pub(crate) fn copy_format(options: &CopyOptions) -> Format {
     if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
 }
 
-impl Executor<'_> {
-    pub(crate) async fn empty_tree(&mut self, purpose: &str) -> Flow<TreeId> {
-        self.identity()?;
-        let tree = match self.work.tape.take_tree(purpose) {
-            Some(tree) => tree,
-            None => {
-                let tree = self.engine.database().create_tree().await?;
-                self.work.tape.record_tree(purpose, tree.clone());
-                tree
-            }
-        };
-        self.work.attach(tree)
-    }
-
+impl Changer<'_, '_> {
     /// Stages a statement's changes, unless they are too many.
     pub(super) async fn stage_or_load(
         &mut self,
@@ -113,23 +90,25 @@ impl Executor<'_> {
         modify: &Modify,
         frame: &mut Frame,
     ) -> Flow<Staged> {
-        let is_alone = plan.preludes.is_empty() && self.open_statements == 0 && !frame.is_disturbed;
+        let is_alone =
+            plan.preludes.is_empty() && self.executor.open_statements == 0 && !frame.is_disturbed;
         let mut changes = Changes::default();
         if !is_alone || !self.is_loadable(modify) {
             return Ok(Staged::Rows(self.stage(modify, &mut changes, frame, usize::MAX).await?));
         }
         let (table, mut inputs) = (&modify.table, plan.uses.tables.clone());
         for key in &table.foreign_keys {
-            inputs.push(self.catalog().table(&key.parent)?.clone());
+            inputs.push(self.executor.catalog().table(&key.parent)?.clone());
         }
         let paths: Vec<_> = table.paths().collect();
         if let Some(load) = self.earlier_load(&inputs).await? {
             self.switch_trees(Table::clone(table), &paths, load.trees).await?;
             return Ok(Staged::Loaded(load.count));
         }
-        let (draws, settings) = (self.work.tape.draws.positions(), self.engine.settings());
+        let (draws, settings) =
+            (self.executor.work.tape.draws.positions(), self.executor.engine.settings());
         let is_insert = matches!(modify.action, Action::Insert { .. });
-        let bytes_max = match (is_insert, self.work.prefers_loads) {
+        let bytes_max = match (is_insert, self.executor.work.prefers_loads) {
             (true, true) => SMALL_INSERT_BYTES,
             // Rewriting a table to change a small part of it is the last resort.
             (false, false) => settings.operator_memory_bytes / 8 * 7,
@@ -139,10 +118,10 @@ impl Executor<'_> {
         if staged.bytes() <= bytes_max {
             return Ok(Staged::Rows(staged));
         }
-        if !is_insert && !self.work.prefers_loads {
+        if !is_insert && !self.executor.work.prefers_loads {
             return Err(Stop::TooLarge);
         }
-        self.hold(&inputs).await?;
+        self.executor.hold(&inputs).await?;
         // What a routine reads is not among the inputs.
         let basis = if plan.uses.routines.is_empty() { self.basis(&inputs).await? } else { None };
         let (trees, count) = match is_insert {
@@ -154,15 +133,20 @@ impl Executor<'_> {
             self.verify_references(&loaded, key).await?;
         }
         if let Some(basis) = basis {
-            self.work.tape.draws.forget_since(&draws);
-            self.work.tape.loads.push(Load { statement: self.work.statement, basis, trees, count });
+            self.executor.work.tape.draws.forget_since(&draws);
+            self.executor.work.tape.loads.push(Load {
+                statement: self.executor.work.statement,
+                basis,
+                trees,
+                count,
+            });
         }
         Ok(Staged::Loaded(count))
     }
 
     /// Whether nothing but the table's new rows comes of the changes.
     fn is_loadable(&self, modify: &Modify) -> bool {
-        let referrers = self.catalog().referrers(&modify.table);
+        let referrers = self.executor.catalog().referrers(&modify.table);
         let is_referenced = |column| {
             referrers.iter().any(|referrer| referrer.key().parent_columns.contains(column))
         };
@@ -184,52 +168,52 @@ impl Executor<'_> {
         changes: &mut Changes,
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
-        self.engine.runtime().probe("sql: turned an insert into a bulk load");
+        self.executor.engine.runtime().probe("sql: turned an insert into a bulk load");
         let table = &modify.table;
-        let mut loader = Loader::new(self, table, &table.paths().collect::<Vec<_>>());
+        let mut loader = Loader::new(self.executor, table, &table.paths().collect::<Vec<_>>());
         let mut reader = TableReader::whole(table);
         self.let_go().await?;
-        while let Some(row) = reader.next(self).await? {
-            loader.push(row, &self.work.context).await?;
+        while let Some(row) = reader.next(self.executor).await? {
+            loader.push(row, &self.executor.work.context).await?;
         }
         self.let_go().await?;
         let mut count = staged.len() as u64;
         for position in 0..staged.len() {
             let row = staged.get(position).expect("it is there");
-            check_row(table, row, &self.work.context)?;
-            loader.push(row, &self.work.context).await?;
-            self.tick().await?;
+            check_row(table, row, &self.executor.work.context)?;
+            loader.push(row, &self.executor.work.context).await?;
+            self.executor.tick().await?;
         }
         drop(staged);
-        self.is_loading = true;
+        self.executor.set_loading(true);
         while self.next_change(modify, changes, frame).await? {
-            check_row(table, modify.new_row(frame), &self.work.context)?;
-            loader.push(modify.new_row(frame), &self.work.context).await?;
+            check_row(table, modify.new_row(frame), &self.executor.work.context)?;
+            loader.push(modify.new_row(frame), &self.executor.work.context).await?;
             count += 1;
         }
-        self.is_loading = false;
-        Ok((loader.finish(&self.work.context).await?, count))
+        self.executor.set_loading(false);
+        Ok((loader.finish(&self.executor.work.context).await?, count))
     }
 
     /// Lets go of the transaction's pages before something long.
     pub(super) async fn let_go(&mut self) -> Flow<()> {
-        Ok(self.work.transaction.confirm().await?)
+        Ok(self.executor.work.transaction.confirm().await?)
     }
 
     /// A hash of all that decides what this statement builds from these tables, if it has one. That
     /// is their definitions, which name their trees; and the rows of those that do not stand still.
     async fn basis(&mut self, inputs: &[Arc<Table>]) -> Flow<Option<Hash>> {
-        if self.depth > 0 {
+        if self.executor.depth > 0 {
             return Ok(None);
         }
         let (mut hasher, mut buffer) = (Hasher::default(), Vec::new());
         for table in inputs {
             hasher.add(&codec::encode(table));
-            if self.is_still(table) {
+            if self.executor.is_still(table) {
                 continue;
             }
             let mut reader = TableReader::whole(table);
-            while let Some(row) = reader.next(self).await? {
+            while let Some(row) = reader.next(self.executor).await? {
                 buffer.clear();
                 // An opaque key differs from run to run, and nothing depends on it.
                 codec::encode_into(&row[..table.columns.len()], &mut buffer);
@@ -240,16 +224,16 @@ impl Executor<'_> {
     }
 
     async fn earlier_load(&mut self, inputs: &[Arc<Table>]) -> Flow<Option<Load>> {
-        let statement = self.work.statement;
-        if self.work.tape.loads.iter().all(|load| load.statement != statement) {
+        let statement = self.executor.work.statement;
+        if self.executor.work.tape.loads.iter().all(|load| load.statement != statement) {
             return Ok(None);
         }
         let basis = self.basis(inputs).await?;
-        let mut loads = self.work.tape.loads.iter();
+        let mut loads = self.executor.work.tape.loads.iter();
         let load = loads.find(|load| load.statement == statement && Some(load.basis) == basis);
-        Ok(load
-            .cloned()
-            .inspect(|_| self.engine.runtime().probe("sql: kept a bulk load for a later run")))
+        Ok(load.cloned().inspect(|_| {
+            self.executor.engine.runtime().probe("sql: kept a bulk load for a later run")
+        }))
     }
 
     /// Gives the table these trees in place of those it has, and puts it in the catalog.
@@ -261,13 +245,13 @@ impl Executor<'_> {
     ) -> Flow<Arc<Table>> {
         for (&path, tree) in paths.iter().zip(trees) {
             if table.tree_of(path) != Table::NO_TREE {
-                self.work.transaction.drop_tree(table.tree_of(path))?;
+                self.executor.work.transaction.drop_tree(table.tree_of(path))?;
             }
-            table.set_tree(path, self.work.attach(tree)?);
+            table.set_tree(path, self.executor.work.attach(tree)?);
         }
         let name = table.name.clone();
-        self.work.put_object(Object::Table(Arc::new(table))).await?;
-        Ok(self.catalog().table(&name)?.clone())
+        self.executor.work.put_object(Object::Table(Arc::new(table))).await?;
+        Ok(self.executor.catalog().table(&name)?.clone())
     }
 
     /// Builds `paths` of the table as it is newly defined from the rows of `old`, and puts it in
@@ -281,118 +265,85 @@ impl Executor<'_> {
     ) -> Flow<()> {
         self.steady(std::slice::from_ref(old)).await?;
         // An index on rows that this transaction has added would lead to opaque keys of this run.
-        let is_kept = filler.is_none() && self.is_still(old);
+        let is_kept = filler.is_none() && self.executor.is_still(old);
         let inputs = [old.clone(), Arc::new(new.clone())];
         if is_kept && let Some(load) = self.earlier_load(&inputs).await? {
             return self.switch_trees(new, paths, load.trees).await.map(drop);
         }
         let (mut loader, mut reader) =
-            (Loader::new(self, &inputs[1], paths), TableReader::whole(old));
-        if self.is_still(old) {
+            (Loader::new(self.executor, &inputs[1], paths), TableReader::whole(old));
+        if self.executor.is_still(old) {
             self.let_go().await?;
         }
         let mut row = Vec::new();
-        while let Some(before) = reader.next(self).await? {
+        while let Some(before) = reader.next(self.executor).await? {
             row.clear();
             row.extend_from_slice(&before[..old.columns.len()]);
             let opaque_key = before.get(old.columns.len()).cloned();
             if let Some((value, frame)) = &mut filler {
-                row.push(self.value(value, frame).await?);
+                row.push(self.executor.value(value, frame).await?);
             }
             if new.key.is_empty() {
                 row.push(opaque_key.unwrap_or_else(|| {
-                    Value::Bytes(self.engine.database().unique_key()[..].into())
+                    Value::Bytes(self.executor.engine.database().unique_key()[..].into())
                 }));
             }
-            check_row(&new, &row, &self.work.context)?;
-            loader.push(&row, &self.work.context).await?;
+            check_row(&new, &row, &self.executor.work.context)?;
+            loader.push(&row, &self.executor.work.context).await?;
         }
-        let trees = loader.finish(&self.work.context).await?;
+        let trees = loader.finish(&self.executor.work.context).await?;
         if is_kept && let Some(basis) = self.basis(&inputs).await? {
-            let (statement, trees) = (self.work.statement, trees.clone());
-            self.work.tape.loads.push(Load { statement, basis, trees, count: 0 });
+            let (statement, trees) = (self.executor.work.statement, trees.clone());
+            self.executor.work.tape.loads.push(Load { statement, basis, trees, count: 0 });
         }
         self.switch_trees(new, paths, trees).await.map(drop)
     }
 
     pub(super) async fn announce_copy(&mut self, copy: &CopyIn, table: &Table) -> Flow<()> {
-        if self.depth > 0 {
+        if self.executor.depth > 0 {
             crate::stop::unsupported!("COPY FROM in a routine");
         }
-        self.refuse_if_read_only("COPY FROM")?;
-        self.await_access(table).await?;
+        self.executor.refuse_if_read_only("COPY FROM")?;
+        self.executor.await_access(table).await?;
         let (format, columns) = (copy_format(&copy.options), copy.columns.len() as u16);
-        self.work.answers.put(&Response::CopyIn { format, columns })?;
+        self.executor.work.answers.put(&Response::CopyIn { format, columns })?;
         // In a later run the client has had this already.
-        if !self.work.answers.held().is_empty() {
-            self.pass_on().await?;
-            self.work.has_copied = true;
+        if !self.executor.work.answers.held().is_empty() {
+            self.executor.pass_on().await?;
+            self.executor.work.has_copied = true;
         }
         Ok(())
     }
 
-    pub(super) async fn next_of_copy(
-        &mut self,
-        copy: &CopyIn,
-        cursor: &mut Cursor,
-        frame: &mut Frame,
-    ) -> Flow<bool> {
-        let state = state!(cursor, Copy, {
-            if self.work.tape.copy_data(self.work.statement).is_spent {
-                return Err(Stop::Lost(not_serializable(
-                    "A table changed while the data was being loaded.",
-                )));
-            }
-            let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
-            CopyState { decoder, row: Vec::new(), position: 0, is_finished: false }
-        });
-        while !state.decoder.next_row(&mut state.row, &self.work.context)? {
-            if state.is_finished {
-                return Ok(false);
-            }
-            Box::pin(self.feed(state)).await?;
-        }
-        copy.slots
-            .clone()
-            .zip(state.row.drain(..))
-            .for_each(|(slot, value)| frame.slots[slot] = value);
-        Ok(true)
-    }
-
-    /// Gives the decoder more: what an earlier run received, or else what the client sends next.
-    async fn feed(&mut self, state: &mut CopyState) -> Flow<()> {
-        let statement = self.work.statement;
-        let data = self.work.tape.copy_data(statement);
-        if let Some(chunk) =
-            data.bytes.get(state.position..).and_then(|rest| rest.chunks(FEED_BYTES).next())
+    /// For a transaction that has read too much to be checked at commit: what stands still needs no
+    /// check. That does not help with a table that a statement does not scan, so it is left alone.
+    pub async fn steady_sources(&mut self, plan: &Plan) -> Flow<()> {
+        let mut sources = plan.uses.tables.clone();
+        if let Body::Modify(modify) = &plan.body
+            && (matches!(modify.action, Action::Insert { .. }) || modify.source.is_single())
         {
-            state.position += chunk.len();
-            return Ok(state.decoder.push(chunk)?);
+            sources.retain(|table| table.tree != modify.table.tree);
         }
-        if data.is_complete {
-            state.decoder.finish();
-            state.is_finished = true;
-            return Ok(());
-        }
-        // In a replay the client has long finished: this copy must have failed the first time.
-        self.work.answers.require_caught_up()?;
-        self.work.weigh(self.engine, 0)?;
-        let input = self.await_client(|client| client.copy_input()).await?;
-        let data = self.work.tape.copy_data(statement);
-        match input {
-            CopyInput::Data(chunk) if self.is_loading => {
-                (data.bytes, data.is_spent) = (Vec::new(), true);
-                state.decoder.push(&chunk)?;
+        self.steady(&sources).await
+    }
+
+    /// Prepares for reading the tables whole: a large one is held, and a small one is simply read
+    /// as part of the transaction.
+    pub(crate) async fn steady(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        let mut large = Vec::new();
+        for table in tables {
+            self.executor.await_access(table).await?;
+            let (mut reader, mut count) = (TableReader::whole(table), 0);
+            let limit = if self.executor.is_held(table) {
+                0
+            } else {
+                self.executor.engine.settings().small_table_rows
+            };
+            while count < limit && reader.next(self.executor).await?.is_some() {
+                count += 1;
             }
-            CopyInput::Data(_)
-                if data.bytes.len() > self.engine.settings().operator_memory_bytes =>
-            {
-                return Err(Stop::TooLarge);
-            }
-            CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
-            CopyInput::Done => data.is_complete = true,
-            CopyInput::Failed(error) => return Err(Stop::Interrupted(error)),
+            large.extend((count == limit).then(|| table.clone()));
         }
-        Ok(())
+        self.executor.hold(&large).await
     }
 }

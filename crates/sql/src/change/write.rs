@@ -6,8 +6,7 @@ use std::sync::Arc;
 use conclave_transaction::{Intent, KEY_LENGTH_MAX};
 use conclave_value::{Context, Result, SqlError, Value};
 
-use super::Executor;
-use super::reference::Pending;
+use super::Changer;
 use crate::catalog::{Index, Path, Table};
 use crate::stop::{Flow, error, fail};
 
@@ -57,11 +56,11 @@ pub(super) fn differ(columns: &[usize], old: &[Value], new: &[Value]) -> bool {
     columns.iter().any(|&column| old[column] != new[column])
 }
 
-impl Executor<'_> {
+impl Changer<'_, '_> {
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
-        self.await_access(table).await?;
-        if !self.work.written.contains(&table.tree) {
-            self.work.written.push(table.tree);
+        self.executor.await_access(table).await?;
+        if !self.executor.work.written.contains(&table.tree) {
+            self.executor.work.written.push(table.tree);
         }
         Ok(())
     }
@@ -73,15 +72,14 @@ impl Executor<'_> {
         table: &Arc<Table>,
         old: Option<&[Value]>,
         new: Option<&[Value]>,
-        pending: &mut Pending,
     ) -> Flow<()> {
-        new.map(|row| check_row(table, row, &self.work.context)).transpose()?;
+        new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
         let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
-        let mut key = take(&mut self.work.key);
+        let mut key = take(&mut self.executor.work.key);
         if let Some(row) = old {
             table.encode_key(row, &mut key);
             if !stays {
-                self.work.transaction.delete(table.tree, &key)?;
+                self.executor.work.transaction.delete(table.tree, &key)?;
             }
             for index in &table.indexes {
                 if !stays || new.is_some_and(|new| differ(&index.columns, row, new)) {
@@ -94,28 +92,35 @@ impl Executor<'_> {
                 table.encode_key(row, &mut key);
                 check_key_length(table, Path::Primary, &key)?;
                 if !table.key.is_empty()
-                    && self.work.transaction.get(table.tree, &key, Intent::Write).await?.is_some()
+                    && self
+                        .executor
+                        .work
+                        .transaction
+                        .get(table.tree, &key, Intent::Write)
+                        .await?
+                        .is_some()
                 {
                     return Err(table
-                        .duplicate_key(Path::Primary, &key, &self.work.context)
+                        .duplicate_key(Path::Primary, &key, &self.executor.work.context)
                         .into());
                 }
             }
-            table.encode_value(row, &mut self.work.value);
-            self.work.transaction.put(table.tree, &key, &self.work.value)?;
+            table.encode_value(row, &mut self.executor.work.value);
+            self.executor.work.transaction.put(table.tree, &key, &self.executor.work.value)?;
             for (position, index) in table.indexes.iter().enumerate() {
                 if !stays || old.is_some_and(|old| differ(&index.columns, old, row)) {
                     Box::pin(self.add_entry(table, position, row, &key)).await?;
                 }
             }
         }
-        self.work.key = key;
-        pending.note(&self.work.catalog, table, old, new);
+        self.executor.work.key = key;
+        self.pending.note(&self.executor.work.catalog, table, old, new);
         Ok(())
     }
 
     async fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Flow<()> {
-        let (transaction, key) = (&mut self.work.transaction, &mut self.work.value);
+        let (transaction, key) =
+            (&mut self.executor.work.transaction, &mut self.executor.work.value);
         // An entry with a value may be a long one, which can be deleted only once it has been read.
         if !index.encode(row, row_key, key).is_empty() {
             transaction.get(index.tree, key, Intent::Write).await?;
@@ -130,12 +135,17 @@ impl Executor<'_> {
         row: &[Value],
         row_key: &[u8],
     ) -> Flow<()> {
-        let (index, transaction, key) =
-            (&table.indexes[position], &mut self.work.transaction, &mut self.work.value);
+        let (index, transaction, key) = (
+            &table.indexes[position],
+            &mut self.executor.work.transaction,
+            &mut self.executor.work.value,
+        );
         let value = index.encode(row, row_key, key);
         check_key_length(table, Path::Index(position), key)?;
         if !value.is_empty() && transaction.get(index.tree, key, Intent::Write).await?.is_some() {
-            return Err(table.duplicate_key(Path::Index(position), key, &self.work.context).into());
+            return Err(table
+                .duplicate_key(Path::Index(position), key, &self.executor.work.context)
+                .into());
         }
         Ok(transaction.put(index.tree, key, value)?)
     }

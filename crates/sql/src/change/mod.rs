@@ -1,0 +1,29 @@
+//! Changes rows: inserts, updates and deletes, their constraints, and bulk loads.
+
+mod load;
+mod modify;
+mod reference;
+mod rewrite;
+mod write;
+
+use conclave_types::HashSet;
+
+pub(crate) use self::load::copy_format;
+use self::reference::Pending;
+pub(crate) use self::write::check_row;
+use crate::execute::Executor;
+
+/// Makes the changes of one statement.
+pub(crate) struct Changer<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+    /// What is left to do about foreign keys.
+    pending: Pending,
+    /// The keys of the rows that an upsert of several has written.
+    upserted: Option<HashSet<Vec<u8>>>,
+}
+
+impl<'e, 'a> Changer<'e, 'a> {
+    pub fn new(executor: &'e mut Executor<'a>) -> Self {
+        Self { executor, pending: Pending::default(), upserted: None }
+    }
+}

@@ -1,0 +1,71 @@
+//! Reads and locks single rows.
+
+use conclave_transaction::{
+    self as transaction, Direction, Intent, KEY_LENGTH_MAX, Savepoint, TreeId,
+};
+
+use super::{Executor, interruptible};
+use crate::catalog::Table;
+use crate::stop::{Flow, Stop, error};
+
+impl Executor<'_> {
+    /// Looks a key up in one of the table's trees.
+    pub async fn get(
+        &mut self,
+        table: &Table,
+        tree: TreeId,
+        key: &[u8],
+        intent: Intent,
+        as_of: Option<Savepoint>,
+    ) -> Flow<Option<&[u8]>> {
+        if key.len() > KEY_LENGTH_MAX {
+            return Ok(None);
+        }
+        if self.is_loading && self.is_still(table) {
+            return Box::pin(self.get_still(tree, key)).await;
+        }
+        Ok(self.work.transaction.get_as_of(tree, key, intent, as_of).await?)
+    }
+
+    async fn get_still(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {
+        let next = [key, &[0]].concat();
+        let mut cursor =
+            transaction::Cursor::new(tree, key, Some(&next), Direction::Forward, Intent::Read);
+        let rows = self.engine.database().scan_still(&mut cursor).await?;
+        let Some((_, value)) = rows.get(0) else { return Ok(None) };
+        value.clone_into(&mut self.work.value);
+        Ok(Some(&self.work.value))
+    }
+
+    pub(super) async fn queue(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
+        if key.len() > KEY_LENGTH_MAX {
+            return Ok(());
+        }
+        if self.origin.is_none() {
+            let (patience, wait) = (self.work.patience, self.work.transaction.queue_for(tree, key));
+            let queued = self.engine.runtime().timeout(patience, wait).await;
+            return queued.map_err(|_| Stop::Queued)?.map_err(|_| Stop::Dismissed);
+        }
+        let (identity, deadline) = (self.identity()?, self.lock_deadline());
+        let wait = self.work.transaction.queue_for(tree, key);
+        let wait = identity.deadline.suspended(self.engine.runtime(), wait);
+        match interruptible(self.engine, identity, deadline, wait).await {
+            Some(queued) => Ok(queued?),
+            None => Err(self.lock_timeout()),
+        }
+    }
+
+    /// When a wait for another transaction that begins now must end.
+    pub fn lock_deadline(&self) -> Option<conclave_runtime::Instant> {
+        let own =
+            self.work.configuration.lock_timeout.map(|span| self.engine.runtime().now() + span);
+        own.into_iter().chain(self.deadline).min()
+    }
+
+    pub fn lock_timeout(&self) -> Stop {
+        let timeout = || {
+            Stop::Interrupted(error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
+        };
+        self.check_interrupts().err().unwrap_or_else(timeout)
+    }
+}

@@ -1,0 +1,153 @@
+//! The parts of expressions that may wait, and the volatile functions among them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_value::{Result, Value, timestamp_of};
+
+use super::tape::Source;
+use super::{Executor, Frame, RowStore, query};
+use crate::configuration::Configuration;
+use crate::plan::{Builtin, Expression, Task};
+use crate::stop::{Flow, unsupported};
+
+impl Executor<'_> {
+    pub(super) async fn perform(
+        &mut self,
+        task: &Task,
+        operands: &[Expression],
+        frame: &mut Frame,
+    ) -> Flow<Value> {
+        match task {
+            Task::Subquery(subquery) => {
+                Box::pin(query::subquery(self, subquery, operands, frame)).await
+            }
+            Task::Routine { id, .. } => {
+                let mut rows = RowStore::default();
+                (self.caller)(self, *id, operands, frame, &mut rows).await?;
+                Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
+            }
+            Task::Identity => {
+                let name = self.value(&operands[0], frame).await?;
+                self.next_value(name.as_str().unwrap_or_default(), false).await.map(Value::Int)
+            }
+            Task::Builtin(builtin) => {
+                let arguments = self.values(operands, frame).await?;
+                self.builtin(*builtin, &arguments).await
+            }
+        }
+    }
+
+    pub(crate) fn random(&mut self) -> u64 {
+        let (draws, runtime) = (&mut self.work.tape.draws, self.engine.runtime());
+        let repeated = draws.repeat(Source::Random);
+        repeated
+            .unwrap_or_else(|| draws.record(Source::Random, runtime.random().cast_signed()))
+            .cast_unsigned()
+    }
+
+    async fn builtin(&mut self, builtin: Builtin, arguments: &[Value]) -> Flow<Value> {
+        if arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let text = |position: usize| arguments[position].as_str().unwrap_or_default();
+        Ok(match builtin {
+            Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
+            Builtin::RandomUuid => {
+                let mut bytes =
+                    (u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes();
+                (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+                Value::Uuid(bytes)
+            }
+            Builtin::Clock => {
+                let (draws, now) =
+                    (&mut self.work.tape.draws, timestamp_of(self.engine.runtime().wall_clock()));
+                Value::TimestampTz(
+                    draws.repeat(Source::Clock).unwrap_or_else(|| draws.record(Source::Clock, now)),
+                )
+            }
+            Builtin::Sleep => {
+                if let (Value::Float(seconds), false) =
+                    (&arguments[0], self.work.answers.is_replaying())
+                {
+                    // No page is kept from others meanwhile.
+                    self.work.transaction.confirm().await?;
+                    let span = Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default();
+                    Box::pin(self.sleep(span)).await?;
+                }
+                Value::text("")
+            }
+            Builtin::NextValue => Value::Int(self.next_value(text(0), true).await?),
+            Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
+            Builtin::LastValue => Value::Int(self.current_value(None)?),
+            Builtin::SetValue => {
+                let (value, is_called) = (
+                    arguments[1].as_int().unwrap_or(0),
+                    arguments.get(2).is_none_or(Value::is_true),
+                );
+                Value::Int(Box::pin(self.set_value(text(0), value, is_called)).await?)
+            }
+            Builtin::SerialSequence => self.serial_sequence(text(0), text(1))?,
+            Builtin::CurrentSetting | Builtin::SetSetting => {
+                self.identity()?;
+                if builtin == Builtin::SetSetting {
+                    self.set_parameter(
+                        &text(0).to_lowercase(),
+                        Some(text(1)),
+                        arguments[2].is_true(),
+                    )?;
+                }
+                match self.work.configuration.show(&text(0).to_lowercase()) {
+                    Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
+                    shown => Value::text(shown?.1),
+                }
+            }
+            Builtin::CurrentUser => match &self.work.configuration.role {
+                None => Value::text(&*self.identity()?.user.name),
+                Some(name)
+                    if self.role.is_some()
+                        || self.catalog().role(name).is_some_and(|role| role.is_superuser) =>
+                {
+                    Value::text(&**name)
+                }
+                // Routines have no owner whose name could be given.
+                Some(_) => unsupported!("current_user in a SECURITY DEFINER routine"),
+            },
+            Builtin::SessionUser => Value::text(&*self.identity()?.user.name),
+            Builtin::CurrentDatabase => Value::text(&*self.identity()?.database),
+        })
+    }
+
+    /// `SET`, or `RESET` if there is no value.
+    pub(crate) fn set_parameter(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+    ) -> Flow<()> {
+        let identity = self.identity()?;
+        let changed = |before: &Configuration| -> Result<_> {
+            let mut after = before.clone();
+            match value {
+                Some(value) => after.set(name, value, &identity.user)?,
+                None => after.reset(name, &identity.startup, &identity.user)?,
+            }
+            Ok(Arc::new(after))
+        };
+        let work = &mut *self.work;
+        let (current, before) =
+            (&work.configuration, work.lasting.as_ref().unwrap_or(&work.configuration));
+        let (current, lasting) = match name {
+            // The one is for this transaction only, and the other for those after it.
+            "default_transaction_read_only" if !is_local => {
+                let mut after = Configuration::clone(&*changed(current)?);
+                after.is_read_only = current.is_read_only;
+                (Arc::new(after), changed(before)?)
+            }
+            _ if is_local || name == "transaction_read_only" => (changed(current)?, before.clone()),
+            _ => (changed(current)?, changed(before)?),
+        };
+        work.configure(current, Some(lasting));
+        Ok(())
+    }
+}

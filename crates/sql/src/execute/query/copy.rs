@@ -1,0 +1,84 @@
+//! The rows of a `COPY FROM`, decoded as the client sends them.
+
+use conclave_value::Value;
+use conclave_value::copy::CopyDecoder;
+
+use super::Cursor;
+use super::rows::state;
+use crate::CopyInput;
+use crate::execute::{Executor, Frame};
+use crate::plan::CopyIn;
+use crate::stop::{Flow, Stop, not_serializable};
+
+/// How much of the data that was kept is decoded at a time.
+const FEED_BYTES: usize = 64 << 10;
+
+pub(crate) struct CopyState {
+    decoder: CopyDecoder,
+    row: Vec<Value>,
+    /// How many of the kept bytes the decoder has had.
+    position: usize,
+    is_finished: bool,
+}
+
+pub(super) async fn next_of_copy(
+    executor: &mut Executor<'_>,
+    copy: &CopyIn,
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let state = state!(cursor, Copy, {
+        if executor.work.tape.copy_data(executor.work.statement).is_spent {
+            return Err(Stop::Lost(not_serializable(
+                "A table changed while the data was being loaded.",
+            )));
+        }
+        let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
+        CopyState { decoder, row: Vec::new(), position: 0, is_finished: false }
+    });
+    while !state.decoder.next_row(&mut state.row, &executor.work.context)? {
+        if state.is_finished {
+            return Ok(false);
+        }
+        Box::pin(feed(executor, state)).await?;
+    }
+    copy.slots.clone().zip(state.row.drain(..)).for_each(|(slot, value)| frame.slots[slot] = value);
+    Ok(true)
+}
+
+/// Gives the decoder more: what an earlier run received, or else what the client sends next.
+async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
+    let statement = executor.work.statement;
+    let data = executor.work.tape.copy_data(statement);
+    if let Some(chunk) =
+        data.bytes.get(state.position..).and_then(|rest| rest.chunks(FEED_BYTES).next())
+    {
+        state.position += chunk.len();
+        return Ok(state.decoder.push(chunk)?);
+    }
+    if data.is_complete {
+        state.decoder.finish();
+        state.is_finished = true;
+        return Ok(());
+    }
+    // In a replay the client has long finished: this copy must have failed the first time.
+    executor.work.answers.require_caught_up()?;
+    executor.work.weigh(executor.engine, 0)?;
+    let input = executor.await_client(|client| client.copy_input()).await?;
+    let data = executor.work.tape.copy_data(statement);
+    match input {
+        CopyInput::Data(chunk) if executor.is_loading => {
+            (data.bytes, data.is_spent) = (Vec::new(), true);
+            state.decoder.push(&chunk)?;
+        }
+        CopyInput::Data(_)
+            if data.bytes.len() > executor.engine.settings().operator_memory_bytes =>
+        {
+            return Err(Stop::TooLarge);
+        }
+        CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
+        CopyInput::Done => data.is_complete = true,
+        CopyInput::Failed(error) => return Err(Stop::Interrupted(error)),
+    }
+    Ok(())
+}

@@ -1,0 +1,335 @@
+//! Reads a table's rows, by its own tree or through an index.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use conclave_syntax::ast::LockWait;
+use conclave_transaction::{
+    self as transaction, Direction, Footprint, Intent, KEY_LENGTH_MAX, Rows, prefix_end,
+};
+use conclave_value::{Value, key};
+
+use super::Cursor;
+use super::rows::rows_needed;
+use super::rows::state;
+use super::subquery::members;
+use crate::catalog::{Path, Table};
+use crate::execute::{Executor, Frame, RowStore};
+use crate::plan::{Choices, Scan};
+use crate::stop::{Flow, fail};
+
+/// All that a batch holds counts as read, so they start small and grow.
+const FIRST_BATCH: usize = 32;
+const LAST_BATCH: usize = 2048;
+
+enum Stretch {
+    Key(Vec<u8>),
+    Range(Box<transaction::Cursor>),
+}
+
+#[derive(Default)]
+pub(crate) struct ScanState {
+    /// What is left to read, the next last.
+    stretches: Vec<Stretch>,
+    batch: Rows,
+    position: usize,
+    batch_size: usize,
+    /// All its rows, if they had to be read at once.
+    stored: Option<RowStore>,
+}
+
+/// Reads a table outside any plan. The frame is just the row.
+pub(crate) struct TableReader {
+    scan: Scan,
+    cursor: Cursor,
+    pub frame: Frame,
+}
+
+impl TableReader {
+    pub fn new(scan: Scan) -> Self {
+        Self { frame: Frame::new(&[], scan.table.width()), scan, cursor: Cursor::Fresh }
+    }
+
+    pub fn whole(table: &Arc<Table>) -> Self {
+        Self::new(Scan::new(table.clone(), 0))
+    }
+
+    pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<&[Value]>> {
+        let has_row = !matches!(self.cursor, Cursor::Done)
+            && next_of_scan(executor, &self.scan, &mut self.cursor, &mut self.frame).await?;
+        Ok(has_row.then_some(&self.frame.slots))
+    }
+}
+
+pub(super) async fn next_of_scan(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    if matches!(cursor, Cursor::Fresh) && scan.is_point() {
+        *cursor = Cursor::Done;
+        return Ok(read_point(executor, scan, frame).await?
+            && executor.all_hold(&scan.filter, frame).await?
+            && (scan.wait == LockWait::Wait || Box::pin(take_row(executor, scan, frame)).await?));
+    }
+    let state = state!(cursor, Scan, Box::pin(open(executor, scan, frame)).await?);
+    loop {
+        executor.tick().await?;
+        let is_ready = scan.access.path == Path::Primary && state.stored.is_none();
+        if is_ready && let Some((key, value)) = state.batch.get(state.position) {
+            state.position += 1;
+            scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+        } else if !Box::pin(advance(executor, scan, state, frame)).await? {
+            return Ok(false);
+        }
+        if executor.all_hold(&scan.filter, frame).await?
+            && (!scan.queues || Box::pin(take_row(executor, scan, frame)).await?)
+        {
+            return Ok(true);
+        }
+    }
+}
+
+async fn read_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<bool> {
+    let mut key = take(&mut executor.work.key);
+    key.clear();
+    for choices in &scan.access.equal {
+        let Choices::One(value) = choices else { unreachable!("a point has one key") };
+        key::encode(&executor.value(value, frame).await?, &mut key);
+    }
+    // Showing a row that the transaction has updated is `UPDATE … RETURNING` in two statements.
+    let shows_own_write =
+        || executor.is_query && executor.work.transaction.has_written(scan.table.tree, &key);
+    if executor.queues && scan.wait == LockWait::Wait && (scan.queues || shows_own_write()) {
+        Box::pin(executor.queue(scan.table.tree, &key)).await?;
+    }
+    // No primary key holds a null, so looking one up finds nothing, as it should.
+    let is_found = read_row(executor, scan, &key, frame).await?;
+    executor.work.key = key;
+    Ok(is_found)
+}
+
+async fn read_row(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    key: &[u8],
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let Some(value) =
+        executor.get(&scan.table, scan.table.tree, key, scan.intent, frame.as_of).await?
+    else {
+        return Ok(false);
+    };
+    scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+    Ok(true)
+}
+
+/// Locks the row that has just been found. Returns false if it is to be skipped.
+async fn take_row(executor: &mut Executor<'_>, scan: &Scan, frame: &Frame) -> Flow<bool> {
+    if scan.wait == LockWait::Wait && !executor.queues {
+        return Ok(true);
+    }
+    let mut key = Vec::new();
+    scan.table.encode_key(&frame.slots[scan.row()], &mut key);
+    if scan.wait == LockWait::Wait {
+        return executor.queue(scan.table.tree, &key).await.map(|()| true);
+    }
+    let is_free = executor.work.transaction.try_queue_for(scan.table.tree, &key).await?;
+    if !is_free && scan.wait == LockWait::NoWait {
+        fail!(
+            LOCK_NOT_AVAILABLE,
+            "could not obtain lock on row in relation \"{}\"",
+            scan.table.name
+        );
+    }
+    Ok(is_free)
+}
+
+async fn open(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<ScanState> {
+    let needed = rows_needed(executor, scan.enough.as_ref(), frame).await?;
+    let mut state = ScanState {
+        stretches: stretches(executor, scan, frame).await?,
+        batch_size: needed.unwrap_or(FIRST_BATCH).clamp(1, LAST_BATCH),
+        ..ScanState::default()
+    };
+    if frame.is_disturbed {
+        let mut rows = RowStore::default();
+        while advance(executor, scan, &mut state, frame).await? {
+            rows.push(frame.slots[scan.row()].iter().cloned(), executor.engine)?;
+            executor.tick().await?;
+        }
+        state = ScanState { stored: Some(rows), ..ScanState::default() };
+    }
+    Ok(state)
+}
+
+async fn stretches(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+) -> Flow<Vec<Stretch>> {
+    let access = &scan.access;
+    let mut prefixes = vec![Vec::new()];
+    for choices in &access.equal {
+        let values = match choices {
+            Choices::One(value) => vec![executor.value(value, frame).await?],
+            Choices::List(values) => executor.values(values, frame).await?,
+            Choices::Subquery(task) => members(executor, task, frame).await?,
+        };
+        let present = || values.iter().filter(|value| !value.is_null());
+        prefixes = prefixes
+            .iter()
+            .flat_map(|prefix| present().map(|value| extended(prefix, value)))
+            .collect();
+    }
+    prefixes.sort_unstable();
+    prefixes.dedup();
+    if access.direction == Direction::Forward {
+        prefixes.reverse();
+    }
+    if scan.has_whole_keys() {
+        return Ok(prefixes.into_iter().map(Stretch::Key).collect());
+    }
+    let mut bounds = [None, None];
+    for (bound, given) in bounds.iter_mut().zip([&access.lower, &access.upper]) {
+        if let Some((value, inclusive)) = given {
+            *bound = Some((executor.value(value, frame).await?, *inclusive));
+        }
+    }
+    if bounds.iter().flatten().any(|(value, _)| value.is_null()) {
+        return Ok(Vec::new());
+    }
+    Ok(prefixes
+        .iter()
+        .filter_map(|prefix| range(scan, prefix, &bounds))
+        .map(|cursor| Stretch::Range(Box::new(cursor.as_of(frame.as_of))))
+        .collect())
+}
+
+/// Reads the next row, whatever the filter will say of it.
+async fn advance(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    state: &mut ScanState,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    if let Some(rows) = &state.stored {
+        state.position += 1;
+        return Ok(rows
+            .get(state.position - 1)
+            .map(|row| frame.restore(scan.row(), row))
+            .is_some());
+    }
+    let tree = scan.table.tree_of(scan.access.path);
+    loop {
+        if let Some((key, value)) = state.batch.get(state.position) {
+            state.position += 1;
+            return follow(executor, scan, key, value, frame).await;
+        }
+        match state.stretches.pop() {
+            None => return Ok(false),
+            Some(Stretch::Key(key)) => {
+                executor.tick().await?;
+                if let Some(value) =
+                    executor.get(&scan.table, tree, &key, scan.intent, frame.as_of).await?
+                {
+                    let value = value.to_vec();
+                    return follow(executor, scan, &key, &value, frame).await;
+                }
+            }
+            Some(Stretch::Range(mut cursor)) => {
+                state.batch =
+                    read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;
+                (state.position, state.batch_size) = (0, LAST_BATCH.min(state.batch_size * 4));
+                state.stretches.extend((!state.batch.is_empty()).then_some(Stretch::Range(cursor)));
+            }
+        }
+    }
+}
+
+async fn read_batch(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    cursor: &mut transaction::Cursor,
+    size: usize,
+    frame: &Frame,
+) -> Flow<Rows> {
+    // A row may be changed only once the transaction itself has read it.
+    if (scan.intent == Intent::Read || frame.verifies) && executor.is_still(&scan.table) {
+        return Ok(executor.engine.database().scan_still(cursor).await?);
+    }
+    let rows = executor.work.transaction.scan(cursor, size).await?;
+    // The rows behind an index's entries lie anywhere, so fetch their pages together.
+    if let Path::Index(index) = scan.access.path
+        && rows.len() > 1
+        && !executor.work.transaction.is_on_snapshot()
+    {
+        let mut footprint = Footprint::default();
+        for (key, value) in rows.iter() {
+            let row_key = scan.table.row_key_in(&scan.table.indexes[index], key, value)?;
+            footprint.add_key(scan.table.tree, row_key, scan.intent);
+        }
+        executor.work.transaction.prefetch(&footprint).await?;
+    }
+    Ok(rows)
+}
+
+/// Reads the row that an entry of the scanned tree is, or leads to.
+async fn follow(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    key: &[u8],
+    value: &[u8],
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let table = &scan.table;
+    let Path::Index(index) = scan.access.path else {
+        table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+        return Ok(true);
+    };
+    let index = &table.indexes[index];
+    // Most likely the entry was read just before a change; then this error is never confirmed.
+    if !read_row(executor, scan, table.row_key_in(index, key, value)?, frame).await? {
+        fail!(INDEX_CORRUPTED, "index \"{}\" has an entry without a row", index.name);
+    }
+    Ok(true)
+}
+
+fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {
+    let mut key = prefix.to_vec();
+    key::encode(value, &mut key);
+    key
+}
+
+/// The keys that begin with `prefix` and go on within the bounds, if there can be any.
+fn range(
+    scan: &Scan,
+    prefix: &[u8],
+    [lower, upper]: &[Option<(Value, bool)>; 2],
+) -> Option<transaction::Cursor> {
+    // A bound too long to be a key is widened, which is safe because the filter applies it too.
+    let cut = |mut key: Vec<u8>| {
+        key.truncate(KEY_LENGTH_MAX);
+        key
+    };
+    let low = match lower {
+        _ if prefix.len() > KEY_LENGTH_MAX => return None,
+        None => prefix.to_vec(),
+        Some((value, inclusive)) => match extended(prefix, value) {
+            key if *inclusive || key.len() > KEY_LENGTH_MAX => cut(key),
+            key => prefix_end(&key)?,
+        },
+    };
+    let high = match upper {
+        None => prefix_end(prefix),
+        Some((value, inclusive)) => match extended(prefix, value) {
+            key if *inclusive || key.len() > KEY_LENGTH_MAX => prefix_end(&cut(key)),
+            key => Some(key),
+        },
+    };
+    let tree = scan.table.tree_of(scan.access.path);
+    (high.as_ref().is_none_or(|high| low < *high)).then(|| {
+        transaction::Cursor::new(tree, &low, high.as_deref(), scan.access.direction, scan.intent)
+    })
+}

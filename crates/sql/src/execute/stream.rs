@@ -1,0 +1,95 @@
+//! Passes answers on in the middle of a statement, and waits for the client.
+
+use std::sync::Arc;
+
+use conclave_transaction::Wait;
+use futures::future::BoxFuture;
+
+use super::{Cursor, Executor, Frame, Outcome, RowStore, interruptible};
+use crate::plan::Plan;
+use crate::stop::{Flow, Stop, error};
+use crate::{Client, Disconnected, Formats};
+
+/// A statement whose client takes its rows a few at a time.
+pub(crate) struct Portal {
+    pub id: u64,
+    /// The number of the statement that opened it.
+    pub statement: u32,
+    pub plan: Arc<Plan>,
+    pub formats: Formats,
+    pub frame: Frame,
+    pub cursor: Cursor,
+    /// If it has run to its end: its rows, how many have been sent, and its outcome.
+    pub stored: Option<(RowStore, usize, Outcome)>,
+}
+
+impl Executor<'_> {
+    /// Passes the answers on if they have grown too many to hold. `is_scanning` says that many
+    /// more rows may yet be read.
+    #[inline]
+    pub async fn relieve(&mut self, is_scanning: bool) -> Flow<()> {
+        let (held, settings) = (self.work.answers.held().len(), self.engine.settings());
+        if held < settings.stream_chunk_bytes {
+            return Ok(());
+        }
+        self.identity()?;
+        self.work.weigh(self.engine, self.depth + self.work.nesting)?;
+        if is_scanning {
+            self.move_to_snapshot()?;
+        }
+        // What has left cannot be taken back, so a transaction that may yet meet a conflict holds on.
+        if held < settings.held_answer_bytes && !self.work.transaction.is_on_snapshot() {
+            return Ok(());
+        }
+        Box::pin(self.pass_on()).await
+    }
+
+    /// Has a transaction that only reads run again on a snapshot, where no conflict can reach it.
+    pub fn move_to_snapshot(&mut self) -> Flow<()> {
+        let work = &mut *self.work;
+        if work.expects_writes || work.wants_snapshot || work.transaction.is_on_snapshot() {
+            return Ok(());
+        }
+        work.wants_snapshot = true;
+        Err(Stop::Conflict)
+    }
+
+    /// Sends the answers so far, in the middle of a statement.
+    pub async fn pass_on(&mut self) -> Flow<()> {
+        let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
+        self.work.transaction.confirm().await?;
+        self.work.answers.deliver(origin.client, &self.work.configuration, true);
+        self.work.answered_steps = self.work.step;
+        self.await_client(|client| client.flush()).await?;
+        self.check_interrupts()
+    }
+
+    /// Waits for the client, but not past an interruption or an eviction, nor for long if writers
+    /// are waiting meanwhile.
+    pub(super) async fn await_client<T>(
+        &mut self,
+        wait: for<'c> fn(&'c mut dyn Client) -> BoxFuture<'c, Result<T, Disconnected>>,
+    ) -> Flow<T> {
+        let (engine, started) = (self.engine, self.engine.runtime().now());
+        // From now on it goes at the client's pace.
+        self.identity()?.deadline.lift();
+        let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
+        loop {
+            let (deadline, origin) = (self.next_look(), self.origin()?);
+            if let Some(result) =
+                interruptible(engine, origin.identity, Some(deadline), wait(origin.client)).await
+            {
+                return Ok(result?);
+            }
+            self.pause().await?;
+            let silence = engine.runtime().now().duration_since(started);
+            if self.work.tape.has_holds() && silence > engine.settings().holder_silence_limit {
+                let error = error!(
+                    QUERY_CANCELED,
+                    "canceling statement: the client is silent, and writers are kept out of a table"
+                );
+                return Err(Stop::Lost(error));
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Hands a statement, a client's or a routine's, to what runs its kind.
+
+use conclave_value::{SqlError, Value};
+use futures::future::BoxFuture;
+
+use super::run::{call, run_block};
+use crate::change::Changer;
+use crate::define::Definer;
+use crate::execute::{Executor, Frame, Outcome, RowStore};
+use crate::plan::{Body, Plan};
+use crate::stop::Flow;
+
+/// Runs a statement to its end, and adds its rows to `rows`. A query stops at `enough` rows.
+pub(crate) async fn run(
+    executor: &mut Executor<'_>,
+    plan: &Plan,
+    frame: &mut Frame,
+    rows: &mut RowStore,
+    enough: usize,
+) -> Flow<Outcome> {
+    Changer::new(executor).enter(plan, frame).await?;
+    match &plan.body {
+        Body::Modify(modify) if plan.preludes.is_empty() && modify.source.is_single() => {
+            Changer::new(executor).modify_one(modify, frame, rows).await
+        }
+        Body::Call(it) => {
+            call(executor, it.routine, &it.arguments, frame, rows).await?;
+            Ok(Outcome::of("CALL"))
+        }
+        _ => run_other(executor, plan, frame, rows, enough).await,
+    }
+}
+
+/// Boxed, so that the futures of the commonest statements stay small.
+fn run_other<'s>(
+    executor: &'s mut Executor<'_>,
+    plan: &'s Plan,
+    frame: &'s mut Frame,
+    rows: &'s mut RowStore,
+    enough: usize,
+) -> BoxFuture<'s, Flow<Outcome>> {
+    match &plan.body {
+        Body::Query(query) if plan.preludes.is_empty() => Box::pin(async move {
+            Ok(Outcome::counted("SELECT", executor.collect(query, frame, rows, enough).await?))
+        }),
+        Body::Query(_) | Body::Modify(_) => {
+            Box::pin(async { Changer::new(executor).modify_many(plan, frame, rows).await })
+        }
+        Body::Block(source) => Box::pin(run_block(executor, source)),
+        Body::Define(statement) => {
+            Box::pin(async { Definer::new(executor).define(statement).await })
+        }
+        Body::Explain(lines) => Box::pin(async move {
+            for line in lines {
+                rows.push([Value::text(line.as_str())], executor.engine)?;
+            }
+            Ok(Outcome::of("EXPLAIN"))
+        }),
+        Body::Call(_) | Body::CopyOut(..) => Box::pin(async {
+            Err(SqlError::unsupported("COPY TO in a routine, or with a data-modifying WITH,")
+                .into())
+        }),
+    }
+}
