@@ -1,12 +1,18 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo audit scenario-1 scenario-2 scenario-3 auditor model test simulate fuzz lint compiler test-tools
+.PHONY: build demo scorecard audit scenario-1 scenario-2 scenario-3 auditor model test simulate fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
 
 demo: build
 	scripts/demo.sh
+
+# The main job in a fixed list of cases; see docs/bench.md. Compare with another binary as in:
+#   make scorecard AGAINST=old/conclave FLAGS="--short --cases banks,hub-killed"
+scorecard: build
+	cargo build --release --locked --package conclave-scorecard
+	target/release/conclave-scorecard $(FLAGS) $(AGAINST) target/release/conclave
 
 test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast

@@ -39,8 +39,11 @@ use chart::Chart;
 pub use client::{Connection, Failure};
 use desk::Journal;
 pub use options::{Case, Form, Options, Step};
-use report::{Report, grouped};
+use report::grouped;
+pub use report::{Latency, Point, Report, Run};
+pub use tally::Counts;
 pub use target::{Dialer, Target};
+pub use verify::Books;
 use workload::Workload;
 
 /// How long to keep trying for a connection while no instance serves.
@@ -50,8 +53,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Does what `options` ask, and prints the results. `cluster` is called if they name no server.
 pub fn run(options: Options, cluster: impl FnOnce() -> Result<Target>) -> Result<()> {
     let report = if options.merge.is_empty() {
-        let target = options.url.clone().map_or_else(cluster, Ok)?;
-        Runtime::run(1, |runtime| Bench::all_steps(runtime, options.clone(), target))??
+        measure(options.clone(), options.url.clone().map_or_else(cluster, Ok)?, || ())?
     } else {
         let mut reports = options.merge.iter().map(|path| read_report(path));
         let mut sum = reports.next().expect("there is a file to merge")?;
@@ -59,14 +61,32 @@ pub fn run(options: Options, cluster: impl FnOnce() -> Result<Target>) -> Result
         sum
     };
     print!("{report}");
-    if let Some(path) = &options.json {
-        write_file(path, &(serde_json::to_string(&report)? + "\n"))?;
-    }
-    if let (Some(path), Some(run)) = (&options.chart, &report.run) {
-        write_file(path, &Chart { title: &report.title(), run }.to_string())?;
-    }
+    report.save(&options)?;
     ensure!(report.problems().next().is_none(), "the figures are void: see the problems above");
     Ok(())
+}
+
+/// Takes the steps that `options` ask for. `on_start` is called as each run's warm-up begins. The
+/// figures are void if the report has [problems](Report::problems).
+pub fn measure(
+    options: Options,
+    target: Target,
+    on_start: impl Fn() + Send + Sync + 'static,
+) -> Result<Report> {
+    Runtime::run(1, |runtime| Bench::all_steps(runtime, options, target, Arc::new(on_start)))?
+}
+
+impl Report {
+    /// Writes the JSON and the chart, if `options` ask for them.
+    pub fn save(&self, options: &Options) -> Result<()> {
+        if let Some(path) = &options.json {
+            write_file(path, &(serde_json::to_string(self)? + "\n"))?;
+        }
+        if let (Some(path), Some(run)) = (&options.chart, &self.run) {
+            write_file(path, &Chart { title: &self.title(), run }.to_string())?;
+        }
+        Ok(())
+    }
 }
 
 fn read_report(path: &Path) -> Result<Report> {
@@ -87,15 +107,21 @@ struct Bench {
     history: u64,
     /// Of every run so far.
     journals: Arc<Vec<Journal>>,
+    on_start: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl Bench {
-    async fn all_steps(runtime: Runtime, options: Options, target: Target) -> Result<Report> {
+    async fn all_steps(
+        runtime: Runtime,
+        options: Options,
+        target: Target,
+        on_start: Arc<dyn Fn() + Send + Sync>,
+    ) -> Result<Report> {
         let Options { case, form, full_mix, connections, history, .. } = options;
         let workload = Workload::new(case, options.accounts.unwrap_or(case.accounts()));
         let (instances, dialer) = (target.hosts.len(), Arc::new(Dialer::new(target)?));
-        let mut bench =
-            Self { runtime, options, dialer, workload, history, journals: Arc::default() };
+        let journals = Arc::default();
+        let mut bench = Self { runtime, options, dialer, workload, history, journals, on_start };
         let (mut load_seconds, mut run, mut search, mut books) = (None, None, Vec::new(), None);
         if bench.options.steps.contains(&Step::Load) {
             let start = bench.runtime.now();

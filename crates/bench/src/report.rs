@@ -10,7 +10,7 @@ use crate::verify::Books;
 use crate::{Case, Form};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub struct Report {
     pub case: Case,
     pub accounts: u32,
     pub history: u64,
@@ -27,7 +27,7 @@ pub(crate) struct Report {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Run {
+pub struct Run {
     /// `None` in a closed loop.
     pub offered_per_second: Option<u32>,
     pub settled_per_second: f64,
@@ -45,7 +45,7 @@ pub(crate) struct Run {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Latency {
+pub struct Latency {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
@@ -56,7 +56,7 @@ pub(crate) struct Latency {
 
 /// The transfers that were acknowledged in the interval up to `second`. The warm-up is negative.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Point {
+pub struct Point {
     pub second: f64,
     pub settled_per_second: f64,
     pub p50_ms: f64,
@@ -95,7 +95,7 @@ impl Latency {
 }
 
 impl Point {
-    pub fn new(second: f64, interval: Duration, latencies: &Latencies) -> Self {
+    pub(crate) fn new(second: f64, interval: Duration, latencies: &Latencies) -> Self {
         let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|share| milliseconds(latencies, share));
         let settled_per_second = (latencies.len() as f64 / interval.as_secs_f64()).round();
         Self {
@@ -109,7 +109,7 @@ impl Point {
 }
 
 impl Run {
-    pub fn new(
+    pub(crate) fn new(
         rate: Option<u32>,
         measured: Duration,
         limit: Duration,

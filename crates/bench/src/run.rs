@@ -74,6 +74,7 @@ impl Bench {
         let scope = self.runtime.scope();
         let crews = self.open_connections(&scope.runtime()).await?;
         self.wait_for_start().await;
+        (self.on_start)();
         let start = self.runtime.now();
         let measure_from = start + self.options.warmup;
         let end = measure_from + self.options.duration;

@@ -21,7 +21,7 @@ pub(crate) struct Window {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Counts {
+pub struct Counts {
     /// Transfers that were acknowledged within the measured time.
     pub settled: u64,
     /// Of the transfers due in the measured time: those that waited longer than the limit,

@@ -31,7 +31,7 @@ const PROGRESS_ROWS: u64 = 1000;
 const ATTEMPTS: usize = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Books {
+pub struct Books {
     pub verified: bool,
     pub accounts: u64,
     pub transfers: u64,

@@ -1,0 +1,145 @@
+//! The fixed list of cases. Changing one makes the figures in the journal incomparable: add another.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::Options;
+use crate::disturbance::Disturbance;
+
+pub(crate) struct Case {
+    pub name: &'static str,
+    pub about: &'static str,
+    /// Flags of `conclave bench`.
+    workload: &'static str,
+    pace: Pace,
+    /// Past transfers.
+    history: u64,
+    /// Of each instance, if not the default.
+    pub cache: Option<&'static str>,
+    pub warmup: Duration,
+    pub disturbance: Option<Disturbance>,
+}
+
+#[derive(Clone, Copy)]
+enum Pace {
+    Usual,
+    High,
+    /// Each connection sends as fast as it is answered.
+    Closed,
+}
+
+const EVEN: &str = "--case even";
+const CUSTOMERS: &str = "--case customers";
+const BANKS: &str = "--case banks";
+
+pub(crate) const CASES: &[Case] = &[
+    case("even", EVEN, "10 million accounts, all equally popular"),
+    case("customers", CUSTOMERS, "10 million accounts, the busiest in 12% of transfers"),
+    case("banks", BANKS, "1,000 accounts, the busiest in 25% of transfers"),
+    case("high-even", EVEN, "even, at the high rate").paced(Pace::High),
+    case("high-customers", CUSTOMERS, "customers, at the high rate").paced(Pace::High),
+    case("high-banks", BANKS, "banks, at the high rate").paced(Pace::High),
+    Case {
+        warmup: Duration::ZERO,
+        ..case("sudden-start", CUSTOMERS, "customers, timed from the very first transfer")
+    },
+    case(
+        "full-mix",
+        "--case customers --full-mix --bursts 3 --drift 50000",
+        "customers with reads, refusals and a report, in threefold bursts, with a drifting hot set",
+    ),
+    case("history-even", "--case even --accounts 1000000", "even, on a long history").cold(),
+    case("history-customers", "--case customers --accounts 1000000", "customers, likewise").cold(),
+    case("hub-killed", CUSTOMERS, "customers; the hub is killed").with(Disturbance::KillHub),
+    case("hub-paused", CUSTOMERS, "customers; the hub is paused for 5 s")
+        .with(Disturbance::PauseHub),
+    case("disk-stutters", CUSTOMERS, "customers; every 2 s the busiest disk is paused for 0.3 s")
+        .with(Disturbance::StutterDisk),
+    case(
+        "back-office",
+        "--case customers --accounts 1000000",
+        "customers, beside back-office work",
+    )
+    .with(Disturbance::BackOffice),
+    case("interactive-even", "--case even --form interactive", "even, statement by statement")
+        .paced(Pace::Closed),
+    case("interactive-customers", "--case customers --form interactive", "customers, likewise")
+        .paced(Pace::Closed),
+    case("interactive-banks", "--case banks --form interactive", "banks, likewise")
+        .paced(Pace::Closed),
+];
+
+const fn case(name: &'static str, workload: &'static str, about: &'static str) -> Case {
+    let (pace, warmup) = (Pace::Usual, Duration::from_secs(3));
+    Case { name, about, workload, pace, history: 0, cache: None, warmup, disturbance: None }
+}
+
+impl Case {
+    const fn paced(self, pace: Pace) -> Self {
+        Self { pace, ..self }
+    }
+
+    const fn with(self, disturbance: Disturbance) -> Self {
+        Self { disturbance: Some(disturbance), ..self }
+    }
+
+    /// With a history several times as large as all the caches together.
+    const fn cold(self) -> Self {
+        Self { history: 100_000_000, cache: Some("256MiB"), ..self }
+    }
+
+    /// The flags of `conclave bench` that run this case.
+    pub fn flags(&self, options: &Options) -> String {
+        let rate = match self.pace {
+            Pace::Usual => format!("--rate {}", options.rate),
+            Pace::High => format!("--rate {}", options.high_rate),
+            Pace::Closed => String::new(),
+        };
+        format!(
+            "{} {rate} --history {} --connections {} --warmup {}ms --duration {}ms --quiet",
+            self.workload,
+            if options.short { self.history / 5 } else { self.history },
+            options.connections,
+            self.warmup.as_millis(),
+            options.hold().as_millis(),
+        )
+    }
+
+    fn matches(&self, pattern: &str) -> bool {
+        pattern.strip_suffix('*').map_or(self.name == pattern, |stem| self.name.starts_with(stem))
+    }
+}
+
+/// The cases that match any of the patterns, or all if there are none.
+pub(crate) fn choose(patterns: &[String]) -> Result<Vec<&'static Case>> {
+    for pattern in patterns {
+        let is_known = CASES.iter().any(|case| case.matches(pattern));
+        ensure!(is_known, "no case is called {pattern}: see --list");
+    }
+    let is_chosen = |case: &&Case| patterns.iter().any(|pattern| case.matches(pattern));
+    Ok(CASES.iter().filter(|case| patterns.is_empty() || is_chosen(case)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[test]
+    fn the_bench_accepts_every_case() {
+        let options = Options::parse_from(["scorecard", "conclave"]);
+        for case in CASES {
+            crate::measure::bench_options(&case.flags(&options)).unwrap();
+        }
+    }
+
+    #[test]
+    fn cases_are_chosen_by_name_or_by_its_beginning() {
+        let chosen = choose(&["hub*".into(), "even".into()]).unwrap();
+        let names: Vec<_> = chosen.iter().map(|case| case.name).collect();
+        assert_eq!(names, ["even", "hub-killed", "hub-paused"]);
+        assert!(choose(&["hub".into()]).is_err());
+    }
+}
