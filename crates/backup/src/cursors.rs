@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use conclave_redo::{Chunk, LogPosition, LogSpan};
+use conclave_redo::{Chunk, LogSpan, Lsn};
 use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::{Error, Result};
 pub(crate) struct Log {
     pub span: LogSpan,
     /// What lies before this is in the pages on disk.
-    pub needed_from: LogPosition,
+    pub needed_from: Lsn,
     pub is_sealed: bool,
 }
 
@@ -33,14 +33,14 @@ pub(crate) type Rings = BTreeMap<NodeId, Ring>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Cursor {
     life: Incarnation,
-    position: LogPosition,
+    position: Lsn,
     /// Whether that life has no more.
     is_at_end: bool,
 }
 
 impl Cursor {
     /// Where to go on reading in `ring`, unless records may have been lost from it.
-    fn place_in(self, ring: &Ring) -> Option<LogPosition> {
+    fn place_in(self, ring: &Ring) -> Option<Lsn> {
         if ring.logs.iter().any(|log| log.span.member.incarnation == self.life) {
             return Some(self.position);
         }
@@ -50,7 +50,7 @@ impl Cursor {
             None => ring.ended <= self.life,
         };
         let is_at_end = self.is_at_end || self == Self::default();
-        (is_at_end && is_unbroken).then(LogPosition::default)
+        (is_at_end && is_unbroken).then(Lsn::default)
     }
 }
 
@@ -102,7 +102,7 @@ impl Cursors {
         }
     }
 
-    fn raise(&mut self, member: Member, position: LogPosition, is_at_end: bool) {
+    fn raise(&mut self, member: Member, position: Lsn, is_at_end: bool) {
         let cursor = self.0.entry(member.node).or_default();
         *cursor = Cursor { life: member.incarnation, position, is_at_end }.max(*cursor);
     }
@@ -116,7 +116,7 @@ mod tests {
     fn ring(ended: u64, logs: &[(u64, [u64; 3])]) -> Rings {
         let log = |&(life, places): &(u64, [u64; 3])| {
             let member = Member { node: NodeId(1), incarnation: Incarnation(life) };
-            let [start, needed_from, end] = places.map(|block| LogPosition(block << 12));
+            let [start, needed_from, end] = places.map(|block| Lsn(block << 12));
             Log { span: LogSpan { member, start, end }, needed_from, is_sealed: life <= ended }
         };
         let ring = Ring { logs: logs.iter().map(log).collect(), ended: Incarnation(ended) };

@@ -65,7 +65,7 @@ pub struct Settings {
     /// How long the other nodes leave a decision or a fence to the one whose turn it is.
     pub stagger: Duration,
     /// How long the first nodes of a cold start wait for the rest.
-    pub gathering: Duration,
+    pub founding_wait: Duration,
     /// How long a failed disk that still answers stays offline. It doubles with each failure.
     pub failed_disk_rest: Duration,
     /// The operator's word that no disk was put back from a copy, so that a cold start need not wait
@@ -90,7 +90,7 @@ impl Default for Settings {
             hang_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(6),
             stagger: Duration::from_millis(250),
-            gathering: Duration::from_millis(500),
+            founding_wait: Duration::from_millis(500),
             failed_disk_rest: Duration::from_secs(5),
             give_up_missing_disks: false,
             disk: conclave_disk::Settings::default(),

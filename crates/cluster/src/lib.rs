@@ -38,7 +38,7 @@
 //! # Layout
 //!
 //! `verdict`, `ballot`, `fence` and `change` make the decisions, from the `evidence` that
-//! `knowledge` gathers. None of them does I/O; the model check drives the same code. `agent` holds
+//! `knowledge` collects. None of them does I/O; the model check drives the same code. `agent` holds
 //! the tasks that do, on a thread of their own.
 
 mod agent;

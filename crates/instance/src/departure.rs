@@ -23,8 +23,8 @@ pub enum Stop {
 pub struct DepartureSettings {
     /// For the transactions that are open when a drain begins.
     pub grace: Duration,
-    /// For the hub's understudy to copy the pages that are in use.
-    pub understudy_limit: Duration,
+    /// For the hub's standby to copy the pages that are in use.
+    pub standby_limit: Duration,
     /// For the whole drain.
     pub drain_limit: Duration,
     /// For the checkpoint of an instance that has not drained.
@@ -37,7 +37,7 @@ impl Default for DepartureSettings {
     fn default() -> Self {
         Self {
             grace: Duration::from_secs(10),
-            understudy_limit: Duration::from_secs(20),
+            standby_limit: Duration::from_secs(20),
             drain_limit: Duration::from_secs(120),
             checkpoint_limit: Duration::from_secs(15),
             bequest_limit: Duration::from_millis(200),
@@ -75,8 +75,8 @@ impl Departure<'_> {
     async fn drain(&self, stack: &Stack) -> bool {
         let (membership, started) = (&stack.membership, self.runtime.now());
         let go_off_duty = async {
-            let understudy = stack.database.await_understudy();
-            let _ = self.runtime.timeout(self.settings.understudy_limit, understudy).await;
+            let standby = stack.database.await_standby();
+            let _ = self.runtime.timeout(self.settings.standby_limit, standby).await;
             membership.drain().await
         };
         let (clients_left, _) =

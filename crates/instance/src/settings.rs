@@ -5,8 +5,8 @@ use std::time::Duration;
 use crate::config::{Address, Config, InstanceConfig};
 use crate::scrub;
 
-/// Disks that share a device are slow together, so a detour is only for one that has stopped.
-const DETOUR_AFTER_ON_ONE_MACHINE: Duration = Duration::from_millis(12);
+/// Disks that share a device are slow together, so a hedge is only for one that has stopped.
+const HEDGE_AFTER_ON_ONE_MACHINE: Duration = Duration::from_millis(12);
 
 /// The timeouts and sizes of every layer.
 #[derive(Clone, Debug, Default)]
@@ -28,10 +28,10 @@ impl Settings {
     pub fn of(config: &Config, instance: &InstanceConfig) -> Self {
         let mut settings = Self::default();
         let (pages, tuning) = (&mut settings.pages, &config.tuning);
-        // A large cache serves large trees, and gives up a part of itself for more hints.
-        let more_hints = instance.cache.0 / 64;
-        settings.tree.hint_bytes += more_hints as usize;
-        pages.cache_bytes = instance.cache.0 - more_hints;
+        // A large cache serves large trees, and gives up a part of itself for more inner nodes.
+        let more_inner_nodes = instance.cache.0 / 64;
+        settings.tree.inner_cache_bytes += more_inner_nodes as usize;
+        pages.cache_bytes = instance.cache.0 - more_inner_nodes;
         pages.redo.capacity_bytes = instance.redo.0;
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {
@@ -46,8 +46,8 @@ impl Settings {
         if let Some(forwarding) = tuning.forwarding {
             settings.transaction.forwarding = forwarding;
         }
-        if tuning.understudy == Some(false) {
-            settings.transaction.understudy_from_share = None;
+        if tuning.standby == Some(false) {
+            settings.transaction.standby_from_share = None;
         }
         if let Some(gathering) = tuning.gathering {
             settings.transaction.gathering = gathering;
@@ -55,10 +55,10 @@ impl Settings {
         if let Some(memory) = tuning.snapshot_memory {
             settings.transaction.snapshot_memory_bytes = memory.0 as usize;
         }
-        // A detour does more work to spare one machine, and so needs another.
+        // A hedge does more work to spare one machine, and so needs another.
         let is_here = |address: &Address| address.shares_a_machine_with(&instance.sql);
         if config.disks.iter().all(|disk| is_here(&disk.address)) {
-            settings.pages.redo.detour_after = DETOUR_AFTER_ON_ONE_MACHINE;
+            settings.pages.redo.hedge_after = HEDGE_AFTER_ON_ONE_MACHINE;
         }
         settings
     }

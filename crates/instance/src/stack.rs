@@ -35,7 +35,7 @@ impl Stack {
         cache: EmptyCache,
         settings: Settings,
     ) -> Result<Self> {
-        // Nothing slow may come before the pages: a share of the lock directory is waiting for them.
+        // Nothing slow may come before the pages: a partition of the lock directory is waiting for them.
         let group = DiskGroup::open(&runtime, &membership, settings.storage)
             .await
             .context("cannot open the disk group")?;

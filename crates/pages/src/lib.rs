@@ -12,7 +12,7 @@
 //! | `disk` | reading, writing and evicting pages |
 //! | `checkpoint` | bounding the logs |
 //! | `recovery` | changes of membership, by a death or a drain |
-//! | `understudy` | making the hub's death or departure cheap |
+//! | `standby` | making the hub's death or departure cheap |
 //! | `export`, `hold` | what a backup needs |
 //!
 //! # Invariants
@@ -27,8 +27,8 @@
 //! 3. **Only a page's owner has it written, once at a time, and stays its owner until the write has
 //!    ended.** A late write can therefore never land on a newer one. A dead owner's are fenced.
 //! 4. **A page without an owner is current on every mirror, or else is a suspect of its directory
-//!    share.** An owner drops a page only when it is clean, and passes on the duty to write it
-//!    otherwise. A page becomes a suspect when its owner or its share's director dies, or any member
+//!    partition.** An owner drops a page only when it is clean, and passes on the duty to write it
+//!    otherwise. A page becomes a suspect when its owner or its partition's lock master dies, or any member
 //!    dies while the page is in transit. A suspect is granted to nobody until the logs have been read.
 //! 5. **Redo is kept until its version of the page, or a later one, is on every mirror,** wherever
 //!    the page has gone since; see `checkpoint`. With 2, any sound copy on disk plus the logs gives a
@@ -38,8 +38,8 @@
 //! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //!
-//! Mutexes are taken in the order: gate; one directory share, one holder or the deposits; latches
-//! in rising order of page; one share of shadows; anything else.
+//! Mutexes are taken in the order: gate; one directory partition, one holder or the deposits; latches
+//! in rising order of page; one partition of standby copies; anything else.
 
 mod cache;
 mod checkpoint;
@@ -55,10 +55,10 @@ mod peers;
 mod queue;
 mod recovery;
 mod settings;
+mod standby;
 mod statistics;
 #[cfg(feature = "testing")]
 pub mod testing;
-mod understudy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -74,11 +74,9 @@ use tokio::sync::{Notify, Semaphore};
 
 pub use cache::latch::{ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
-use checkpoint::gather;
+use checkpoint::coalesce;
 pub use clock::Clock;
-pub use conclave_redo::{
-    Flaws as RingFlaws, LogPosition, Reservation, node_of_file as ring_of_file,
-};
+pub use conclave_redo::{Flaws as RingFlaws, Lsn, Reservation, node_of_file as ring_of_file};
 pub use disk::check::{CheckReport, Flaw, Problem};
 use disk::{evict, load};
 pub use error::Error;
@@ -91,7 +89,7 @@ use locks::holder::Holder;
 use locks::{age, borrow};
 pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
 pub use peers::roster::NODE_MAX;
-use peers::roster::{Roster, Share};
+use peers::roster::{Partition, Roster};
 use peers::{inbox, message};
 use queue::Queue;
 pub use settings::Settings;
@@ -151,8 +149,8 @@ struct Instance {
     request_turns: Arc<Semaphore>,
     throttled: Queue<PageId>,
     deferred_recalls: Queue<PageId>,
-    undurable_recalls: Queue<(LogPosition, PageId)>,
-    tickets: borrow::Tickets,
+    undurable_recalls: Queue<(Lsn, PageId)>,
+    loans: borrow::Loans,
 
     inbox: Watched<inbox::Inbox>,
     /// The last generation whose recovery got far enough for every page to be served.
@@ -161,13 +159,13 @@ struct Instance {
     recovered_at: AtomicU64,
     arrivals: AtomicU64,
     rounds: checkpoint::Rounds,
-    deposits: Mutex<gather::Deposits>,
-    understudy: understudy::Understudy,
+    deposits: Mutex<coalesce::Deposits>,
+    standby: standby::Standby,
 }
 
 impl Pages {
     /// Starts this incarnation's log and joins the lock protocol, then waits for any recovery that is
-    /// under way. Every member must call it soon after it joins: a share of the directory waits for it.
+    /// under way. Every member must call it soon after it joins: a partition of the directory waits for it.
     pub async fn open(
         runtime: &Runtime,
         membership: &Membership,
@@ -193,7 +191,7 @@ impl Pages {
         let (redo, file) = tokio::join!(biased; redo, group.open_file(DATA_FILE));
         let me = membership.me();
         let nobody = Arc::new(Roster::default());
-        let directory = |share| Mutex::new(Directory::new(share, me.node, nobody.clone()));
+        let directory = |partition| Mutex::new(Directory::new(partition, me.node, nobody.clone()));
         let instance = Arc::new(Instance {
             runtime: runtime.clone(),
             request_turns: Arc::new(Semaphore::new(settings.requests_max)),
@@ -215,21 +213,21 @@ impl Pages {
             growing: tokio::sync::Mutex::default(),
             post: message::Post { mesh: membership.mesh().clone(), clock: Clock::default() },
             gate: inbox::Gate::default(),
-            directories: Share::all().map(directory).collect(),
-            holders: Share::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
+            directories: Partition::all().map(directory).collect(),
+            holders: Partition::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
             cohorts: age::Cohorts::default(),
             claimant_count: AtomicU64::new(0),
             throttled: Queue::default(),
             deferred_recalls: Queue::default(),
             undurable_recalls: Queue::default(),
-            tickets: borrow::Tickets::default(),
+            loans: borrow::Loans::default(),
             inbox: Watched::default(),
             last_opened: Watched::default(),
             arrivals: AtomicU64::new(0),
             recovered_at: AtomicU64::new(u64::MAX),
             rounds: checkpoint::Rounds::default(),
             deposits: Mutex::default(),
-            understudy: understudy::Understudy::default(),
+            standby: standby::Standby::default(),
         });
         instance.start()?;
         tokio::select! {
@@ -292,7 +290,7 @@ impl Instance {
             instance.follow_membership(roster).await
         });
         self.spawn(Self::start_reads);
-        self.spawn(Self::follow_principals);
+        self.spawn(Self::follow_primaries);
         self.spawn(Self::write_overdue);
         self.spawn(Self::keep_frames_free);
         self.spawn(Self::release_throttled);
@@ -323,16 +321,16 @@ impl Instance {
         result.unwrap_or(Err(Error::Unavailable))
     }
 
-    fn directory(&self, share: Share) -> MutexGuard<'_, Directory> {
-        self.directories[share.index()].lock()
+    fn directory(&self, partition: Partition) -> MutexGuard<'_, Directory> {
+        self.directories[partition.index()].lock()
     }
 
-    fn holder_of(&self, share: Share) -> MutexGuard<'_, Holder> {
-        self.holders[share.index()].lock()
+    fn holder_of(&self, partition: Partition) -> MutexGuard<'_, Holder> {
+        self.holders[partition.index()].lock()
     }
 
     fn holder(&self, page: PageId) -> MutexGuard<'_, Holder> {
-        self.holder_of(Share::of(page))
+        self.holder_of(Partition::of(page))
     }
 
     fn observe(&self, event: impl FnOnce() -> Event) {
@@ -346,7 +344,8 @@ struct CloseOnDrop(Arc<Instance>);
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {
         self.0.pins.close();
-        Share::all().for_each(|share| self.0.holder_of(share).fail_all(&Error::Evicted));
-        self.0.tickets.cancel_all();
+        Partition::all()
+            .for_each(|partition| self.0.holder_of(partition).fail_all(&Error::Evicted));
+        self.0.loans.cancel_all();
     }
 }

@@ -6,7 +6,7 @@ use conclave_types::BLOCK_SIZE;
 
 const MIB: u64 = 1 << 20;
 
-/// A frame, its entries in the tables, and its share of the lock directory.
+/// A frame, its entries in the tables, and its part of the lock directory.
 const BYTES_PER_FRAME: u64 = BLOCK_SIZE as u64 + 256;
 const FRAME_COUNT_MIN: u64 = 16;
 
@@ -42,7 +42,7 @@ pub struct Settings {
     pub write_batch_pages: usize,
     /// Such batches in flight, for a checkpoint and again for eviction.
     pub write_batches: usize,
-    /// Neighbouring pages that one member gathers from their owners, to write them together.
+    /// Neighbouring pages that one member coalesces from their owners, to write them together.
     pub section_pages: u64,
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
@@ -53,10 +53,10 @@ pub struct Settings {
     pub scan_chunk_bytes: usize,
     /// Lost pages that are rebuilt at once without having been asked for.
     pub sweep_pages: usize,
-    /// How often an understudy looks how far its principal's log has grown.
+    /// How often a standby looks how far its primary's log has grown.
     pub follow_interval: Duration,
     /// How fast a draining member sends pages away. Those that are asked for count, and those that
-    /// the receiver has a shadow of do not.
+    /// the receiver has a standby copy of do not.
     pub handover_pages_per_second: u64,
     /// After this long it writes the rest instead, so that a huge cache does not hold it up.
     pub handover_duration: Duration,

@@ -65,9 +65,9 @@ counters! {
     transfers_in,
     /// Pages sent to another cache.
     transfers_out,
-    /// Those of them that were sent as a lock alone, because the receiver had a shadow.
-    shadowed_transfers_out,
-    /// Bytes of another instance's log that were read as its understudy.
+    /// Those of them that were sent as a lock alone, because the receiver had a standby copy.
+    lock_only_transfers_out,
+    /// Bytes of another instance's log that were read as its standby.
     followed_bytes,
     /// Copies borrowed from another cache or from disk.
     borrowed_pages,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_cluster::Membership;
 pub use conclave_cluster::testing::{Cluster, Life, PATIENCE, Shape};
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_runtime::Runtime;
 use conclave_simulator::World;
 use conclave_storage::DiskGroup;
@@ -143,14 +143,14 @@ struct Checker {
     generations: HashMap<Member, Epoch>,
     pages: HashMap<PageId, PageState>,
     /// The changes in each log that has not been cut beyond them.
-    logs: HashMap<Member, VecDeque<(LogPosition, PageId, Version)>>,
+    logs: HashMap<Member, VecDeque<(Lsn, PageId, Version)>>,
 }
 
 #[derive(Default)]
 struct PageState {
     access: BTreeMap<Member, Mode>,
     /// Each member's changes that are not known to be durable, oldest first.
-    changes: BTreeMap<Member, Vec<(Version, LogPosition)>>,
+    changes: BTreeMap<Member, Vec<(Version, Lsn)>>,
     /// The newest version that has left an instance.
     published: Version,
     stored: Version,
@@ -164,7 +164,7 @@ impl Checker {
         self.generations[&member] < self.newest.0 && !self.newest.1.contains(&member)
     }
 
-    fn check_cut(&mut self, log: Member, end: LogPosition) {
+    fn check_cut(&mut self, log: Member, end: Lsn) {
         let changes = self.logs.entry(log).or_default();
         while let Some((_, page, version)) = changes.pop_front_if(|change| change.0 <= end) {
             let stored = self.pages[&page].stored;

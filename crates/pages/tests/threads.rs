@@ -106,7 +106,7 @@ async fn follow_the_next(pages: Pages) {
     loop {
         let (me, view) = (pages.membership().me(), pages.membership().view());
         let next = view.members.iter().find(|&&it| it > me).or(view.members.first());
-        pages.understudy(next.copied());
+        pages.stand_by_for(next.copied());
         pages.runtime().sleep(Duration::from_millis(10)).await;
     }
 }
@@ -116,9 +116,9 @@ fn many_threads_lose_nothing_while_nodes_die() {
     run_lives(Setup::small(200), false);
 }
 
-/// The caches have room for shadows.
+/// The caches have room for standby copies.
 #[test]
-fn understudies_lose_nothing_while_nodes_die() {
+fn standbys_lose_nothing_while_nodes_die() {
     let mut setup = Setup::small(4000);
     setup.pages.follow_interval = Duration::from_millis(2);
     run_lives(setup, true);

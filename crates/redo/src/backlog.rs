@@ -1,6 +1,6 @@
 //! The blocks that have left the tail and are not yet in the ring.
 //!
-//! A block is *durable* once every copy of the ring or of one siding has it, and *settled* once
+//! A block is *durable* once every copy of the ring or of one hedge log has it, and *settled* once
 //! every copy of the ring has. Both marks move in order, whatever the order in which writes end.
 
 use std::collections::VecDeque;
@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use conclave_runtime::Instant;
 
-use crate::LogPosition;
+use crate::Lsn;
 use crate::ring::Track;
 
 pub(crate) struct Backlog {
@@ -24,7 +24,7 @@ pub(crate) struct Backlog {
 struct Group {
     blocks: Range<u64>,
     bytes: Bytes,
-    last_end: Option<LogPosition>,
+    last_end: Option<Lsn>,
     taken_at: Instant,
     is_durable: bool,
     is_settled: bool,
@@ -41,13 +41,7 @@ impl Backlog {
     }
 
     /// Adds the blocks from [`Backlog::end`] up to `next`.
-    pub(crate) fn push(
-        &mut self,
-        next: u64,
-        bytes: Bytes,
-        last_end: Option<LogPosition>,
-        now: Instant,
-    ) {
+    pub(crate) fn push(&mut self, next: u64, bytes: Bytes, last_end: Option<Lsn>, now: Instant) {
         let (blocks, is_durable, is_settled) = (self.end()..next, false, false);
         self.groups.push_back(Group {
             blocks,
@@ -70,7 +64,7 @@ impl Backlog {
     }
 
     /// The group that begins at `first`, and as many more as make no more than `most` blocks.
-    pub(crate) fn gather(&self, first: u64, most: usize) -> Option<(Range<u64>, Bytes)> {
+    pub(crate) fn batch(&self, first: u64, most: usize) -> Option<(Range<u64>, Bytes)> {
         let mut groups = self.groups.range(self.index_of(first)..).peekable();
         let head = groups.next()?;
         let fits = |group: &&Group| group.blocks.end - first <= most as u64;
@@ -83,11 +77,7 @@ impl Backlog {
     }
 
     /// Notes the end of a write. Returns the end of the last record that this has made durable.
-    pub(crate) fn note_written(
-        &mut self,
-        track: Track,
-        blocks: &Range<u64>,
-    ) -> Option<LogPosition> {
+    pub(crate) fn note_written(&mut self, track: Track, blocks: &Range<u64>) -> Option<Lsn> {
         let written = self.index_of(blocks.start)..self.index_of(blocks.end);
         for group in self.groups.range_mut(written) {
             group.is_durable = true;
@@ -117,19 +107,14 @@ mod tests {
     fn both_marks_move_in_order_and_only_the_ring_settles() {
         let mut backlog = Backlog::new(0);
         for next in 1..=3 {
-            backlog.push(
-                next,
-                vec![next as u8].into(),
-                Some(LogPosition(next)),
-                Instant::default(),
-            );
+            backlog.push(next, vec![next as u8].into(), Some(Lsn(next)), Instant::default());
         }
-        assert_eq!(backlog.gather(0, 2), Some((0..2, vec![1, 2].into())));
+        assert_eq!(backlog.batch(0, 2), Some((0..2, vec![1, 2].into())));
         assert_eq!(backlog.note_written(Track::Ring, &(1..2)), None);
-        assert_eq!(backlog.note_written(Track::Siding(0), &(0..1)), Some(LogPosition(2)));
+        assert_eq!(backlog.note_written(Track::HedgeLog(0), &(0..1)), Some(Lsn(2)));
         assert_eq!((backlog.settled, backlog.durable, backlog.awaited()), (0, 2, 1));
         assert_eq!(backlog.note_written(Track::Ring, &(0..1)), None);
-        assert_eq!(backlog.note_written(Track::Siding(1), &(0..3)), Some(LogPosition(3)));
+        assert_eq!(backlog.note_written(Track::HedgeLog(1), &(0..3)), Some(Lsn(3)));
         assert_eq!((backlog.settled, backlog.durable, backlog.awaited()), (2, 3, 0));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ring:      directory  cut-mark  (log-block | filler)*
-//! sidings:   (log-block | zeros)*, one after the other
+//! hedge logs: (log-block | zeros)*, one after the other
 //! any block: checksum:u32 kind:u8 version:u8 node:u16 ...
 //! directory: ... a postcard `Directory`, written by the control node
 //! cut mark:  ... a postcard `CutMark`, written by the node itself
@@ -11,7 +11,7 @@
 //! ```
 //!
 //! The checksum is CRC-32C of the rest of the block. A log block's number counts on across laps and
-//! lives; it lies at that number modulo the size of the ring, or of a siding. The payloads, joined, are a series of
+//! lives; it lies at that number modulo the size of the ring, or of a hedge log. The payloads, joined, are a series of
 //! records, each a `u32` length and that many bytes.
 
 use bytes::{Buf, BufMut};
@@ -19,7 +19,7 @@ use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::LogPosition;
+use crate::Lsn;
 
 /// It covers the records too, so it rises when the layers above change theirs.
 pub(crate) const VERSION: u8 = 4;
@@ -38,7 +38,7 @@ pub(crate) enum Kind {
     Filler = b'F',
 }
 
-impl LogPosition {
+impl Lsn {
     pub(crate) const fn at(block: u64, offset: usize) -> Self {
         Self(block * BLOCK_SIZE as u64 + offset as u64)
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{self, Header};
 use crate::log::Log;
 use crate::ring::Track;
-use crate::{Error, Redo, keeper};
+use crate::{Error, Redo, registrar};
 
 /// The most places that are read at once.
 const PIECE_BLOCKS: u64 = 256;
@@ -53,7 +53,7 @@ impl Redo {
             }
         }
         if bytes.start == 0 {
-            flaws.damaged += u64::from(keeper::check(membership, node, repair).await?);
+            flaws.damaged += u64::from(registrar::check(membership, node, repair).await?);
         }
         Ok(flaws)
     }

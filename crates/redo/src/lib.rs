@@ -8,15 +8,15 @@
 //! | module | idea |
 //! |---|---|
 //! | `log`, `tail`, `writer`, `pacing` | appending, and group commit |
-//! | `detour`, `backlog` | writing round a slow disk |
+//! | `hedge`, `backlog` | writing round a slow disk |
 //! | `ring`, `block`, `ahead`, `check` | the file, and telling damage from the end of a log |
-//! | `keeper`, `seal`, `read` | starting, sealing, reading and retiring logs |
+//! | `registrar`, `seal`, `read` | starting, sealing, reading and retiring logs |
 //!
 //! # Invariants
 //!
 //! 1. **A position is reported durable only when every block up to it is durable on every current
-//!    copy** of the ring, or of a *siding*: a short stretch on other disks, which takes the blocks that
-//!    are late in reaching the ring (`detour`). A siding keeps a block until the ring has it, and
+//!    copy** of the ring, or of a *hedge log*: a short stretch on other disks, which takes the blocks that
+//!    are late in reaching the ring (`hedge`). A hedge log keeps a block until the ring has it, and
 //!    readers and sealing look there. Writes are acknowledged in order.
 //! 2. **A block of a log only ever has one content.** A write closes its last block, however empty, and each
 //!    block names its life and its place. So a block that passes its checks is right, on whichever
@@ -36,11 +36,11 @@ mod ahead;
 mod backlog;
 mod block;
 mod check;
-mod detour;
-mod keeper;
+mod hedge;
 mod log;
 mod pacing;
 mod read;
+mod registrar;
 mod ring;
 mod seal;
 mod tail;
@@ -66,15 +66,15 @@ pub use ring::node_of_file;
 number_type! {
     /// A place in one node's logs, in bytes of the ring since its first log began. A record is known
     /// by the position of its end. The default comes before every record, and is always durable.
-    LogPosition(u64)
+    Lsn(u64)
 }
 
 /// The records of one log that lie wholly between two positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSpan {
     pub member: Member,
-    pub start: LogPosition,
-    pub end: LogPosition,
+    pub start: Lsn,
+    pub end: Lsn,
 }
 
 /// The whole of one log. What was cut or retired can still be read, until it is overwritten.
@@ -82,11 +82,11 @@ pub struct LogSpan {
 pub struct Life {
     pub member: Member,
     /// Where the node's previous log ended, unless that is too long ago to be known.
-    pub start: LogPosition,
+    pub start: Lsn,
     /// Known once it is sealed.
-    pub end: Option<LogPosition>,
+    pub end: Option<Lsn>,
     /// All before this has been cut. `None` once it is retired.
-    pub kept_from: Option<LogPosition>,
+    pub kept_from: Option<Lsn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -125,7 +125,7 @@ impl From<conclave_storage::Error> for Error {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The size of a node's ring, fixed at its first start. At least 64 KiB. Sidings add an eighth,
+    /// The size of a node's ring, fixed at its first start. At least 64 KiB. Hedge logs add an eighth,
     /// or 64 MiB at the most.
     pub capacity_bytes: u64,
     /// The most that may be reserved or appended and not yet durable.
@@ -135,10 +135,10 @@ pub struct Settings {
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
-    /// Whether writes that are late go to a siding too.
-    pub detours: bool,
+    /// Whether writes that are late go to a hedge log too.
+    pub hedged_writes: bool,
     /// No write is late sooner than this.
-    pub detour_after: Duration,
+    pub hedge_after: Duration,
     /// How far ahead of a ring's first lap fillers are written.
     pub fillers_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
@@ -153,8 +153,8 @@ impl Default for Settings {
             write_bytes: 256 << 10,
             writes_in_flight: 12,
             write_interval: Duration::from_millis(1),
-            detours: true,
-            detour_after: Duration::from_millis(2),
+            hedged_writes: true,
+            hedge_after: Duration::from_millis(2),
             fillers_ahead_bytes: 32 << 20,
             retirement_poll: Duration::from_millis(100),
         }
@@ -183,10 +183,10 @@ impl Redo {
         group: DiskGroup,
         settings: Settings,
     ) -> Result<Self, Error> {
-        keeper::serve(&runtime, &membership, &group);
+        registrar::serve(&runtime, &membership, &group);
         let me = membership.me();
         let logs = loop {
-            match keeper::start(&membership, settings.capacity_bytes).await {
+            match registrar::start(&membership, settings.capacity_bytes).await {
                 // A read error may pass, and an instance that gave up would stay down.
                 Err(error @ Error::Storage(conclave_storage::Error::Unreadable)) => {
                     tracing::error!(%error, "cannot start the redo log; trying again");
@@ -226,33 +226,33 @@ impl Redo {
     }
 
     /// Adds a record, and returns the position of its end. It will be written without being asked.
-    pub fn append(&self, reservation: Reservation, record: &[u8]) -> LogPosition {
+    pub fn append(&self, reservation: Reservation, record: &[u8]) -> Lsn {
         self.0.log.append(reservation, record)
     }
 
     /// Has the records up to `position` written without waiting for others to join them.
-    pub fn hurry(&self, position: LogPosition) {
+    pub fn hurry(&self, position: Lsn) {
         self.0.log.hurry(position);
     }
 
     /// The end of the last record appended, or else the start of the log.
-    pub fn end(&self) -> LogPosition {
+    pub fn end(&self) -> Lsn {
         self.0.log.end()
     }
 
     /// The end of the last record that is durable with all before it, or else the start of the log.
-    pub fn durable_position(&self) -> LogPosition {
+    pub fn durable_position(&self) -> Lsn {
         self.0.log.durable_position()
     }
 
     /// Waits until the log is durable up to `position`, which must not lie beyond [`Redo::end`].
-    pub async fn durable(&self, position: LogPosition) -> Result<(), Evicted> {
+    pub async fn durable(&self, position: Lsn) -> Result<(), Evicted> {
         self.0.log.durable(position).await
     }
 
     /// Gives up the records that end at or before `position`, which came from [`Redo::append`] or
     /// [`Redo::end`]. If they could redo writes to other files, raise the disk group's stamp first.
-    pub async fn cut(&self, position: LogPosition) -> Result<(), Error> {
+    pub async fn cut(&self, position: Lsn) -> Result<(), Error> {
         self.0.log.cut(position).await
     }
 
@@ -273,7 +273,7 @@ impl Redo {
     /// The unretired logs of all who are absent from a view at least as new as the caller's, in
     /// order of member. A log's span never changes once it has been given out here.
     pub async fn sealed_logs(&self) -> Result<Vec<LogSpan>, Error> {
-        let logs = keeper::sealed_logs(&self.0.membership).await?;
+        let logs = registrar::sealed_logs(&self.0.membership).await?;
         self.0.log.note_unretired(&logs);
         let view = self.0.membership.view();
         let is_readable =
@@ -285,12 +285,12 @@ impl Redo {
     /// The latest logs of every node, in order of member. The absent are sealed first, as for
     /// [`Redo::sealed_logs`]. Every unretired log is among them.
     pub async fn lives(&self) -> Result<Vec<Life>, Error> {
-        keeper::lives(&self.0.membership).await
+        registrar::lives(&self.0.membership).await
     }
 
     /// Gives up all of a sealed log, as [`Redo::cut`] does part of a live one. It may be repeated.
     pub async fn retire(&self, member: Member) -> Result<(), Error> {
-        keeper::retire(&self.0.membership, member).await
+        registrar::retire(&self.0.membership, member).await
     }
 
     /// Makes a ring for `node` unless it has one, which spares its first start the wait.
@@ -301,7 +301,7 @@ impl Redo {
     /// Frees the ring of `node`, unless it holds a log that is open or not retired. Returns whether
     /// the node is now without one.
     pub async fn discard_ring(&self, node: NodeId) -> Result<bool, Error> {
-        Ok(keeper::discard(&self.0.membership, node).await?.is_empty())
+        Ok(registrar::discard(&self.0.membership, node).await?.is_empty())
     }
 
     /// Reads one chunk of any member's log. Many chunks may be read at once, by different members.

@@ -13,10 +13,10 @@ use conclave_types::{BLOCK_SIZE, Member};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::keeper::MOST_UNRETIRED;
+use crate::registrar::MOST_UNRETIRED;
 use crate::ring::{CutMark, Ring};
 use crate::tail::{Tail, blocks_for};
-use crate::{Error, LogPosition, LogSpan, Settings, writer};
+use crate::{Error, LogSpan, Lsn, Settings, writer};
 
 /// Those who wait for pressure look again each time the log passes one of this many points a lap.
 const PRESSURE_STEPS: u64 = 64;
@@ -61,7 +61,7 @@ pub(crate) struct Log {
     pub(crate) work: Notify,
     durable: AtomicU64,
     /// `None` once the log is closed. `durable` changes only under this lock.
-    waiters: Mutex<Option<Vec<(LogPosition, Waker)>>>,
+    waiters: Mutex<Option<Vec<(Lsn, Waker)>>>,
     reservers_waiting: AtomicUsize,
     pressure: Notify,
     settling: Notify,
@@ -82,7 +82,7 @@ pub(crate) struct Appended {
 struct Space {
     /// The unretired logs of this node's earlier lives, oldest first.
     predecessors: Vec<LogSpan>,
-    cut: LogPosition,
+    cut: Lsn,
     /// The blocks before this one are in the ring.
     settled: u64,
     /// The blocks before this one may be written. It never falls.
@@ -111,7 +111,7 @@ impl Log {
         runtime: &Runtime,
         membership: &Membership,
         ring: Ring,
-        start: LogPosition,
+        start: Lsn,
         predecessors: &[LogSpan],
         settings: Settings,
     ) -> Arc<Self> {
@@ -181,7 +181,7 @@ impl Log {
         Ok(Reservation { blocks: blocks.map_err(|_| Error::Evicted)?, bytes })
     }
 
-    pub(crate) fn append(&self, mut reservation: Reservation, record: &[u8]) -> LogPosition {
+    pub(crate) fn append(&self, mut reservation: Reservation, record: &[u8]) -> Lsn {
         assert!(record.len() <= reservation.bytes, "a record is longer than its reservation");
         assert!(
             Arc::ptr_eq(reservation.blocks.semaphore(), &self.room),
@@ -208,11 +208,11 @@ impl Log {
         position
     }
 
-    pub(crate) fn end(&self) -> LogPosition {
+    pub(crate) fn end(&self) -> Lsn {
         self.appended.lock().tail.end()
     }
 
-    pub(crate) fn hurry(&self, position: LogPosition) {
+    pub(crate) fn hurry(&self, position: Lsn) {
         let mut appended = self.appended.lock();
         if position > self.durable_position()
             && position.block() >= appended.tail.first()
@@ -224,11 +224,11 @@ impl Log {
         }
     }
 
-    pub(crate) fn durable_position(&self) -> LogPosition {
-        LogPosition(self.durable.load(Ordering::Acquire))
+    pub(crate) fn durable_position(&self) -> Lsn {
+        Lsn(self.durable.load(Ordering::Acquire))
     }
 
-    pub(crate) async fn durable(&self, position: LogPosition) -> Result<(), Evicted> {
+    pub(crate) async fn durable(&self, position: Lsn) -> Result<(), Evicted> {
         let mut registered: Option<Waker> = None;
         poll_fn(|context| {
             if position <= self.durable_position() {
@@ -248,10 +248,10 @@ impl Log {
     }
 
     /// Wakes exactly those who wait for `position` or less.
-    pub(crate) fn acknowledge(&self, position: LogPosition) {
+    pub(crate) fn acknowledge(&self, position: Lsn) {
         let mut waiters = self.waiters.lock();
         self.durable.fetch_max(position.0, Ordering::Release);
-        let is_due = |(awaited, _): &mut (LogPosition, Waker)| *awaited <= position;
+        let is_due = |(awaited, _): &mut (Lsn, Waker)| *awaited <= position;
         let due: Vec<_> =
             waiters.iter_mut().flat_map(|waiters| waiters.extract_if(.., is_due)).collect();
         drop(waiters);
@@ -271,7 +271,7 @@ impl Log {
         }
     }
 
-    async fn settled(&self, position: LogPosition) -> Result<(), Evicted> {
+    async fn settled(&self, position: Lsn) -> Result<(), Evicted> {
         loop {
             let changed = self.settling.notified();
             if position.next_block() <= self.space.lock().settled {
@@ -283,7 +283,7 @@ impl Log {
         }
     }
 
-    pub(crate) async fn cut(self: &Arc<Self>, position: LogPosition) -> Result<(), Error> {
+    pub(crate) async fn cut(self: &Arc<Self>, position: Lsn) -> Result<(), Error> {
         assert!(position <= self.end(), "a log cannot be cut beyond its end");
         // Sealing takes the block that holds the cut to be in the ring.
         self.settled(position).await?;
@@ -297,7 +297,7 @@ impl Log {
         outcome.await.unwrap_or(Err(Error::Evicted))
     }
 
-    async fn write_cut(&self, position: LogPosition) -> Result<(), Error> {
+    async fn write_cut(&self, position: Lsn) -> Result<(), Error> {
         if position > self.span().start {
             self.ring
                 .write_register(&CutMark { incarnation: self.me.incarnation, position })

@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{HEADER_BYTES, Header, LENGTH_BYTES, PAYLOAD_BYTES};
 use crate::ring::{Found, Ring, Track, fill_gaps};
-use crate::{Error, LogPosition, LogSpan};
+use crate::{Error, LogSpan, Lsn};
 
 /// The records of a span that start in one stretch of it. The last may run on beyond the stretch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     span: LogSpan,
-    from: LogPosition,
-    to: LogPosition,
+    from: Lsn,
+    to: Lsn,
 }
 
 impl Chunk {
@@ -26,7 +26,7 @@ impl Chunk {
     }
 
     /// Where the next chunk begins.
-    pub fn end(&self) -> LogPosition {
+    pub fn end(&self) -> Lsn {
         self.to
     }
 }
@@ -43,8 +43,8 @@ impl LogSpan {
         let firsts = (span.start.block()..span.end.next_block()).step_by(blocks);
         let chunks = firsts.map(move |first| Chunk {
             span,
-            from: span.start.max(LogPosition::at(first, 0)),
-            to: span.end.min(LogPosition::at(first + blocks as u64, 0)),
+            from: span.start.max(Lsn::at(first, 0)),
+            to: span.end.min(Lsn::at(first + blocks as u64, 0)),
         });
         chunks.filter(|chunk| chunk.from < chunk.to)
     }
@@ -54,14 +54,12 @@ impl LogSpan {
 #[derive(Debug, Default)]
 pub struct Records {
     bytes: Bytes,
-    index: Vec<(LogPosition, Range<usize>)>,
+    index: Vec<(Lsn, Range<usize>)>,
 }
 
 impl Records {
     /// Each record, in order, with the position of its end.
-    pub fn iter(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = (LogPosition, &[u8])> + ExactSizeIterator {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Lsn, &[u8])> + ExactSizeIterator {
         self.index.iter().map(|(end, range)| (*end, &self.bytes[range.clone()]))
     }
 
@@ -105,9 +103,9 @@ async fn fetch(
         found = ring.read_copies(Track::Ring, member, numbers.clone()).await?.0;
     }
     if found.iter().any(|found| matches!(found, Found::Nothing)) {
-        runtime.probe("redo: a reader turns to the sidings");
-        ring.look_in_sidings(member, numbers.start, &mut found).await?;
-        // A block that has lost its place in a siding meanwhile has reached the ring.
+        runtime.probe("redo: a reader turns to the hedge logs");
+        ring.look_in_hedge_logs(member, numbers.start, &mut found).await?;
+        // A block that has lost its place in a hedge log meanwhile has reached the ring.
         fill_gaps(&mut found, ring.read_copies(Track::Ring, member, numbers.clone()).await?.0);
     }
     let blocks = numbers.zip(found).map(|(number, found)| match found {
@@ -159,7 +157,7 @@ impl Payloads {
         &self,
         chunk: &Chunk,
         cursor: &mut Cursor,
-        index: &mut Vec<(LogPosition, Range<usize>)>,
+        index: &mut Vec<(Lsn, Range<usize>)>,
     ) -> usize {
         let Some(first_start) = self.first_start else { return 0 };
         cursor.offset = cursor.offset.max(first_start);
@@ -186,11 +184,11 @@ impl Payloads {
     }
 
     /// The position just before `bytes[offset]`. Moves `block` on to the block that holds it.
-    fn position_of(&self, offset: usize, block: &mut usize) -> LogPosition {
+    fn position_of(&self, offset: usize, block: &mut usize) -> Lsn {
         while self.ends[*block] <= offset {
             *block += 1;
         }
         let start = block.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-        LogPosition::at(self.first_block + *block as u64, HEADER_BYTES + offset - start)
+        Lsn::at(self.first_block + *block as u64, HEADER_BYTES + offset - start)
     }
 }

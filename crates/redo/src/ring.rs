@@ -1,4 +1,4 @@
-//! One node's ring and sidings, addressed by block number.
+//! One node's ring and hedge logs, addressed by block number.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{self, Header, Kind};
-use crate::{Error, LogPosition};
+use crate::{Error, Lsn};
 
 const NAME_PREFIX: &str = "db/redo-";
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -27,17 +27,17 @@ pub fn node_of_file(name: &str) -> Option<NodeId> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok().map(NodeId)
 }
 
-pub(crate) const SIDINGS: usize = 2;
-/// Each siding is this many times shorter than the ring, and at most so many blocks long.
-const SIDING_RATIO: u64 = 16;
-const LONGEST_SIDING: u64 = 8192;
+pub(crate) const HEDGE_LOGS: usize = 2;
+/// Each hedge log is this many times shorter than the ring, and at most so many blocks long.
+const HEDGE_LOG_RATIO: u64 = 16;
+const LONGEST_HEDGE_LOG: u64 = 8192;
 
 /// A stretch of a file round which log blocks go, each to its number modulo the length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Track {
     Ring,
-    /// Holds blocks only until the ring has them; see `detour`.
-    Siding(usize),
+    /// Holds blocks only until the ring has them; see `hedge`.
+    HedgeLog(usize),
 }
 
 /// A block at a fixed place, which has one writer at a time.
@@ -53,7 +53,7 @@ pub(crate) trait Register: Serialize + DeserializeOwned + Default {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CutMark {
     pub(crate) incarnation: Incarnation,
-    pub(crate) position: LogPosition,
+    pub(crate) position: Lsn,
 }
 
 impl Register for CutMark {
@@ -74,7 +74,7 @@ pub(crate) enum Found {
 }
 
 impl Found {
-    /// A siding's places are reused without a cut, so a later block there says nothing.
+    /// A hedge log's places are reused without a cut, so a later block there says nothing.
     fn block_or_nothing(self) -> Self {
         if matches!(self, Self::Block(..)) { self } else { Self::Nothing }
     }
@@ -92,10 +92,10 @@ pub(crate) fn fill_gaps(found: &mut [Found], more: impl IntoIterator<Item = Foun
 pub(crate) struct Ring {
     pub(crate) node: NodeId,
     file: File,
-    sidings: File,
+    hedge_logs: File,
     /// How many log blocks it holds.
     pub(crate) blocks: u64,
-    pub(crate) siding_blocks: u64,
+    pub(crate) hedge_log_blocks: u64,
 }
 
 impl Ring {
@@ -104,7 +104,7 @@ impl Ring {
         Ok(group.list().await?.iter().filter_map(|file| node_of_file(&file.name)).collect())
     }
 
-    /// A new file reads as zeros, which is a ring with no logs. The sidings are made first and
+    /// A new file reads as zeros, which is a ring with no logs. The hedge logs are made first and
     /// deleted last, so that a ring always has them.
     pub(crate) async fn create(
         group: &DiskGroup,
@@ -112,7 +112,8 @@ impl Ring {
         capacity_bytes: u64,
     ) -> Result<Self, Error> {
         let blocks = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS);
-        let siding_blocks = SIDINGS as u64 * (blocks / SIDING_RATIO).min(LONGEST_SIDING);
+        let hedge_log_blocks =
+            HEDGE_LOGS as u64 * (blocks / HEDGE_LOG_RATIO).min(LONGEST_HEDGE_LOG);
         let create = async |name: &str, blocks: u64| match group
             .create(name, blocks * BLOCK_BYTES, group.log_options())
             .await
@@ -120,15 +121,16 @@ impl Ring {
             Err(conclave_storage::Error::AlreadyExists(_)) => group.open_file(name).await,
             created => created,
         };
-        let [ring, sidings] = names(node);
-        let sidings = create(&sidings, siding_blocks).await?;
-        Ok(Self::over(node, create(&ring, blocks).await?, sidings))
+        let [ring, hedge_logs] = names(node);
+        let hedge_logs = create(&hedge_logs, hedge_log_blocks).await?;
+        Ok(Self::over(node, create(&ring, blocks).await?, hedge_logs))
     }
 
     pub(crate) async fn open(group: &DiskGroup, node: NodeId) -> Result<Self, Error> {
-        let [ring, sidings] = names(node);
-        let (file, sidings) = try_join(group.open_file(&ring), group.open_file(&sidings)).await?;
-        Ok(Self::over(node, file, sidings))
+        let [ring, hedge_logs] = names(node);
+        let (file, hedge_logs) =
+            try_join(group.open_file(&ring), group.open_file(&hedge_logs)).await?;
+        Ok(Self::over(node, file, hedge_logs))
     }
 
     /// Also finishes a deletion that was cut short.
@@ -142,17 +144,17 @@ impl Ring {
         Ok(())
     }
 
-    fn over(node: NodeId, file: File, sidings: File) -> Self {
+    fn over(node: NodeId, file: File, hedge_logs: File) -> Self {
         let blocks = file.size() / BLOCK_BYTES - LEADING_BLOCKS;
-        let siding_blocks = sidings.size() / BLOCK_BYTES / SIDINGS as u64;
-        Self { node, file, sidings, blocks, siding_blocks }
+        let hedge_log_blocks = hedge_logs.size() / BLOCK_BYTES / HEDGE_LOGS as u64;
+        Self { node, file, hedge_logs, blocks, hedge_log_blocks }
     }
 
     fn file_of(&self, track: Track) -> &File {
-        if track == Track::Ring { &self.file } else { &self.sidings }
+        if track == Track::Ring { &self.file } else { &self.hedge_logs }
     }
 
-    /// No block is written until the one this many before it is durable. So a log, with its sidings,
+    /// No block is written until the one this many before it is durable. So a log, with its hedge logs,
     /// can have holes only among this many blocks at its end.
     pub(crate) fn window(&self) -> u64 {
         (self.blocks / 4).min(WIDEST_WINDOW)
@@ -275,19 +277,20 @@ impl Ring {
         Ok((found, pieces.iter().all(|copies| copies.agree())))
     }
 
-    /// Fills the gaps in `found`, which begins with block `first`, from the sidings. Returns whether
+    /// Fills the gaps in `found`, which begins with block `first`, from the hedge logs. Returns whether
     /// they had anything to add.
-    pub(crate) async fn look_in_sidings(
+    pub(crate) async fn look_in_hedge_logs(
         &self,
         member: Member,
         first: u64,
         found: &mut [Found],
     ) -> Result<bool, Error> {
-        let (length, mut has_added) = (self.siding_blocks as usize, false);
+        let (length, mut has_added) = (self.hedge_log_blocks as usize, false);
         for (first, found) in (first..).step_by(length).zip(found.chunks_mut(length)) {
             let numbers = first..first + found.len() as u64;
-            let read = |siding| self.read_copies(Track::Siding(siding), member, numbers.clone());
-            for (more, _) in try_join_all((0..SIDINGS).map(read)).await? {
+            let read =
+                |hedge_log| self.read_copies(Track::HedgeLog(hedge_log), member, numbers.clone());
+            for (more, _) in try_join_all((0..HEDGE_LOGS).map(read)).await? {
                 has_added |= fill_gaps(found, more.into_iter().map(Found::block_or_nothing));
             }
         }
@@ -338,7 +341,7 @@ impl Ring {
     ) -> impl Iterator<Item = (u64, usize)> + use<> {
         let (base, length) = match track {
             Track::Ring => (LEADING_BLOCKS, self.blocks),
-            Track::Siding(index) => (index as u64 * self.siding_blocks, self.siding_blocks),
+            Track::HedgeLog(index) => (index as u64 * self.hedge_log_blocks, self.hedge_log_blocks),
         };
         let (start, count) = (numbers.start % length, numbers.end - numbers.start);
         assert!(count <= length, "{numbers:?} would lap a track of {length} blocks");
@@ -351,7 +354,7 @@ impl Ring {
     }
 }
 
-/// The files of a node's ring and of its sidings.
+/// The files of a node's ring and of its hedge logs, which keep their first name on disk.
 fn names(node: NodeId) -> [String; 2] {
     [format!("{NAME_PREFIX}{node}"), format!("db/sidings-{node}")]
 }

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 
 use crate::block::Header;
 use crate::ring::{CutMark, Found, Ring, Track};
-use crate::{Error, LogPosition, LogSpan};
+use crate::{Error, LogSpan, Lsn};
 
 /// How many blocks each round of the search looks at. Three rounds cover 32 GiB.
 const PROBES: u64 = 32;
@@ -22,7 +22,7 @@ pub(crate) async fn find_span(
     runtime: &Runtime,
     ring: &Ring,
     member: Member,
-    start: LogPosition,
+    start: Lsn,
 ) -> Result<LogSpan, Error> {
     let (mark, _) = ring.read_register::<CutMark>().await?;
     let start =
@@ -33,7 +33,7 @@ pub(crate) async fn find_span(
     if search.lap.contains(&end) && ring.has_rotted(member, end).await? {
         return Err(ring.damage(format!("its last block, {end}, is damaged on every copy")));
     }
-    Ok(LogSpan { member, start, end: LogPosition::at(end, 0) })
+    Ok(LogSpan { member, start, end: Lsn::at(end, 0) })
 }
 
 struct Search<'a> {
@@ -94,18 +94,18 @@ impl Search<'_> {
         }
     }
 
-    /// Adds the blocks that had only reached a siding, and returns whether there were any.
+    /// Adds the blocks that had only reached a hedge log, and returns whether there were any.
     async fn rescue(&self, first: u64, found: &mut [Found]) -> Result<bool, Error> {
         let Some(gap) = found.iter().position(|it| matches!(it, Found::Nothing)) else {
             return Ok(false);
         };
         let (gap_number, rest) = (first + gap as u64, &mut found[gap..]);
         // The gap is nearly always the end of the log, which one block is enough to show.
-        if !self.ring.look_in_sidings(self.member, gap_number, &mut rest[..1]).await? {
+        if !self.ring.look_in_hedge_logs(self.member, gap_number, &mut rest[..1]).await? {
             return Ok(false);
         }
-        self.runtime.probe("redo: sealing takes blocks from a siding");
-        self.ring.look_in_sidings(self.member, gap_number, rest).await?;
+        self.runtime.probe("redo: sealing takes blocks from a hedge log");
+        self.ring.look_in_hedge_logs(self.member, gap_number, rest).await?;
         Ok(true)
     }
 

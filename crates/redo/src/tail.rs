@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 use conclave_types::{BLOCK_SIZE, Member};
 
-use crate::LogPosition;
+use crate::Lsn;
 use crate::block::{HEADER_BYTES, Header, LENGTH_BYTES, Marks, PAYLOAD_BYTES};
 
 /// The most blocks that appending a record of `bytes` can open.
@@ -19,7 +19,7 @@ pub(crate) struct Tail {
     /// Whole blocks, with their headers blank. The last may have room.
     bytes: BytesMut,
     marks: VecDeque<Marks>,
-    end: LogPosition,
+    end: Lsn,
 }
 
 /// Blocks on their way to the disks.
@@ -30,12 +30,12 @@ pub(crate) struct Batch {
 }
 
 impl Tail {
-    pub(crate) fn new(start: LogPosition) -> Self {
+    pub(crate) fn new(start: Lsn) -> Self {
         assert_eq!(start.block(), start.next_block(), "a log starts with a block of its own");
         Self { first: start.block(), bytes: BytesMut::new(), marks: VecDeque::new(), end: start }
     }
 
-    pub(crate) fn end(&self) -> LogPosition {
+    pub(crate) fn end(&self) -> Lsn {
         self.end
     }
 
@@ -47,7 +47,7 @@ impl Tail {
         self.marks.len()
     }
 
-    pub(crate) fn append(&mut self, record: &[u8]) -> LogPosition {
+    pub(crate) fn append(&mut self, record: &[u8]) -> Lsn {
         let marks = self.block_with_room();
         if marks.first_start == 0 {
             marks.first_start = marks.used;
@@ -57,7 +57,7 @@ impl Tail {
         let last = self.first + self.blocks() as u64 - 1;
         let marks = self.marks.back_mut().expect("something was just put there");
         marks.last_end = marks.used;
-        self.end = LogPosition::at(last, marks.used);
+        self.end = Lsn::at(last, marks.used);
         self.end
     }
 
@@ -100,9 +100,9 @@ impl Batch {
     }
 
     /// The end of the last record that ends in these blocks, if any does.
-    pub(crate) fn last_end(&self) -> Option<LogPosition> {
+    pub(crate) fn last_end(&self) -> Option<Lsn> {
         let index = self.marks.iter().rposition(|marks| marks.last_end != 0)?;
-        Some(LogPosition::at(self.first + index as u64, self.marks[index].last_end))
+        Some(Lsn::at(self.first + index as u64, self.marks[index].last_end))
     }
 
     /// Fills in the headers and checksums. This is apart from `take` to keep it out of the lock.

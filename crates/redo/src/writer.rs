@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use crate::Error;
 use crate::ahead::Ahead;
 use crate::backlog::Backlog;
-use crate::detour::Detour;
+use crate::hedge::Hedge;
 use crate::log::Log;
 use crate::pacing::Pacer;
 use crate::ring::Track;
@@ -28,7 +28,7 @@ pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output =
         pacer: Pacer::new(log.settings.write_interval),
         ahead: Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64),
         backlog: Backlog::new(first),
-        detour: Detour::new(log.ring.siding_blocks, log.settings.detour_after),
+        hedge: Hedge::new(log.ring.hedge_log_blocks, log.settings.hedge_after),
         sent: first,
         in_flight: 0,
         log,
@@ -49,7 +49,7 @@ struct Writer {
     pacer: Pacer,
     ahead: Ahead,
     backlog: Backlog,
-    detour: Detour,
+    hedge: Hedge,
     /// The blocks before this one have been sent to the ring, and so many writes have yet to end.
     sent: u64,
     in_flight: usize,
@@ -137,7 +137,7 @@ impl Writer {
     /// The blocks before this one may leave the tail.
     fn limit(&self) -> u64 {
         let (ring, Backlog { settled, durable, .. }) = (&self.log.ring, &self.backlog);
-        let unsettled_max = ring.window().max(ring.siding_blocks);
+        let unsettled_max = ring.window().max(ring.hedge_log_blocks);
         self.ahead.limit().min(durable + ring.window()).min(settled + unsettled_max)
     }
 
@@ -145,28 +145,29 @@ impl Writer {
         self.log.settings.writes_in_flight.max(1)
     }
 
-    /// Turns to a siding if what commits wait for is late. Returns when to look again.
+    /// Turns to a hedge log if what commits wait for is late. Returns when to look again.
     fn watch_the_time(&mut self, now: Instant) -> Option<Instant> {
-        let since = self.backlog.awaited_since().filter(|_| self.log.settings.detours)?;
-        if now >= self.detour.due(since) || self.log.runtime.buggify("redo: turn to a siding early")
+        let since = self.backlog.awaited_since().filter(|_| self.log.settings.hedged_writes)?;
+        if now >= self.hedge.due(since)
+            || self.log.runtime.buggify("redo: turn to a hedge log early")
         {
-            self.detour.turn(now);
+            self.hedge.turn(now);
         }
-        Some(self.detour.due(since))
+        Some(self.hedge.due(since))
     }
 
     fn next_write(&mut self, begun_at: Instant) -> Option<(Write, Bytes)> {
         let most = self.log.write_blocks();
         if self.in_flight < self.writes_max()
-            && let Some((blocks, bytes)) = self.backlog.gather(self.sent, most)
+            && let Some((blocks, bytes)) = self.backlog.batch(self.sent, most)
         {
             (self.sent, self.in_flight) = (blocks.end, self.in_flight + 1);
             return Some((Write { track: Track::Ring, blocks, begun_at }, bytes));
         }
-        let first = self.detour.wanted(self.backlog.durable, self.writes_max())?;
-        let (blocks, bytes) = self.backlog.gather(first, most)?;
-        self.detour.may_write(blocks.end, self.backlog.settled).then(|| {
-            let track = Track::Siding(self.detour.begin_write(&blocks));
+        let first = self.hedge.wanted(self.backlog.durable, self.writes_max())?;
+        let (blocks, bytes) = self.backlog.batch(first, most)?;
+        self.hedge.may_write(blocks.end, self.backlog.settled).then(|| {
+            let track = Track::HedgeLog(self.hedge.begin_write(&blocks));
             (Write { track, blocks, begun_at }, bytes)
         })
     }
@@ -178,13 +179,13 @@ impl Writer {
             Track::Ring => {
                 self.in_flight -= 1;
                 let has_caught_up = self.backlog.settled == self.backlog.durable;
-                self.detour.ring_written(self.log.runtime.now() - begun_at, has_caught_up);
+                self.hedge.ring_written(self.log.runtime.now() - begun_at, has_caught_up);
                 self.log.note_settled(self.backlog.settled);
             }
-            Track::Siding(siding) => {
+            Track::HedgeLog(hedge_log) => {
                 acknowledged
-                    .inspect(|_| self.log.runtime.probe("redo: a siding overtook the ring"));
-                self.detour.end_write(siding, &blocks, acknowledged.is_some());
+                    .inspect(|_| self.log.runtime.probe("redo: a hedge log overtook the ring"));
+                self.hedge.end_write(hedge_log, &blocks, acknowledged.is_some());
             }
         }
     }

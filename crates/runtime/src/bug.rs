@@ -56,9 +56,9 @@ bugs! {
     /// A checkpoint overlooks dirty pages that move between instances during it.
     OverlookMovingPages,
     /// Recovery goes ahead while copies from a dead owner are still on their way to the disk.
-    GatherPastCensus,
-    /// An understudy rebuilds a page from its shadow although later changes may have been cut.
-    TrustOldShadows,
+    CoalescePastReconfiguration,
+    /// A standby rebuilds a page from its standby copy although later changes may have been cut.
+    TrustOldStandbyCopies,
 
     // Trees.
 

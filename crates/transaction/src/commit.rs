@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use conclave_pages::{LogPosition, Mode, PageId};
+use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::{Bug, Instant};
 use conclave_tree::{Latched, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
@@ -19,7 +19,7 @@ const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
-/// Where the last fetch found each wanted leaf, which the hints may not know. Empty until then.
+/// Where the last fetch found each wanted leaf, which the inner-node cache may not know. Empty until then.
 type Located = Vec<Option<PageId>>;
 
 /// Whether the buffered writes are to be applied, and with what note in their redo record.
@@ -31,7 +31,7 @@ enum Goal<'a> {
 
 /// What an answer must wait for.
 pub(crate) struct Happened {
-    pub logged_at: LogPosition,
+    pub logged_at: Lsn,
     stamp: Stamp,
 }
 
@@ -305,7 +305,7 @@ impl Transaction {
         stamp: Stamp,
         note: &[u8],
         supplies: &mut Supplies,
-    ) -> Result<LogPosition, Obstacle> {
+    ) -> Result<Lsn, Obstacle> {
         let shared = &self.database.0;
         let indexed = || (self.attempt.reads.len()..).zip(self.attempt.writes.iter());
         let pages = indexed().map(|(index, _)| latched.leaf(index).page());

@@ -87,7 +87,7 @@ pub struct Statistics {
     pub forwarded: u64,
     pub hub: Option<Member>,
     /// The instance that is ready to take the hub's place at once.
-    pub understudy: Option<Member>,
+    pub standby: Option<Member>,
     pub busy_ranges: usize,
     /// The part of the quiet transactions that goes to the hub too.
     pub gathered_share: f64,
@@ -180,8 +180,8 @@ impl Database {
     }
 
     /// For an instance that is about to drain: waits until another is ready to be the hub.
-    pub async fn await_understudy(&self) {
-        self.0.placement.await_understudy().await;
+    pub async fn await_standby(&self) {
+        self.0.placement.await_standby().await;
     }
 
     /// Another instance that had better run a whole transaction with this footprint.
@@ -244,7 +244,7 @@ impl Database {
             forwarded: forwarded.get(),
             gathered_share: self.0.placement.gathered_share(),
             hub: self.0.placement.hub(),
-            understudy: self.0.placement.understudy(),
+            standby: self.0.placement.standby(),
             busy_ranges: self.0.placement.busy_range_count(),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use conclave_pages::{LogPosition, Pages};
+use conclave_pages::{Lsn, Pages};
 use conclave_tree::TreeId;
 use parking_lot::Mutex;
 
@@ -56,15 +56,15 @@ impl LastWrites {
     }
 
     /// To be called after the record has been appended, and before the rows' latches are let go.
-    pub fn note<'k>(&self, rows: impl Iterator<Item = (TreeId, &'k [u8])>, position: LogPosition) {
+    pub fn note<'k>(&self, rows: impl Iterator<Item = (TreeId, &'k [u8])>, position: Lsn) {
         if self.complete_from.load(SeqCst) != OFF {
             rows.for_each(|(tree, key)| _ = self.slot(tree, key).fetch_max(position.0, Relaxed));
         }
     }
 
     /// No write to the row, whose leaf must be latched, lies beyond this.
-    pub fn bound(&self, tree: TreeId, key: &[u8]) -> LogPosition {
-        LogPosition(match self.complete_from.load(SeqCst) {
+    pub fn bound(&self, tree: TreeId, key: &[u8]) -> Lsn {
+        Lsn(match self.complete_from.load(SeqCst) {
             mark @ (OFF | STARTING) => mark,
             start => start.max(self.slot(tree, key).load(Relaxed)),
         })

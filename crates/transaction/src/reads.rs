@@ -1,6 +1,6 @@
 //! What a transaction has read, and the check that it still stands.
 
-use conclave_pages::{LogPosition, Mode, PageId, Version};
+use conclave_pages::{Lsn, Mode, PageId, Version};
 use conclave_tree::{Latched, Leaf, Side, TreeId, Want};
 
 use crate::KeyBuffer;
@@ -83,7 +83,7 @@ impl ReadSet {
     }
 
     /// The leaf of a large transaction's last lookup in `tree`. A load in order of key wants the same
-    /// again, and the hints may not know it yet.
+    /// again, and the inner-node cache may not know it yet.
     pub fn page_of_run(&self, tree: TreeId) -> Option<PageId> {
         let recent = self.points.get(RUN_POINTS..)?.iter().rev().take(RUN_POINTS);
         recent.filter(|point| point.tree == tree).map(|point| point.source.page).next()
@@ -155,7 +155,7 @@ impl ReadSet {
     }
 
     /// What the reads saw is durable once the log is, up to this position. They must have stood.
-    pub fn logged_at(&self, latched: &Latched, last_writes: &LastWrites) -> LogPosition {
+    pub fn logged_at(&self, latched: &Latched, last_writes: &LastWrites) -> Lsn {
         let of_read = |index: usize| match (latched.leaf(index).logged_at(), self.points.get(index))
         {
             (leaf, Some(point)) => {

@@ -31,8 +31,8 @@ pub struct Settings {
     pub forwarding: bool,
     /// Whether the others are sent there too, while the hub has room for all their pages.
     pub gathering: bool,
-    /// The hub has an understudy while it has at least this share of the work, if any is given.
-    pub understudy_from_share: Option<f64>,
+    /// The hub has a standby while it has at least this share of the work, if any is given.
+    pub standby_from_share: Option<f64>,
     /// How often traffic is reported to the hub, and the busy ranges announced.
     pub placement_interval: Duration,
     /// A leaf that several instances touch this often, and that is written, is busy.
@@ -57,7 +57,7 @@ impl Default for Settings {
             queue_check_interval: Duration::from_millis(200),
             forwarding: true,
             gathering: true,
-            understudy_from_share: Some(1.0),
+            standby_from_share: Some(1.0),
             placement_interval: Duration::from_millis(250),
             busy_touches_per_second: 25,
             reclaim_interval: Duration::from_secs(10),

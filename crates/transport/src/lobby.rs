@@ -27,7 +27,7 @@ struct Places {
 }
 
 /// Gives a place back when dropped.
-struct Ticket<'a> {
+struct Seat<'a> {
     lobby: &'a Lobby,
     host: &'a str,
     number: u64,
@@ -58,7 +58,7 @@ impl Lobby {
     ) -> Result<T, Error> {
         let host = peer.rsplit_once(':').map_or(peer, |(host, _)| host);
         let (dismiss, dismissed) = oneshot::channel();
-        let _ticket = Ticket { lobby: self, host, number: self.0.lock().enter(host, dismiss) };
+        let _seat = Seat { lobby: self, host, number: self.0.lock().enter(host, dismiss) };
         tokio::select! {
             biased;
             outcome = handshake => outcome,
@@ -97,7 +97,7 @@ impl Places {
     }
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Seat<'_> {
     fn drop(&mut self) {
         self.lobby.0.lock().leave(self.host, self.number);
     }

@@ -1,8 +1,8 @@
-//! Tells every instance's hints how the trees change shape.
+//! Tells every instance's inner-node cache how the trees change shape.
 //!
 //! Without this, each split would send seven instances to the wrong leaf once, and they would take
-//! it from its writer to learn so. News is only ever a hint, so it need not be complete. But it
-//! waits for its redo: a crash would otherwise leave hints of blank pages, which pass for lost ones.
+//! it from its writer to learn so. News is only ever a guess, so it need not be complete. But it
+//! waits for its redo: a crash would otherwise leave pointers to blank pages, which pass for lost ones.
 
 use conclave_mesh::Channel;
 use conclave_pages::{Mode, PageId};
@@ -74,7 +74,7 @@ pub(crate) struct Outbox {
 
 impl Forest {
     pub(crate) fn announce(&self, news: News) {
-        if self.0.hints.hear(&news) {
+        if self.0.inner_cache.hear(&news) {
             self.0.chores.hurry();
         }
         let mut unsent = self.0.outbox.news.lock();
@@ -86,10 +86,10 @@ impl Forest {
 
     pub(crate) fn listen_for_news(&self) {
         // A handler that held the forest would hold the mesh, and neither would ever be freed.
-        let hints = self.0.hints.clone();
+        let inner_cache = self.0.inner_cache.clone();
         self.pages().membership().mesh().serve(Channel::Tree, move |from, message| {
             match codec::decode::<Vec<News>>(message) {
-                Ok(news) => news.iter().for_each(|news| _ = hints.hear(news)),
+                Ok(news) => news.iter().for_each(|news| _ = inner_cache.hear(news)),
                 Err(error) => tracing::warn!(%from, %error, "news of the trees was ignored"),
             }
         });

@@ -93,7 +93,7 @@ impl Forest {
     ) -> Result<Vec<PageCopy>> {
         let mut likely = self.likely_pages(stretch, count);
         if likely.is_none() {
-            self.descend(stretch.first(), Descent::Hinted).await?;
+            self.descend(stretch.first(), Descent::Cached).await?;
             likely = self.likely_pages(stretch, count);
         }
         let borrows = likely.into_iter().flatten().map(|page| self.borrow_page(page));
@@ -116,7 +116,7 @@ impl Forest {
 
     fn likely_pages(&self, stretch: Stretch, count: usize) -> Option<Vec<PageId>> {
         let Stretch { tree, level, .. } = stretch;
-        self.0.hints.with_parent(tree, level, stretch.first().place(), |_, parent| {
+        self.0.inner_cache.with_parent(tree, level, stretch.first().place(), |_, parent| {
             let is_root = parent.node().level() <= level;
             if is_root { vec![tree.root] } else { stretch.children(parent.node(), count) }
         })
@@ -124,7 +124,7 @@ impl Forest {
 
     pub(crate) async fn borrow_node(&self, want: Want<'_>) -> Result<PageCopy> {
         let mut search = Search::default();
-        let mut page = self.descend(want, Descent::Hinted).await?;
+        let mut page = self.descend(want, Descent::Cached).await?;
         loop {
             let copy = self.borrow_page(page).await?;
             page = match want.bearing(copy.body()) {

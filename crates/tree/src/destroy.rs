@@ -2,7 +2,7 @@
 //!
 //! First the root is replaced with a list of the first node of each level. From then on a descent
 //! finds the tree destroyed. Then each level is freed from the left along its links, leaves first,
-//! and each record moves that level's start past what it frees. Someone with old hints may still
+//! and each record moves that level's start past what it frees. Someone with old cached nodes may still
 //! split or merge nodes further right, but those stay linked, and are reached in their turn.
 
 use conclave_pages::{Body, PageId};
@@ -67,7 +67,7 @@ impl Forest {
             let free = |latches: &Latches, changes: &mut Changes| self.free(tree, latches, changes);
             self.rewrite(&mut self.claim(), &pages, free).await?;
         }
-        self.0.hints.forget(tree.root);
+        self.0.inner_cache.forget(tree.root);
         self.unregister(tree).await
     }
 

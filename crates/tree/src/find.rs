@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
-use crate::hints::Hint;
+use crate::inner_cache::CachedNode;
 use crate::key::{Place, Side};
 use crate::node::{Bearing, Node};
 use crate::{Error, Forest, Leaf, Result, TreeId};
@@ -24,7 +24,7 @@ const GUESSES_MAX: u32 = 8;
 /// A typical leaf's header, fences and slots.
 const WARMED_BYTES: usize = 512;
 
-/// How long a lookup that the hints cannot help gives the splits to be posted.
+/// How long a lookup that the cached nodes cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
 
 /// A descent over fresh copies goes astray only if a merge overtakes it. If that happens so many
@@ -34,9 +34,9 @@ const STRAYS_MAX: u32 = 100;
 /// Each may have a page on its way here, and a link's queue is bounded.
 const DESCENTS_AT_ONCE: usize = 256;
 
-/// The hints that one round of descents has fetched, and how many of them it keeps: about 5 MiB.
-type FreshHints = Mutex<HashMap<(TreeId, PageId), Arc<Hint>>>;
-const FRESH_HINTS_MAX: usize = 1024;
+/// The cached nodes that one round of descents has fetched, and how many of them it keeps: about 5 MiB.
+type FreshNodes = Mutex<HashMap<(TreeId, PageId), Arc<CachedNode>>>;
+const FRESH_NODES_MAX: usize = 1024;
 
 /// Asks for one leaf.
 #[derive(Clone, Copy, Debug)]
@@ -45,7 +45,7 @@ pub struct Want<'a> {
     pub key: &'a [u8],
     pub side: Side,
     pub mode: Mode,
-    /// Where the leaf was last seen. That saves the descent, and works even if hints have been
+    /// Where the leaf was last seen. That saves the descent, and works even if cached nodes have been
     /// evicted since. A wrong page costs only time.
     pub near: Option<PageId>,
     level: u8,
@@ -102,12 +102,12 @@ pub(crate) struct Search {
     links: u32,
     strays: u32,
     was_far: bool,
-    /// How often the hints have been asked again.
+    /// How often the cached nodes have been asked again.
     guesses: u32,
 }
 
 impl Search {
-    /// Counts a link. A second one suggests a hint so old that replacing it is the shorter way. A
+    /// Counts a link. A second one suggests a cached node so old that replacing it is the shorter way. A
     /// long row of splits may have been posted meanwhile, so that is tried again, ever more rarely.
     pub fn should_follow_link(&mut self) -> bool {
         self.links += 1;
@@ -123,10 +123,10 @@ impl Search {
     }
 }
 
-/// Whether a descent may use the hints that it has, or must replace them.
+/// Whether a descent may use the cached nodes that it has, or must replace them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Descent {
-    Hinted,
+    Cached,
     Fresh,
 }
 
@@ -152,17 +152,17 @@ impl Forest {
         Some(show(&latch, look))
     }
 
-    /// The page that probably holds the wanted leaf, by the hints alone.
+    /// The page that probably holds the wanted leaf, by the cached nodes alone.
     pub fn guess(&self, want: Want) -> Option<PageId> {
-        self.0.hints.guess(want.tree, want.level, want.place())
+        self.0.inner_cache.guess(want.tree, want.level, want.place())
     }
 
-    /// Whether the hints say that `tree` has a few hundred leaves at most.
+    /// Whether the cached nodes say that `tree` has a few hundred leaves at most.
     pub fn is_small(&self, tree: TreeId) -> bool {
-        self.0.hints.get(tree.root).is_some_and(|root| root.node().level() == 1)
+        self.0.inner_cache.get(tree.root).is_some_and(|root| root.node().level() == 1)
     }
 
-    /// Notes in each want where the hints say that its leaf is, and returns whether all those pages
+    /// Notes in each want where the cached nodes say that its leaf is, and returns whether all those pages
     /// are here. It waits for no latch and looks at no page, so it is far cheaper than `acquire`.
     pub fn warm(&self, wants: &mut [Want]) -> bool {
         wants.iter_mut().for_each(|want| want.near = self.guess(*want));
@@ -170,7 +170,7 @@ impl Forest {
         wants.iter().all(|want| want.near.is_some_and(|page| warm(page, want.mode)))
     }
 
-    /// Brings the wanted leaves here under `claim`, in one wave if the hints are good, and notes in
+    /// Brings the wanted leaves here under `claim`, in one wave if the cached nodes are good, and notes in
     /// each want where its leaf is.
     pub async fn acquire(&self, claim: &mut Claim, wants: &mut [Want<'_>]) -> Result<()> {
         let mut searches = SmallVec::<[_; 8]>::from_elem(Search::default(), wants.len());
@@ -179,10 +179,10 @@ impl Forest {
             let near = want.near.filter(|&near| matches!(self.follow(want, near), Trail::Found(_)));
             want.near = near.or_else(|| self.guess(*want));
             if want.near.is_none() {
-                lost.push((index, Descent::Hinted));
+                lost.push((index, Descent::Cached));
             }
         }
-        let mut were_hints_good = lost.is_empty();
+        let mut were_guesses_good = lost.is_empty();
         loop {
             if !lost.is_empty() {
                 self.descend_all(wants, &std::mem::take(&mut lost)).await?;
@@ -193,10 +193,10 @@ impl Forest {
                 break;
             }
             self.0.runtime.probe("tree: a second wave");
-            were_hints_good = false;
+            were_guesses_good = false;
         }
-        if !were_hints_good && wants.iter().any(|want| self.guess(*want) != want.near) {
-            // The hints could not hold the way. Until the parents know it, a lookup without `near`
+        if !were_guesses_good && wants.iter().any(|want| self.guess(*want) != want.near) {
+            // The cached nodes could not hold the way. Until the parents know it, a lookup without `near`
             // will miss again, and must not spin.
             self.0.runtime.probe("tree: a long row of splits was not posted yet");
             self.0.chores.hurry();
@@ -208,7 +208,7 @@ impl Forest {
     /// Finds the way for the lost wants. A large commit may have tens of thousands, nearly all under
     /// the same few parents, so they go a few at a time and share the copies that they fetch.
     async fn descend_all(&self, wants: &mut [Want<'_>], lost: &[(usize, Descent)]) -> Result<()> {
-        let shared = FreshHints::default();
+        let shared = FreshNodes::default();
         for some in lost.chunks(DESCENTS_AT_ONCE) {
             let descend = |&(index, how)| self.descend_sharing(wants[index], how, Some(&shared));
             let pages = try_join_all(some.iter().map(descend)).await?;
@@ -216,7 +216,7 @@ impl Forest {
                 wants[index].near = Some(page);
             }
             let mut shared = shared.lock();
-            if shared.len() > FRESH_HINTS_MAX {
+            if shared.len() > FRESH_NODES_MAX {
                 shared.clear();
             }
         }
@@ -257,7 +257,7 @@ impl Forest {
         Ok(all_found)
     }
 
-    /// A page may split many times while it is waited for, and the hints hear of that. A descent
+    /// A page may split many times while it is waited for, and the cached nodes hear of that. A descent
     /// would replace them with copies of parents that have yet to.
     fn guess_again(&self, want: &Want, acquired: PageId, search: &mut Search) -> Option<PageId> {
         let has_split =
@@ -299,14 +299,14 @@ impl Forest {
     /// telling the parent, so that is checked too.
     pub(crate) fn crossed(&self, boundary: Boundary, left: PageId, right: PageId) {
         let Boundary { tree, level, fence } = &boundary;
-        if self.0.hints.guess(*tree, *level, Place::at(fence)) != Some(right) {
-            self.0.runtime.probe("tree: a hint had missed a split");
-            self.0.hints.hear(&News::Split { boundary: boundary.clone(), left, right });
+        if self.0.inner_cache.guess(*tree, *level, Place::at(fence)) != Some(right) {
+            self.0.runtime.probe("tree: a cached node had missed a split");
+            self.0.inner_cache.hear(&News::Split { boundary: boundary.clone(), left, right });
             self.0.chores.post(boundary, right);
         }
     }
 
-    /// Walks down from the root over hints, fetching what it lacks, to the page that they name.
+    /// Walks down from the root over cached nodes, fetching what it lacks, to the page that they name.
     pub(crate) async fn descend(&self, want: Want<'_>, how: Descent) -> Result<PageId> {
         self.descend_sharing(want, how, None).await
     }
@@ -315,20 +315,20 @@ impl Forest {
         &self,
         want: Want<'_>,
         mut how: Descent,
-        mut shared: Option<&FreshHints>,
+        mut shared: Option<&FreshNodes>,
     ) -> Result<PageId> {
         let (tree, place) = (want.tree, want.place());
         let (mut page, mut expected_level, mut search) = (tree.root, None, Search::default());
         loop {
             let fresh = shared.filter(|_| how == Descent::Fresh);
-            let mut hint = fresh.and_then(|fresh| fresh.lock().get(&(tree, page)).cloned());
-            if hint.is_none() {
-                hint = self.hint(tree, page, how).await?;
-                if let (Some(fresh), Some(hint)) = (fresh, &hint) {
-                    fresh.lock().insert((tree, page), hint.clone());
+            let mut cached_node = fresh.and_then(|fresh| fresh.lock().get(&(tree, page)).cloned());
+            if cached_node.is_none() {
+                cached_node = self.cached_node(tree, page, how).await?;
+                if let (Some(fresh), Some(cached_node)) = (fresh, &cached_node) {
+                    fresh.lock().insert((tree, page), cached_node.clone());
                 }
             }
-            let node = hint.as_deref().map(Hint::node);
+            let node = cached_node.as_deref().map(CachedNode::node);
             let level = expected_level.or(node.map(Node::level)).unwrap_or_default();
             match node.map_or(Bearing::Stray, |node| Bearing::of(node.body(), tree, level, place)) {
                 Bearing::Here(_) if level <= want.level => return Ok(page),
@@ -349,40 +349,45 @@ impl Forest {
                 Bearing::Right(..) | Bearing::Stray => {
                     search.went_astray(tree)?;
                     // It may be a shared copy that a merge has overtaken.
-                    shared = shared.filter(|_| how == Descent::Hinted);
+                    shared = shared.filter(|_| how == Descent::Cached);
                     (page, expected_level, how) = (tree.root, None, Descent::Fresh);
                 }
             }
         }
     }
 
-    /// In a tree too large for the hints, they soon lose this node again. So the cache gets it too,
+    /// In a tree too large for the cached nodes, they soon lose this node again. So the cache gets it too,
     /// and keeps it for as long as it is of more use than a leaf.
     async fn cache_inner_node(&self, page: PageId) -> Result<()> {
         self.0.runtime.probe("tree: an inner node was cached");
         Ok(self.claim().acquire(&[(page, Mode::Shared)]).await?)
     }
 
-    /// The hint for `page`, unless that is no root or inner node of `tree`.
-    async fn hint(&self, tree: TreeId, page: PageId, how: Descent) -> Result<Option<Arc<Hint>>> {
-        let hints = &self.0.hints;
+    /// The cached node for `page`, unless that is no root or inner node of `tree`.
+    async fn cached_node(
+        &self,
+        tree: TreeId,
+        page: PageId,
+        how: Descent,
+    ) -> Result<Option<Arc<CachedNode>>> {
+        let inner_cache = &self.0.inner_cache;
         let mut _turn = None;
-        if how == Descent::Hinted {
-            if hints.get(page).is_none() {
-                _turn = Some(hints.turn_to_fetch(page).await);
+        if how == Descent::Cached {
+            if inner_cache.get(page).is_none() {
+                _turn = Some(inner_cache.turn_to_fetch(page).await);
             }
-            if let Some(hint) = hints.get(page) {
-                return Ok(Some(hint));
+            if let Some(cached_node) = inner_cache.get(page) {
+                return Ok(Some(cached_node));
             }
         }
-        if how == Descent::Hinted && hints.is_full_for(page) {
+        if how == Descent::Cached && inner_cache.is_full_for(page) {
             self.cache_inner_node(page).await?;
         }
         let copy = self.borrow_page(page).await?;
         let node = Node::of(copy.body(), tree).filter(|node| node.level() > 0 || page == tree.root);
         if node.is_none() {
-            hints.forget(page);
+            inner_cache.forget(page);
         }
-        Ok(node.map(|node| hints.install(page, node)))
+        Ok(node.map(|node| inner_cache.install(page, node)))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use conclave_pages::{LogPosition, Mode, PageId, Reservation};
+use conclave_pages::{Lsn, Mode, PageId, Reservation};
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
@@ -15,7 +15,7 @@ use crate::upkeep::UNDERFULL_SIZE;
 use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, TreeId, Want, change};
 
 /// Roughly, beyond those that its page knows of. More are posted without the usual delay.
-const SPLITS_A_HINT_HOLDS: usize = 16;
+const SPLITS_A_CACHED_NODE_HOLDS: usize = 16;
 
 /// Sets or removes one key, within the limits [`KEY_SIZE_MAX`] and [`ENTRY_SIZE_MAX`].
 #[derive(Clone, Copy, Debug)]
@@ -85,11 +85,7 @@ impl Forest {
     }
 
     /// Sets or removes keys of one tree in one record, without looking at what is there.
-    pub async fn write(
-        &self,
-        tree: TreeId,
-        rows: &[(&[u8], Option<&[u8]>)],
-    ) -> Result<LogPosition> {
+    pub async fn write(&self, tree: TreeId, rows: &[(&[u8], Option<&[u8]>)]) -> Result<Lsn> {
         let mut wants = Vec::with_capacity(rows.len());
         let mut writes = Vec::with_capacity(rows.len());
         for (want, &(key, value)) in rows.iter().enumerate() {
@@ -142,7 +138,7 @@ impl Latched<'_> {
         writes: &[Write],
         note: &[u8],
         supplies: &mut Supplies,
-    ) -> Result<LogPosition, Needs> {
+    ) -> Result<Lsn, Needs> {
         self.apply_and_tell(writes, note, supplies, drop)
     }
 
@@ -152,8 +148,8 @@ impl Latched<'_> {
         writes: &[Write],
         note: &[u8],
         supplies: &mut Supplies,
-        logged: impl FnOnce(LogPosition),
-    ) -> Result<LogPosition, Needs> {
+        logged: impl FnOnce(Lsn),
+    ) -> Result<Lsn, Needs> {
         self.apply_with(Changes::with_capacity(512), writes, note, supplies, logged)
     }
 
@@ -164,8 +160,8 @@ impl Latched<'_> {
         writes: &[Write],
         note: &[u8],
         supplies: &mut Supplies,
-        logged: impl FnOnce(LogPosition),
-    ) -> Result<LogPosition, Needs> {
+        logged: impl FnOnce(Lsn),
+    ) -> Result<Lsn, Needs> {
         let (forest, mut effects) = (self.forest, Effects::default());
         let (edits, groups) = self.group(writes);
         let mut splits = Vec::new();
@@ -286,7 +282,7 @@ impl Effects {
     }
 
     fn publish(self, forest: &Forest) {
-        let is_large = self.news.len() > SPLITS_A_HINT_HOLDS;
+        let is_large = self.news.len() > SPLITS_A_CACHED_NODE_HOLDS;
         for news in self.news {
             if let News::Split { boundary, right, .. } = &news {
                 forest.0.chores.post(boundary.clone(), *right);

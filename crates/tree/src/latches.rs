@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use conclave_pages::{
-    Body, Claim, LogPosition, Mode, PageId, Pages, ReadLatch, Reservation, Version, WriteLatch,
-    record_size,
+    Body, Claim, Lsn, Mode, PageId, Pages, ReadLatch, Reservation, Version, WriteLatch, record_size,
 };
 use smallvec::SmallVec;
 
@@ -53,7 +52,7 @@ impl<'a> Latches<'a> {
         self.state(page).0
     }
 
-    pub fn state(&self, page: PageId) -> (&Body, Version, LogPosition) {
+    pub fn state(&self, page: PageId) -> (&Body, Version, Lsn) {
         match &self.held[self.index_of(page)].1 {
             Latch::Read(latch) => (latch.body(), latch.version(), latch.logged_at()),
             Latch::Write(latch) => (latch.body(), latch.version(), latch.logged_at()),
@@ -76,8 +75,8 @@ impl<'a> Latches<'a> {
         reservation: Reservation,
         changes: &Changes,
         note: &[u8],
-        logged: impl FnOnce(LogPosition),
-    ) -> LogPosition {
+        logged: impl FnOnce(Lsn),
+    ) -> Lsn {
         let mut record = self.pages.record(reservation);
         for (page, span) in &changes.spans {
             let index = self.index_of(*page);

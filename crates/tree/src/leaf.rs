@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use conclave_pages::{LogPosition, PageCopy, PageId, Version};
+use conclave_pages::{Lsn, PageCopy, PageId, Version};
 
 use crate::key::{Key, Place, Side};
 use crate::node::Node;
@@ -13,7 +13,7 @@ pub struct Leaf<'a> {
     pub(crate) node: Node<'a>,
     pub(crate) page: PageId,
     pub(crate) version: Version,
-    pub(crate) logged_at: LogPosition,
+    pub(crate) logged_at: Lsn,
 }
 
 impl<'a> Leaf<'a> {
@@ -27,7 +27,7 @@ impl<'a> Leaf<'a> {
     }
 
     /// This instance's log must be durable up to here before anything seen in the leaf leaves.
-    pub fn logged_at(&self) -> LogPosition {
+    pub fn logged_at(&self) -> Lsn {
         self.logged_at
     }
 
@@ -104,7 +104,7 @@ impl LeafCopy {
             node: Node::new(self.0.body()),
             page: self.0.page(),
             version: self.0.version(),
-            logged_at: LogPosition::default(),
+            logged_at: Lsn::default(),
         }
     }
 }

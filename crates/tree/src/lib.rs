@@ -6,7 +6,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `node`, `key`, `change` | the bytes of a page, and of its redo |
-//! | `find`, `hints`, `announce`, `borrow` | the way from a key to its leaf |
+//! | `find`, `inner_cache`, `announce`, `borrow` | the way from a key to its leaf |
 //! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
@@ -17,8 +17,8 @@
 //! 1. Every node states its tree, its level and its range of keys. After every redo record, the
 //!    nodes of a level divide the whole key space among them, and each links to the next. So a
 //!    locked page that claims to cover a key is *the* leaf for it, however it was found.
-//! 2. Therefore the way to a leaf is only a hint, and no answer depends on it. Inner nodes are read
-//!    without locks and kept however stale they get. A wrong hint leads to a page that says so.
+//! 2. Therefore the way to a leaf is only a guess, and no answer depends on it. Inner nodes are read
+//!    without locks and kept however stale they get. A stale one leads to a page that says so.
 //! 3. A parent's entry names a live child whose low fence is the entry's key. A split needs no
 //!    parent: its entry is posted later, under locks on both pages, by the instance that split or
 //!    by whoever has to follow the link. A merge removes the entry in the same record.
@@ -45,7 +45,7 @@ mod change;
 mod check;
 mod destroy;
 mod find;
-mod hints;
+mod inner_cache;
 mod key;
 mod latched;
 mod latches;
@@ -129,7 +129,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Memory for copies of inner nodes. A MiB finds about 200 MiB of leaves.
-    pub hint_bytes: usize,
+    pub inner_cache_bytes: usize,
     /// More free pages are fetched when fewer than this are at hand.
     pub spare_pages: usize,
     /// How many pages are handed out, freed, built or checked at a time. At most 512, and well
@@ -148,7 +148,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            hint_bytes: 48 << 20,
+            inner_cache_bytes: 48 << 20,
             spare_pages: 512,
             batch_pages: 256,
             growth_pages: 1 << 16,
@@ -162,7 +162,7 @@ impl Default for Settings {
 impl Settings {
     /// For caches of a hundred pages or so. It also makes the rare paths common.
     pub fn small() -> Self {
-        Self { hint_bytes: 1 << 18, spare_pages: 4, batch_pages: 4, ..Self::default() }
+        Self { inner_cache_bytes: 1 << 18, spare_pages: 4, batch_pages: 4, ..Self::default() }
     }
 }
 
@@ -175,7 +175,7 @@ struct Shared {
     pages: Pages,
     me: Member,
     settings: Settings,
-    hints: Arc<hints::Hints>,
+    inner_cache: Arc<inner_cache::InnerNodeCache>,
     outbox: announce::Outbox,
     pool: Arc<spares::Pool>,
     chores: upkeep::Chores,
@@ -190,7 +190,7 @@ impl Forest {
             runtime: pages.runtime().clone(),
             me: pages.membership().me(),
             pages,
-            hints: Arc::new(hints::Hints::new(settings.hint_bytes)),
+            inner_cache: Arc::new(inner_cache::InnerNodeCache::new(settings.inner_cache_bytes)),
             outbox: announce::Outbox::default(),
             pool: Arc::new(spares::Pool::new(settings.spare_pages)),
             chores: upkeep::Chores::new(settings.upkeep_backlog),

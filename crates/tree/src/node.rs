@@ -17,7 +17,7 @@
 //! In an inner node each value is a child's page number, and each key that child's low fence. The
 //! first key would repeat the node's own low fence, and is stored empty.
 //!
-//! Nothing here depends on the body's length, so that hints can use a roomier one.
+//! Nothing here depends on the body's length, so that cached nodes can use a roomier one.
 
 use std::cmp::Ordering;
 

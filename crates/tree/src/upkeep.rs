@@ -64,7 +64,7 @@ impl Chores {
 
 impl Forest {
     /// Says whether another instance is doing this one's writing. If so, splits of pages that have
-    /// gone are left to whoever next follows their links. Posting them would take busy leaves from
+    /// gone are left to whoever next follows their links. Posting them would take hot leaves from
     /// their writer, and the links followed on the way would call for more posts, without end.
     pub fn set_bystander(&self, is_bystander: bool) {
         self.0.chores.is_bystander.store(is_bystander, Ordering::Relaxed);
@@ -115,7 +115,7 @@ impl Forest {
 
     /// Gives each boundary its entry in its parent, if it still exists and has none.
     async fn post(&self, posts: &[Post]) -> Result<()> {
-        // Parents come first: if another instance has posted, its busy leaves are left with it.
+        // Parents come first: if another instance has posted, its hot leaves are left with it.
         let mut parents: Vec<Want> = posts.iter().map(|(boundary, _)| boundary.parent()).collect();
         let mut claim = self.claim();
         self.acquire(&mut claim, &mut parents).await?;

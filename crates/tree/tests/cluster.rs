@@ -178,7 +178,7 @@ fn no_row_and_no_page_is_lost_while_instances_fail() {
     });
     coverage.assert_reached(&[
         "tree: a batch of an earlier incarnation was adopted",
-        "tree: a hint had missed a split",
+        "tree: a cached node had missed a split",
         "tree: a second wave",
         "tree: a split waited for spare pages",
         "tree: freed pages were taken for reuse",

@@ -172,7 +172,7 @@ fn one_disk_of_garbage_costs_no_page_whether_it_was_written_or_not() {
 
 /// The splits die with their instance, and so do the first changes of their new pages.
 #[test]
-fn splits_that_never_became_durable_leave_no_hint_of_a_blank_page() {
+fn splits_that_never_became_durable_leave_no_way_to_a_blank_page() {
     simulate(0..24, |world| async move {
         let cluster = start(&world, 2, Setup::small(100), Settings::small()).await;
         let tree = on_node(&cluster, async |forest| {

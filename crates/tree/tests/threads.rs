@@ -1,4 +1,4 @@
-//! Splits, merges, hints and spare pages under real threads, whose races the simulator cannot show.
+//! Splits, merges, cached nodes and spare pages under real threads, whose races the simulator cannot show.
 
 mod ledger;
 

@@ -63,7 +63,7 @@ const MIB: u64 = 1 << 20;
 pub enum Placement {
     /// Caches are small, and pages move between them
     Spread,
-    /// The hub holds everything, and its understudy is ready
+    /// The hub holds everything, and its standby is ready
     Gathered,
 }
 

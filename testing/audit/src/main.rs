@@ -119,10 +119,10 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Every fault once, and those that matter most to a hub and its understudy again.
+/// Every fault once, and those that matter most to a hub and its standby again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     use Fault::*;
-    let apart = [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_UNDERSTUDY].concat();
+    let apart = [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_STANDBY].concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
         faults.shuffle(&mut rand::rng());
@@ -133,8 +133,8 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let placements = Placement::value_variants().iter().cycle().map(|&it| chosen.unwrap_or(it));
     let groups = plain.chunks(FAULTS_PER_ROUND).chain([Fault::SLOWING, Fault::RESHAPING]);
     let again = [KillHub, PauseHub, KillOne, PauseOne, Mute, DrainHub, KillDuringRecovery];
-    let of_the_understudy = [&again, Fault::OF_THE_UNDERSTUDY].concat();
-    let aimed = [(&again[..], Placement::Spread), (&of_the_understudy, Placement::Gathered)];
+    let of_the_standby = [&again, Fault::OF_THE_STANDBY].concat();
+    let aimed = [(&again[..], Placement::Spread), (&of_the_standby, Placement::Gathered)];
     let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
     let round =
         |(faults, placement)| Round { faults: shuffled(faults), placement, ..template.clone() };

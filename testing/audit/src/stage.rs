@@ -237,7 +237,7 @@ impl Stage<'_> {
     pub fn await_placement(&self, placement: Placement) {
         match placement {
             Placement::Spread => {}
-            Placement::Gathered => drop(self.understudy()),
+            Placement::Gathered => drop(self.standby()),
         }
     }
 
@@ -285,11 +285,11 @@ impl Stage<'_> {
     }
 
     /// Waits until one is ready.
-    pub fn understudy(&self) -> u16 {
+    pub fn standby(&self) -> u16 {
         let ready = |status: Status| {
-            status.instances.into_iter().find_map(|it| it.activity?.transactions.understudy)
+            status.instances.into_iter().find_map(|it| it.activity?.transactions.standby)
         };
-        self.cluster.await_until("an understudy is ready", || ready(self.cluster.status())).node.0
+        self.cluster.await_until("a standby is ready", || ready(self.cluster.status())).node.0
     }
 
     /// Neither the control node nor the hub.

@@ -111,7 +111,7 @@ struct Canvass<'a> {
 struct Voter {
     endpoint: Endpoint,
     client: ControlClient,
-    /// It has at most one question at a time, so that a slow disk gathers no backlog.
+    /// It has at most one question at a time, so that a slow disk builds no backlog.
     is_asked: bool,
     /// After a failure it is left alone for a moment.
     rests_until: Instant,

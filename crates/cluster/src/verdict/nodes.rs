@@ -182,11 +182,12 @@ impl Court<'_> {
     /// A cold start waits for nodes and disks that may be on their way, to need only one epoch.
     fn may_found(&self, founders: usize) -> bool {
         let is_awaited = |(disk, _)| self.evidence.disks.is_awaited(disk, self.settings);
-        let gathering = self.settings.gathering;
-        let has_just_gone = |it: &NodeEvidence| it.contact.closed && it.contact.silence < gathering;
-        let gathered = founders >= self.evidence.expected_nodes
-            || self.evidence.disks.steady_for >= gathering
+        let founding_wait = self.settings.founding_wait;
+        let has_just_gone =
+            |it: &NodeEvidence| it.contact.closed && it.contact.silence < founding_wait;
+        let has_waited = founders >= self.evidence.expected_nodes
+            || self.evidence.disks.steady_for >= founding_wait
                 && !self.evidence.nodes.iter().any(has_just_gone);
-        gathered && !self.base.view.group().any(is_awaited)
+        has_waited && !self.base.view.group().any(is_awaited)
     }
 }

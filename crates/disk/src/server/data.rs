@@ -13,7 +13,7 @@ use conclave_transport::{Connection, FrameReader, Outbox};
 use conclave_types::BLOCK_SIZE;
 use tokio::sync::Semaphore;
 
-use super::gate::{Access, Gate, Stopped, Ticket};
+use super::gate::{Access, Admission, Gate, Stopped};
 use super::pulse::Pulse;
 use super::superblock::Label;
 use super::{Event, RESERVED_BYTES};
@@ -63,11 +63,11 @@ impl DataLane {
             Err(Error::WrongDisk { expected: hello.disk, found: self.label.disk })
         };
         connection.writer.send(&started.as_ref().map(|_| ())).await?;
-        let Ok((ticket, ended)) = started else { return Ok(()) };
+        let Ok((admission, ended)) = started else { return Ok(()) };
 
         let session = Arc::new(Session {
             lane: self,
-            ticket,
+            admission,
             outbox: Outbox::default(),
             unanswered: Watched::default(),
         });
@@ -78,7 +78,7 @@ impl DataLane {
             () = session.keep_alive() => Ok(()),
             _ = ended => Ok(()),
         };
-        session.ticket.end();
+        session.admission.end();
         session.outbox.close();
         result
     }
@@ -113,7 +113,7 @@ impl DataLane {
 
 struct Session {
     lane: Arc<DataLane>,
-    ticket: Ticket,
+    admission: Admission,
     outbox: Outbox,
     unanswered: Watched<usize>,
 }
@@ -123,7 +123,7 @@ impl Session {
         self: &Arc<Self>,
         mut reader: FrameReader,
     ) -> Result<(), conclave_transport::Error> {
-        let (lane, priority) = (&self.lane, self.ticket.hello.priority);
+        let (lane, priority) = (&self.lane, self.admission.hello.priority);
         loop {
             self.outbox.room().await;
             let ((id, request), payload) = protocol::split(reader.next().await?)?;
@@ -176,16 +176,16 @@ impl Session {
     }
 
     async fn read(&self, offset: u64, length: u64) -> Result<Bytes, Stopped> {
-        let _in_flight = self.ticket.enter(Access::Read { bytes: length })?;
+        let _in_flight = self.admission.enter(Access::Read { bytes: length })?;
         let result = self.lane.device.read(RESERVED_BYTES + offset, length as usize).await;
         self.judge_read(result).await
     }
 
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
-        let _in_flight = self.ticket.enter(Access::Write { bytes: length })?;
+        let _in_flight = self.admission.enter(Access::Write { bytes: length })?;
         if self.lane.runtime.planted(Bug::SlowDevice)
-            && (self.ticket.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
+            && (self.admission.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
         {
             self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;
         }
@@ -199,7 +199,7 @@ impl Session {
         let end = offset + length;
         for start in (offset..end).step_by(ZEROING_STEP_BYTES as usize) {
             let length = ZEROING_STEP_BYTES.min(end - start);
-            let _in_flight = self.ticket.enter(Access::Write { bytes: 0 })?;
+            let _in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
             self.judge_write(result)?;
@@ -208,12 +208,12 @@ impl Session {
     }
 
     async fn flush(&self) -> Result<(), Stopped> {
-        let _in_flight = self.ticket.enter(Access::Flush)?;
+        let _in_flight = self.admission.enter(Access::Flush)?;
         self.judge(self.lane.device.flush().await, |_| true)
     }
 
     async fn holds_data(&self, offset: u64, length: u64) -> Result<bool, Stopped> {
-        let _in_flight = self.ticket.enter(Access::Read { bytes: 0 })?;
+        let _in_flight = self.admission.enter(Access::Read { bytes: 0 })?;
         self.judge_read(self.lane.device.holds_data(RESERVED_BYTES + offset, length).await).await
     }
 
@@ -235,7 +235,7 @@ impl Session {
         let gate = &self.lane.gate;
         match result {
             Err(error) => Err(Stopped::Refused(gate.device_failed(&error, fatal(&error)))),
-            Ok(_) if gate.status().boot != self.ticket.hello.boot => {
+            Ok(_) if gate.status().boot != self.admission.hello.boot => {
                 Err(Stopped::Refused(Error::Rebooted))
             }
             Ok(value) => Ok(value),
@@ -243,7 +243,7 @@ impl Session {
     }
 
     fn observe_write(&self, offset: u64, length: u64, data: Option<Bytes>) {
-        let Hello { disk, member, .. } = self.ticket.hello;
+        let Hello { disk, member, .. } = self.admission.hello;
         self.lane.runtime.observe(|| Event::Written { disk, member, offset, length, data });
     }
 

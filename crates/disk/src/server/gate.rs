@@ -134,7 +134,7 @@ impl Gate {
 
     /// Starts a session. It ends the member's session in the same lane and those of its other
     /// clients, and waits for their writes. The receiver learns when this one is ended in turn.
-    pub async fn start_session(&self, hello: Hello) -> Result<(Ticket, Ended), Error> {
+    pub async fn start_session(&self, hello: Hello) -> Result<(Admission, Ended), Error> {
         let (live, ended) = oneshot::channel();
         let id = self.state.update(|gate| {
             self.check_data(gate, &hello)?;
@@ -147,9 +147,9 @@ impl Gate {
             gate.sessions.insert(id, Session { hello, live: Some(live), writes: 0 });
             Ok::<_, Error>(id)
         })?;
-        let ticket = Ticket { gate: self.clone(), id, hello };
+        let admission = Admission { gate: self.clone(), id, hello };
         self.drain(|_, other| other.hello.member == hello.member && other.live.is_none()).await;
-        Ok((ticket, ended))
+        Ok((admission, ended))
     }
 
     /// Notes that the device failed. If that may have lost writes, the boot ends here.
@@ -232,7 +232,7 @@ impl Session {
 pub(super) type Ended = oneshot::Receiver<()>;
 
 /// A session's way through the gate.
-pub(super) struct Ticket {
+pub(super) struct Admission {
     gate: Gate,
     id: SessionId,
     pub hello: Hello,
@@ -245,7 +245,7 @@ pub(super) enum Stopped {
     SessionEnded,
 }
 
-impl Ticket {
+impl Admission {
     /// Lets a request through. The caller must hold the result until the device has finished.
     pub fn enter(&self, access: Access) -> Result<InFlight, Stopped> {
         let is_write = matches!(access, Access::Write { .. });
@@ -274,7 +274,7 @@ impl Ticket {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for Admission {
     fn drop(&mut self) {
         self.end();
     }

@@ -31,7 +31,7 @@ const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
 # A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering,
-# understudy, snapshot_memory, scrub_interval_hours and scrub_rate.
+# standby, snapshot_memory, scrub_interval_hours and scrub_rate.
 
 ";
 
@@ -67,7 +67,7 @@ pub struct Tuning {
     /// Whether the other transactions are sent there too, while it has room for all their pages.
     pub gathering: Option<bool>,
     /// Whether another instance then keeps copies of those pages, to take over at once.
-    pub understudy: Option<bool>,
+    pub standby: Option<bool>,
     /// Each instance's memory for the old rows that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.

@@ -59,7 +59,7 @@ impl Worker {
                 ..Findings::default()
             })
         } else {
-            // The bookmark, which every pass rewrites, or sidings, whose blocks matter only for a moment.
+            // The bookmark, which every pass rewrites, or hedge logs, whose blocks matter only for a moment.
             Ok(Findings::default())
         }
     }

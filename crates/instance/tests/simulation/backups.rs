@@ -14,7 +14,7 @@ use bytes::Bytes;
 use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Request, Settings, Store};
 use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
-use conclave_pages::{DATA_FILE, Event, LogPosition, Observation, PageId, Version};
+use conclave_pages::{DATA_FILE, Event, Lsn, Observation, PageId, Version};
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Probe, Simulation, World, catch_bug, simulate};
 use conclave_storage::Priority;
@@ -40,9 +40,9 @@ pub struct Chronicle(Arc<Mutex<Entries>>);
 
 #[derive(Default)]
 struct Entries {
-    changes: Vec<(Member, LogPosition, PageId, Version)>,
+    changes: Vec<(Member, Lsn, PageId, Version)>,
     /// Where each log was last cut, which for a retired one is its end.
-    cuts: BTreeMap<Member, LogPosition>,
+    cuts: BTreeMap<Member, Lsn>,
 }
 
 impl Chronicle {
@@ -80,7 +80,7 @@ impl Chronicle {
         };
         let Entries { changes, cuts } = &*self.0.lock();
         let mut ends = cuts.clone();
-        ends.extend(lives.iter().map(|it| (it.member, it.end.unwrap_or(LogPosition(u64::MAX)))));
+        ends.extend(lives.iter().map(|it| (it.member, it.end.unwrap_or(Lsn(u64::MAX)))));
         let (mut reached, mut first_left_out) = (BTreeMap::new(), None);
         for (index, change @ &(member, position, page, version)) in changes.iter().enumerate() {
             if ends.get(&member).is_none_or(|&end| position > end) {

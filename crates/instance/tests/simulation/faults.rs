@@ -63,7 +63,7 @@ const MOMENTS_OF_A_HUB: &[&str] = &[
 const MOMENTS_OF_SUCCESSION: &[&str] = &[
     ADOPTION,
     "redo: sealing",
-    "pages: an understudy recovered",
+    "pages: a standby recovered",
     "pages: a lost page was",
     "pages: a dead log",
     "forward: ",
@@ -144,14 +144,14 @@ impl Faults {
             self.world.sleep(self.world.random_duration(SECOND..4 * SECOND)).await;
             let stack = self.run.any_stack().await;
             let (statistics, pages) = (stack.database.statistics(), stack.pages);
-            let [hub, understudy] = [statistics.hub, statistics.understudy]
+            let [hub, standby] = [statistics.hub, statistics.standby]
                 .map(|it| it.map_or_else(|| self.run.any_instance(), |member| member.node.0));
             if self.world.chance(0.5) {
                 stack.runtime.spawn(async move { drop(pages.checkpoint().await) });
             }
             self.work_up_to_it().await;
-            let first = *self.world.choose(&[hub, hub, hub, understudy, self.run.any_instance()]);
-            let second = *self.world.choose(&[hub, understudy, self.run.any_instance()]);
+            let first = *self.world.choose(&[hub, hub, hub, standby, self.run.any_instance()]);
+            let second = *self.world.choose(&[hub, standby, self.run.any_instance()]);
             if self.world.chance(0.3) {
                 self.kill_before_its_cut(hub).await;
             } else {

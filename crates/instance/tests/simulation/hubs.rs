@@ -1,4 +1,4 @@
-//! The same load and oracles, on clusters whose hub has an understudy, and with every fault aimed
+//! The same load and oracles, on clusters whose hub has a standby, and with every fault aimed
 //! at those two.
 
 use std::time::Duration;
@@ -17,7 +17,7 @@ async fn hubs_are_struck(world: World) {
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
     let transaction = &mut shape.settings.transaction;
     transaction.forwarding = true;
-    transaction.understudy_from_share = Some(0.0);
+    transaction.standby_from_share = Some(0.0);
     transaction.placement_interval = Duration::from_millis(50);
     scenario_with(world, shape, Faults::strike_hubs).await;
 }
@@ -25,11 +25,11 @@ async fn hubs_are_struck(world: World) {
 #[test]
 fn a_hub_may_die_and_its_partners_after_it() {
     simulate(0..12, hubs_are_struck)
-        .assert_reached(&["pages: a lost page was rebuilt from its shadow"]);
+        .assert_reached(&["pages: a lost page was rebuilt from its standby copy"]);
 }
 
 #[test]
-fn trusting_a_shadow_past_a_cut_is_caught() {
-    let failure = catch_bug(Bug::TrustOldShadows, 0..400, hubs_are_struck);
+fn trusting_a_standby_copy_past_a_cut_is_caught() {
+    let failure = catch_bug(Bug::TrustOldStandbyCopies, 0..400, hubs_are_struck);
     assert!(failure.contains("stale"), "{failure}");
 }

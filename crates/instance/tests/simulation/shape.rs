@@ -93,7 +93,7 @@ fn vary_cluster(world: &World, settings: &mut conclave_cluster::Settings) {
         *timeout /= haste;
     }
     settings.stagger = millis(world, &[20, 250]);
-    settings.gathering = millis(world, &[0, 500]);
+    settings.founding_wait = millis(world, &[0, 500]);
 }
 
 fn vary_storage(world: &World, settings: &mut Settings) {
@@ -122,7 +122,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     let transaction = &mut settings.transaction;
     transaction.forwarding = world.chance(0.8);
     transaction.gathering = world.chance(0.5);
-    transaction.understudy_from_share = Some(*world.choose(&[0.0, 0.0, 1.0]));
+    transaction.standby_from_share = Some(*world.choose(&[0.0, 0.0, 1.0]));
     transaction.busy_touches_per_second = *world.choose(&[3, 10, 25]);
     transaction.placement_interval = millis(world, &[50, 250]);
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);

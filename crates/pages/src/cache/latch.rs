@@ -1,6 +1,6 @@
 //! Short, local holds on cached pages.
 
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 use prefetch_index::prefetch_index;
 
@@ -42,7 +42,7 @@ macro_rules! latch_accessors {
 
             /// This instance's log must be durable up to here before anything seen on the page
             /// leaves the instance.
-            pub fn logged_at(&self) -> LogPosition {
+            pub fn logged_at(&self) -> Lsn {
                 self.contents.logged_at
             }
         }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_types::HashMap;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -71,7 +71,7 @@ pub(crate) struct Frame {
 pub(crate) struct Contents {
     pub version: Version,
     /// The end of the page's last change in this instance's log.
-    pub logged_at: LogPosition,
+    pub logged_at: Lsn,
     /// Allocated at first use and then kept, so that start-up does not grow with the cache.
     body: Option<Box<Body>>,
 }
@@ -250,7 +250,7 @@ fn spin<Guard>(try_latch: impl Fn() -> Option<Guard>) -> Option<Guard> {
 pub(crate) struct Cache {
     frames: Box<[Frame]>,
     /// Where a page was last found. Checked before use, so a hit writes no shared memory.
-    hints: Box<[AtomicU32]>,
+    shortcuts: Box<[AtomicU32]>,
     table: Box<[Mutex<HashMap<PageId, FrameId>>]>,
     free: Mutex<Vec<FrameId>>,
     /// The fewest frames that were ever free. The last to be freed is the first to be used again.
@@ -259,10 +259,10 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub fn new(frame_count: u32) -> Self {
-        let hint_count = (2 * frame_count as usize).next_power_of_two();
+        let shortcut_count = (2 * frame_count as usize).next_power_of_two();
         Self {
             frames: (0..frame_count).map(|_| Frame::new()).collect(),
-            hints: (0..hint_count).map(|_| AtomicU32::new(0)).collect(),
+            shortcuts: (0..shortcut_count).map(|_| AtomicU32::new(0)).collect(),
             table: (0..TABLE_SHARDS).map(|_| Mutex::default()).collect(),
             never_used: AtomicUsize::new(frame_count as usize),
             free: Mutex::new((0..frame_count).rev().map(FrameId).collect()),
@@ -297,12 +297,12 @@ impl Cache {
 
     /// The frame that held `page` a moment ago.
     pub fn find(&self, page: PageId) -> Option<&Frame> {
-        let hinted = self.frame(FrameId(self.hint_of(page).load(Relaxed)));
-        if hinted.page() == Some(page) {
-            return Some(hinted);
+        let likely = self.frame(FrameId(self.shortcut_of(page).load(Relaxed)));
+        if likely.page() == Some(page) {
+            return Some(likely);
         }
         let id = *self.table_of(page).lock().get(&page)?;
-        self.hint_of(page).store(id.0, Relaxed);
+        self.shortcut_of(page).store(id.0, Relaxed);
         Some(self.frame(id))
     }
 
@@ -318,7 +318,7 @@ impl Cache {
         self.frame(id).page.store(page.0, Release);
         let previous = self.table_of(page).lock().insert(page, id);
         assert_eq!(previous, None, "page {page} has two frames");
-        self.hint_of(page).store(id.0, Relaxed);
+        self.shortcut_of(page).store(id.0, Relaxed);
         Some((id, left))
     }
 
@@ -334,8 +334,8 @@ impl Cache {
         self.free.lock().push(id);
     }
 
-    fn hint_of(&self, page: PageId) -> &AtomicU32 {
-        &self.hints[page.0 as usize & (self.hints.len() - 1)]
+    fn shortcut_of(&self, page: PageId) -> &AtomicU32 {
+        &self.shortcuts[page.0 as usize & (self.shortcuts.len() - 1)]
     }
 
     fn table_of(&self, page: PageId) -> &Mutex<HashMap<PageId, FrameId>> {

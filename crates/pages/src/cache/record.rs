@@ -1,6 +1,6 @@
 //! The one way in which pages change.
 
-use conclave_redo::{LogPosition, Reservation};
+use conclave_redo::{Lsn, Reservation};
 
 use crate::cache::latch::WriteLatch;
 use crate::cache::{entry, image};
@@ -41,22 +41,22 @@ impl Pages {
     }
 
     /// Waits until the log is durable up to `position`. After an error, whether it is is unknown.
-    pub async fn durable(&self, position: LogPosition) -> Result<(), Error> {
+    pub async fn durable(&self, position: Lsn) -> Result<(), Error> {
         Ok(self.0.redo.durable(position).await?)
     }
 
     /// Has the log up to `position` written at once, at the cost of a smaller group of commits.
-    pub fn hurry(&self, position: LogPosition) {
+    pub fn hurry(&self, position: Lsn) {
         self.0.redo.hurry(position);
     }
 
     /// How far the log is durable now.
-    pub fn durable_position(&self) -> LogPosition {
+    pub fn durable_position(&self) -> Lsn {
         self.0.redo.durable_position()
     }
 
     /// The end of the last record appended.
-    pub fn log_end(&self) -> LogPosition {
+    pub fn log_end(&self) -> Lsn {
         self.0.redo.end()
     }
 }
@@ -85,7 +85,7 @@ impl Record<'_> {
     pub fn commit<'l, 'p: 'l>(
         self,
         latches: impl IntoIterator<Item = &'l mut WriteLatch<'p>>,
-    ) -> LogPosition {
+    ) -> Lsn {
         let position = self.instance.redo.append(self.reservation, &self.entries);
         let mut logged_pages = 0;
         for latch in latches.into_iter().filter(|latch| latch.unlogged) {
@@ -106,7 +106,7 @@ impl Record<'_> {
 }
 
 impl Instance {
-    /// A busy page's changes can be a third of a log, and they would all go to one survivor and be
+    /// A hot page's changes can be a third of a log, and they would all go to one survivor and be
     /// replayed by one thread. An image lets recovery pass over those before it. Nothing relies on it.
     #[cold]
     fn try_log_image(&self, latch: &WriteLatch<'_>) {

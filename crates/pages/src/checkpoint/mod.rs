@@ -10,24 +10,24 @@
 //! A round belongs to one generation and begins only after its recovery, so no log is cut while it
 //! is being read.
 
-pub(crate) mod gather;
+pub(crate) mod coalesce;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use conclave_redo::{LogPosition, LogSpan};
+use conclave_redo::{LogSpan, Lsn};
 use conclave_runtime::{Bug, Watched};
 use conclave_storage::Priority;
 use conclave_types::{Epoch, number_type};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::checkpoint::gather::Plan;
+use crate::checkpoint::coalesce::Plan;
 use crate::page::PageId;
 use crate::peers::inbox::Inbox;
 use crate::peers::message::{Message, ToMember};
-use crate::peers::roster::{Roster, Share};
+use crate::peers::roster::{Partition, Roster};
 use crate::{Error, Event, Instance, Pages, Settings};
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
@@ -68,8 +68,8 @@ impl Progress {
 /// How far a member has got in a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// It has written the sections that it was to gather.
-    Gathered,
+    /// It has written the sections that it was to coalesce.
+    Coalesced,
     /// It will send on no more pages that were dirty before the round.
     Closed,
     /// It has no such pages left.
@@ -95,10 +95,10 @@ pub(crate) struct Rounds {
     current: AtomicU64,
     /// Pages that are dirty from before this round must be written before they leave.
     closed: AtomicU64,
-    /// Shared by the cuts and gatherings under way, which a new generation must wait for.
+    /// Shared by the cuts and coalesced writes under way, which a new generation must wait for.
     pub unfinished: Arc<tokio::sync::RwLock<()>>,
     /// The last round finished here, and the end of the log when it began.
-    finished: Watched<(Round, LogPosition)>,
+    finished: Watched<(Round, Lsn)>,
     /// Somebody is waiting for this round, or a later one, to finish.
     awaited: AtomicU64,
 }
@@ -199,7 +199,7 @@ impl Instance {
         if !self.runtime.planted(Bug::OverlookMovingPages) {
             self.rounds.closed.store(round.0, Ordering::SeqCst);
             // Whoever looked before the store sends under one of these locks, and so before `meet`.
-            Share::all().for_each(|share| drop(self.holder_of(share)));
+            Partition::all().for_each(|partition| drop(self.holder_of(partition)));
             self.meet(roster, round, Stage::Closed).await;
         }
         if self.runtime.buggify("pages: dawdle at the close of a round") {
@@ -218,14 +218,14 @@ impl Instance {
         let plan = self.plan_round(roster, round).await;
         self.note_round_begun().await;
         if self.runtime.buggify("pages: leave all writes to the close of a round") {
-            return self.meet(roster, round, Stage::Gathered).await;
+            return self.meet(roster, round, Stage::Coalesced).await;
         }
         tokio::join!(
             biased;
-            self.gather_all(roster, round, &plan),
+            self.coalesce_all(roster, round, &plan),
             self.write_at_pace(round, &plan, batches),
         );
-        self.meet(roster, round, Stage::Gathered).await;
+        self.meet(roster, round, Stage::Coalesced).await;
 
         // What is left at the close delays those who ask for it, so leave little.
         for _ in 0..2 {
@@ -236,7 +236,7 @@ impl Instance {
         }
     }
 
-    /// Writes the pages that nobody gathers. It goes in order of page, like everyone else, so that
+    /// Writes the pages that nobody coalesces. It goes in order of page, like everyone else, so that
     /// few slip past by moving.
     async fn write_at_pace(self: &Arc<Self>, round: Round, plan: &Plan, batches: &Arc<Semaphore>) {
         for step in 0..STEPS {
@@ -301,7 +301,7 @@ impl Instance {
     }
 
     /// The cut is a task of its own, so that a new generation waits for it instead of cancelling it.
-    async fn cut_log(self: &Arc<Self>, round: Round, covered: LogPosition) {
+    async fn cut_log(self: &Arc<Self>, round: Round, covered: Lsn) {
         let unfinished = self.rounds.unfinished.clone().read_owned().await;
         self.spawn(|instance| async move {
             instance.redo.durable(covered).await?;

@@ -2,7 +2,7 @@
 //!
 //! A clock hand passes over the frames. A page that has not been used since the hand last came by is
 //! dropped if it is clean, and otherwise written and then dropped. One that has been used more than
-//! once is spared a few more times, so that a stream of cold leaves does not flush out busy rows and
+//! once is spared a few more times, so that a stream of cold leaves does not flush out hot rows and
 //! inner nodes.
 
 use std::collections::VecDeque;

@@ -46,7 +46,7 @@ impl Instance {
     pub(crate) async fn start_reads(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let mut jobs = self.loads.take().await;
-            self.rebuild_from_shadows(&mut jobs);
+            self.rebuild_from_standby_copies(&mut jobs);
             jobs.sort_by_key(|&(page, _)| page);
             let mut jobs = jobs.into_iter().peekable();
             while let Some(job) = jobs.next() {
@@ -64,20 +64,21 @@ impl Instance {
     }
 
     /// Takes the jobs that need no disk, and starts them.
-    fn rebuild_from_shadows(self: &Arc<Self>, jobs: &mut Vec<(PageId, Job)>) {
-        let shadow_of = |job: &Job| match job {
-            Job::Rebuild(redo) => redo.trusted_shadow().cloned(),
+    fn rebuild_from_standby_copies(self: &Arc<Self>, jobs: &mut Vec<(PageId, Job)>) {
+        let standby_copy_of = |job: &Job| match job {
+            Job::Rebuild(redo) => redo.trusted_standby_copy().cloned(),
             _ => None,
         };
-        let mut shadowed = jobs.extract_if(.., |(_, job)| shadow_of(job).is_some()).peekable();
-        while shadowed.peek().is_some() {
-            let some = Vec::from_iter(shadowed.by_ref().take(READ_PAGES_MAX as usize));
-            self.runtime.probe("pages: a lost page was rebuilt from its shadow");
+        let mut copied = jobs.extract_if(.., |(_, job)| standby_copy_of(job).is_some()).peekable();
+        while copied.peek().is_some() {
+            let some = Vec::from_iter(copied.by_ref().take(READ_PAGES_MAX as usize));
+            self.runtime.probe("pages: a lost page was rebuilt from its standby copy");
             self.spawn(|instance| async move {
                 for (page, job) in some {
-                    let shadow = shadow_of(&job).expect("it was chosen for its shadow");
+                    let standby_copy =
+                        standby_copy_of(&job).expect("it was chosen for its standby copy");
                     let PageCopy { version, body, .. } =
-                        shadow.copy.as_ref().expect("it is seeded");
+                        standby_copy.copy.as_ref().expect("it is seeded");
                     instance.finish(page, job, Loaded { version: *version, body, is_dirty: true });
                 }
                 Ok(())

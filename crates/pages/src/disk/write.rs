@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
@@ -22,7 +22,7 @@ const WRITE_PAGES_MAX: usize = 32;
 pub(crate) struct Batch {
     pub pages: Vec<(PageId, Version)>,
     blocks: Vec<u8>,
-    logged_at: LogPosition,
+    logged_at: Lsn,
 }
 
 impl Batch {

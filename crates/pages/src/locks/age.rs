@@ -1,6 +1,6 @@
 //! Who wins when claims on different instances want the same page.
 //!
-//! The older wins, so nobody starves. But if the instances' claims take turns strictly by age, busy
+//! The older wins, so nobody starves. But if the instances' claims take turns strictly by age, hot
 //! pages change hands for every one of them. So claims that begin on one instance at about the same
 //! time form a *cohort*, which no other instance's claims come between, and are served in one visit.
 //! A cohort stays open for a part of the time that claims have lately been waiting: for no time when

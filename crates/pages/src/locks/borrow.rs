@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_types::{Epoch, HashMap, Member};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -19,19 +19,19 @@ const ATTEMPTS: usize = 2;
 
 /// The loans that are being waited for. Dropping one makes its borrower try again.
 #[derive(Default)]
-pub(crate) struct Tickets(Mutex<(u64, HashMap<u64, Ticket>)>);
+pub(crate) struct Loans(Mutex<(u64, HashMap<u64, OpenLoan>)>);
 
-struct Ticket {
+struct OpenLoan {
     page: PageId,
     borrower: oneshot::Sender<PageCopy>,
 }
 
-impl Tickets {
+impl Loans {
     fn issue(&self, page: PageId) -> (u64, oneshot::Receiver<PageCopy>) {
         let (borrower, copy) = oneshot::channel();
         let (last_number, open) = &mut *self.0.lock();
         *last_number += 1;
-        open.insert(*last_number, Ticket { page, borrower });
+        open.insert(*last_number, OpenLoan { page, borrower });
         (*last_number, copy)
     }
 
@@ -62,13 +62,13 @@ impl Pages {
                 claim.acquire(&[(page, Mode::Shared)]).await?;
                 continue;
             }
-            // The ticket comes first, so that a new generation either cancels it or is asked.
-            let (ticket, copy) = instance.tickets.issue(page);
+            // The number comes first, so that a new generation either cancels it or is asked.
+            let (number, copy) = instance.loans.issue(page);
             if instance.pins.is_closed() {
                 return Err(Error::Evicted);
             }
             let roster = instance.holder(page).roster().clone();
-            instance.post.send_to_directory(&roster, page, ToDirectory::Borrow { ticket });
+            instance.post.send_to_directory(&roster, page, ToDirectory::Borrow { number });
             if let Ok(copy) = copy.await {
                 instance.counters.borrowed_pages.add(1);
                 return Ok(copy);
@@ -79,22 +79,22 @@ impl Pages {
 }
 
 impl Instance {
-    fn copy(&self, page: PageId) -> Option<(PageCopy, LogPosition)> {
+    fn copy(&self, page: PageId) -> Option<(PageCopy, Lsn)> {
         let frame = self.cache.find(page)?;
         let contents = frame.read(page)?;
         frame.touch();
         Some((PageCopy::new(page, contents.version, contents.body()), contents.logged_at))
     }
 
-    pub(crate) fn lend(self: &Arc<Self>, generation: Epoch, to: Member, ticket: u64, page: PageId) {
+    pub(crate) fn lend(self: &Arc<Self>, generation: Epoch, to: Member, number: u64, page: PageId) {
         let Some((copy, logged_at)) = self.copy(page) else {
-            let refusal = Message::ToBorrower(ticket, Loan::Refused);
+            let refusal = Message::ToBorrower(number, Loan::Refused);
             return self.post.send_to(generation, to, refusal, None);
         };
         let send = move |instance: &Self| {
             let (version, durable) = (copy.version, instance.redo.durable_position());
             instance.observe(|| Event::Left { page, version, durable });
-            let loan = Message::ToBorrower(ticket, Loan::Copy(version));
+            let loan = Message::ToBorrower(number, Loan::Copy(version));
             instance.post.send_to(generation, to, loan, Some(copy.body()));
         };
         if logged_at <= self.redo.durable_position() {
@@ -107,8 +107,8 @@ impl Instance {
         });
     }
 
-    pub(crate) fn receive_loan(&self, ticket: u64, loan: Loan, image: &[u8]) {
-        let Some(Ticket { page, borrower }) = self.tickets.0.lock().1.remove(&ticket) else {
+    pub(crate) fn receive_loan(&self, number: u64, loan: Loan, image: &[u8]) {
+        let Some(OpenLoan { page, borrower }) = self.loans.0.lock().1.remove(&number) else {
             return;
         };
         match loan {

@@ -3,7 +3,7 @@
 //! A claim asks for its pages in one *wave*. Those that have arrived are kept from younger claims
 //! while it waits for the rest, and yielded to older ones, so the oldest claim always finishes. Once
 //! it has them all it waits for nobody, and gets a short turn even against older claims: that is how
-//! every waiter is served at one visit of a busy page. A wave that outlasts the claim's patience is
+//! every waiter is served at one visit of a hot page. A wave that outlasts the claim's patience is
 //! probably waiting for a failed node. It then lets go of everything until the stragglers arrive.
 
 use std::future::poll_fn;
@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::disk::load::Source;
 use crate::locks::age::Age;
-use crate::locks::keeper::{Claimant, Keeper, Keepers, Pins, Removal, Wave};
+use crate::locks::interest::{Claimant, Interest, Interests, Pins, Removal, Wave};
 use crate::page::{Mode, PageId};
 use crate::{Error, Instance, Pages};
 
@@ -29,7 +29,7 @@ pub struct Claim {
     /// Made at the first miss.
     claimant: Option<Arc<Claimant>>,
     is_first_call: bool,
-    /// The pages that may have one of its keepers.
+    /// The pages that may have one of its interests.
     kept: Vec<PageId>,
     last_delay: Delay,
 }
@@ -112,7 +112,7 @@ impl Claim {
     pub fn release(&mut self) {
         let Some(claimant) = &self.claimant else { return };
         claimant.wave.lock().end();
-        self.remove_keepers(claimant, Removal::All);
+        self.remove_interests(claimant, Removal::All);
         self.kept.clear();
     }
 
@@ -139,7 +139,7 @@ impl Claim {
             }
             runtime.probe("pages: a wave outlasted its patience");
             claimant.wave.lock().is_stalled = true;
-            self.remove_keepers(&claimant, Removal::Satisfied);
+            self.remove_interests(&claimant, Removal::Satisfied);
             let stragglers = runtime.timeout_at(deadline, claimant.end_of_wave()).await;
             stragglers.ok().filter(|_| runtime.now() < deadline).ok_or(Error::Unavailable)??;
             claimant.wave.lock().patience = 2 * patience;
@@ -176,17 +176,17 @@ impl Claim {
             (wave.number, wave.patience)
         };
         for &(page, mode) in wanted {
-            let keeper = Keeper { claimant: claimant.clone(), wave };
-            self.instance.holder(page).keep(&self.instance, page, mode, keeper);
+            let interest = Interest { claimant: claimant.clone(), wave };
+            self.instance.holder(page).keep(&self.instance, page, mode, interest);
         }
-        // An eviction closes the pins and then fails all keepers, so one or the other is noticed.
+        // An eviction closes the pins and then fails all interests, so one or the other is noticed.
         if self.instance.pins.is_closed() { Err(Error::Evicted) } else { Ok(patience) }
     }
 
-    fn remove_keepers(&self, claimant: &Claimant, removal: Removal) {
+    fn remove_interests(&self, claimant: &Claimant, removal: Removal) {
         for &page in &self.kept {
-            let remove = |keepers: &mut Keepers| keepers.remove(claimant.rank, removal);
-            self.instance.holder(page).with_keepers(&self.instance, page, remove);
+            let remove = |interests: &mut Interests| interests.remove(claimant.rank, removal);
+            self.instance.holder(page).with_interests(&self.instance, page, remove);
         }
     }
 }

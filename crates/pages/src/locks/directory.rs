@@ -1,4 +1,4 @@
-//! One share of the lock directory: who holds each page, and who waits for it. It does no I/O.
+//! One partition of the lock directory: who holds each page, and who waits for it. It does no I/O.
 //!
 //! A page has any number of *holders* and at most one *owner*: the holder that last had it
 //! exclusively. Only the owner can have changes that are not on disk, and only the owner writes it.
@@ -15,9 +15,9 @@ use smallvec::SmallVec;
 use crate::locks::age::Age;
 use crate::page::{Mode, PageId, Version};
 use crate::peers::message::{
-    Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToMember, ToShare,
+    Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToMember, ToPartition,
 };
-use crate::peers::roster::{NodeSet, Roster, Share};
+use crate::peers::roster::{NodeSet, Partition, Roster};
 
 /// Where the directory's messages go.
 pub(crate) trait Outbox {
@@ -41,7 +41,7 @@ struct Request {
     node: NodeId,
     mode: Mode,
     age: Age,
-    shadow: Option<Version>,
+    standby_copy: Option<Version>,
 }
 
 /// Recalls that have been sent and not yet answered.
@@ -61,7 +61,7 @@ struct Work {
     waiting: SmallVec<[Request; 2]>,
 }
 
-/// Some or all of the share's pages.
+/// Some or all of the partition's pages.
 #[derive(Debug, Default)]
 struct PageSet {
     everything: bool,
@@ -87,23 +87,23 @@ impl PageSet {
 }
 
 pub(crate) struct Directory {
-    share: Share,
+    partition: Partition,
     me: NodeId,
     roster: Arc<Roster>,
     holders: HashMap<PageId, Holders>,
     work: HashMap<PageId, Work>,
-    /// Pages whose holders are unknown until every member has answered the census.
+    /// Pages whose holders are unknown until every member has said what it holds.
     doubtful: PageSet,
     /// Pages that, if they have no owner, may have changes that exist only in the logs.
     suspect: PageSet,
-    /// What the last census found held of the suspects, until the others have been recovered.
+    /// What the last reconfiguration found held of the suspects, until the others have been recovered.
     claimed: Vec<Holding>,
 }
 
 impl Directory {
-    pub fn new(share: Share, me: NodeId, roster: Arc<Roster>) -> Self {
+    pub fn new(partition: Partition, me: NodeId, roster: Arc<Roster>) -> Self {
         let (holders, work, doubtful, suspect, claimed) = Default::default();
-        Self { share, me, roster, holders, work, doubtful, suspect, claimed }
+        Self { partition, me, roster, holders, work, doubtful, suspect, claimed }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -117,22 +117,22 @@ impl Directory {
         message: ToDirectory,
         outbox: &mut impl Outbox,
     ) {
-        assert!(self.is_mine(), "page {page} is directed elsewhere");
+        assert!(self.is_mine(), "page {page} is mastered elsewhere");
         match message {
-            ToDirectory::Request { mode, age, holds, shadow } => {
+            ToDirectory::Request { mode, age, holds, standby_copy } => {
                 if !holds {
                     self.forget_holder(page, from);
                 }
                 let waiting = &mut self.work.entry(page).or_default().waiting;
                 assert!(waiting.iter().all(|request| request.node != from), "a second request");
-                waiting.push(Request { node: from, mode, age, shadow });
+                waiting.push(Request { node: from, mode, age, standby_copy });
                 self.urge(page, from, age, outbox);
             }
             ToDirectory::Urge(age) => self.urge(page, from, age, outbox),
             ToDirectory::Received => self.finish_transfer(page, from),
             ToDirectory::Dropped => self.finish_recall(page, from),
             ToDirectory::Evicted => self.forget_holder(page, from),
-            ToDirectory::Borrow { ticket } => return self.refer(page, from, ticket, outbox),
+            ToDirectory::Borrow { number } => return self.refer(page, from, number, outbox),
         }
         self.serve(page, outbox);
     }
@@ -188,14 +188,14 @@ impl Directory {
     }
 
     /// Sends a borrower to a current copy. Whoever still holds the page has one.
-    fn refer(&self, page: PageId, borrower: NodeId, ticket: u64, outbox: &mut impl Outbox) {
+    fn refer(&self, page: PageId, borrower: NodeId, number: u64, outbox: &mut impl Outbox) {
         let holders = self.holders_of(page);
         let (to, message) = match holders.owner.or(holders.all.first()) {
-            Some(holder) => (holder, Message::ToHolder(page, ToHolder::Lend { ticket, borrower })),
+            Some(holder) => (holder, Message::ToHolder(page, ToHolder::Lend { number, borrower })),
             None if self.is_blocked(page) || self.is_busy(page) => {
-                (borrower, Message::ToBorrower(ticket, Loan::Refused))
+                (borrower, Message::ToBorrower(number, Loan::Refused))
             }
-            None => (borrower, Message::ToBorrower(ticket, Loan::OnDisk)),
+            None => (borrower, Message::ToBorrower(number, Loan::OnDisk)),
         };
         outbox.send(&self.roster, to, message);
     }
@@ -218,7 +218,7 @@ impl Directory {
         waiting: &mut SmallVec<[Request; 2]>,
         outbox: &mut impl Outbox,
     ) -> Option<Operation> {
-        let request @ Request { node, age, shadow, .. } = waiting[0];
+        let request @ Request { node, age, standby_copy, .. } = waiting[0];
         let mut send =
             |to, message| outbox.send(&self.roster, to, Message::ToHolder(page, message));
         let holders = self.holders_of(page);
@@ -238,7 +238,7 @@ impl Directory {
         }
         waiting.remove(0);
         if let Some(supplier) = supplier {
-            send(supplier, ToHolder::Recall(Demand::Send(node, mode, shadow), age));
+            send(supplier, ToHolder::Recall(Demand::Send(node, mode, standby_copy), age));
             let transfer = Some(Request { mode, ..request });
             return Some(Operation { recalled: NodeSet::of(supplier), age, transfer });
         }
@@ -254,7 +254,7 @@ impl Directory {
     }
 
     fn is_mine(&self) -> bool {
-        self.roster.director(self.share) == Some(self.me)
+        self.roster.master(self.partition) == Some(self.me)
     }
 
     fn is_busy(&self, page: PageId) -> bool {
@@ -280,7 +280,7 @@ impl Directory {
 /// Changes of membership.
 impl Directory {
     /// Enters a new generation. Requests are forgotten, since their senders will repeat them, and
-    /// whatever was unsettled is put to a census. All other pages can be served at once.
+    /// whatever was unsettled is asked of every member. All other pages can be served at once.
     pub fn adopt(&mut self, roster: Arc<Roster>, outbox: &mut impl Outbox) {
         let was_mine = self.is_mine();
         let departed = self.roster.departed_by(&roster);
@@ -296,9 +296,9 @@ impl Directory {
             (true, false) => self.hand_over(outbox),
             (false, true) => {
                 self.suspect.everything = true;
-                self.begin_census(outbox);
+                self.begin_reconfiguration(outbox);
             }
-            (true, true) => self.begin_census(outbox),
+            (true, true) => self.begin_reconfiguration(outbox),
         }
     }
 
@@ -313,40 +313,48 @@ impl Directory {
         });
     }
 
-    /// Spares the next director a pass over the logs, if this one knows what is on disk.
+    /// Spares the next lock master a pass over the logs, if this one knows what is on disk.
     fn hand_over(&mut self, outbox: &mut impl Outbox) {
         if !self.suspect.everything {
             let suspects = self.suspect.pages.iter().copied().collect();
-            let director = self.roster.director(self.share).expect("a roster has members");
-            let vouch = Message::ToShare(self.share, ToShare::Vouch { suspects });
-            outbox.send(&self.roster, director, vouch);
+            let master = self.roster.master(self.partition).expect("a roster has members");
+            let vouch = Message::ToPartition(self.partition, ToPartition::Vouch { suspects });
+            outbox.send(&self.roster, master, vouch);
         }
-        *self = Self::new(self.share, self.me, self.roster.clone());
+        *self = Self::new(self.partition, self.me, self.roster.clone());
     }
 
-    fn begin_census(&mut self, outbox: &mut impl Outbox) {
+    fn begin_reconfiguration(&mut self, outbox: &mut impl Outbox) {
         // Suspects too: an interrupted recovery may have given them an owner.
         self.doubtful.add(&self.suspect);
         let Some(selection) = self.doubtful.selection() else { return };
         self.holders.retain(|&page, _| !self.doubtful.contains(page));
         for node in self.roster.nodes().iter() {
-            let query = ToMember::Query(self.share, selection.clone());
+            let query = ToMember::Query(self.partition, selection.clone());
             outbox.send(&self.roster, node, Message::ToMember(query));
         }
     }
 
-    pub fn handle_share(&mut self, from: NodeId, message: ToShare, outbox: &mut impl Outbox) {
-        assert!(self.is_mine(), "{:?} is directed elsewhere", self.share);
+    pub fn handle_partition(
+        &mut self,
+        from: NodeId,
+        message: ToPartition,
+        outbox: &mut impl Outbox,
+    ) {
+        assert!(self.is_mine(), "{:?} is mastered elsewhere", self.partition);
         match message {
-            ToShare::Vouch { suspects } => {
-                assert!(self.doubtful.everything, "a share is vouched for before its census ends");
+            ToPartition::Vouch { suspects } => {
+                assert!(
+                    self.doubtful.everything,
+                    "a partition is vouched for before its reconfiguration ends"
+                );
                 self.suspect = PageSet { everything: false, pages: suspects.into_iter().collect() };
             }
-            ToShare::Holdings(holdings) => {
+            ToPartition::Holdings(holdings) => {
                 self.claimed.extend(holdings.iter().filter(|it| self.suspect.contains(it.page)));
                 holdings.into_iter().for_each(|it| self.note(from, it));
             }
-            ToShare::Recovered(pages) => {
+            ToPartition::Recovered(pages) => {
                 pages
                     .into_iter()
                     .for_each(|page| self.note(from, Holding { page, is_owner: true }));
@@ -365,7 +373,7 @@ impl Directory {
     }
 
     /// Every member has answered. Returns the pages that must be looked for in the logs.
-    pub fn end_census(&mut self, outbox: &mut impl Outbox) -> Option<Selection> {
+    pub fn end_reconfiguration(&mut self, outbox: &mut impl Outbox) -> Option<Selection> {
         self.doubtful = PageSet::default();
         let is_owned = |page: &PageId| self.holders.get(page).is_some_and(|it| it.owner.is_some());
         self.suspect.pages.retain(|page| !is_owned(page));

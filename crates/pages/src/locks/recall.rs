@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_runtime::{Bug, Instant};
 use conclave_types::NodeId;
 
 use crate::locks::age::Age;
 use crate::locks::holder::Visit;
-use crate::locks::keeper::Keepers;
+use crate::locks::interest::Interests;
 use crate::page::{Mode, Version};
 use crate::peers::message::{Demand, Message, ToDirectory, ToHolder};
 use crate::{Error, Event, Instance};
@@ -25,7 +25,7 @@ pub(crate) struct Recall {
     deferred_at: Option<Instant>,
     /// Whether it is on the list to be reconsidered.
     is_listed: bool,
-    /// Whether the claims have had their turn. From then on the page is closed to writers, or a busy
+    /// Whether the claims have had their turn. From then on the page is closed to writers, or a hot
     /// page's redo would never be all durable.
     is_due: bool,
     /// Whether it has asked for the page to be written first.
@@ -46,13 +46,13 @@ impl Recall {
     }
 
     /// Returns whether the recall has been answered. If not, something will advance the page later.
-    pub fn serve(&mut self, visit: &mut Visit<'_>, keepers: &mut Keepers) -> bool {
+    pub fn serve(&mut self, visit: &mut Visit<'_>, interests: &mut Interests) -> bool {
         if visit.held.lock.is_none() {
             visit.instance.runtime.probe("pages: a recall crossed an eviction");
             visit.tell_directory(ToDirectory::Dropped);
             return true;
         }
-        if !self.is_due && self.is_put_off(visit, keepers) {
+        if !self.is_due && self.is_put_off(visit, interests) {
             return false;
         }
         self.is_due = true;
@@ -63,14 +63,14 @@ impl Recall {
                 visit.tell_directory(ToDirectory::Dropped);
                 true
             }
-            Demand::Send(to, mode, shadow) => self.try_send(visit, to, mode, shadow),
+            Demand::Send(to, mode, standby_copy) => self.try_send(visit, to, mode, standby_copy),
         }
     }
 
-    fn is_put_off(&mut self, visit: &Visit<'_>, keepers: &mut Keepers) -> bool {
+    fn is_put_off(&mut self, visit: &Visit<'_>, interests: &mut Interests) -> bool {
         let instance = visit.instance;
         let stays_readable = matches!(self.demand, Demand::Send(_, Mode::Shared, _));
-        let Some(limit) = keepers.grace(self.age, stays_readable, &instance.settings) else {
+        let Some(limit) = interests.grace(self.age, stays_readable, &instance.settings) else {
             return false;
         };
         let now = instance.runtime.now();
@@ -89,7 +89,7 @@ impl Recall {
         visit: &mut Visit<'_>,
         to: NodeId,
         mode: Mode,
-        shadow: Option<Version>,
+        standby_copy: Option<Version>,
     ) -> bool {
         let (instance, page, frame) = (visit.instance, visit.page, visit.frame());
         let mut contents = frame.contents.write();
@@ -109,11 +109,11 @@ impl Recall {
         let dirty_since = if mode == Mode::Exclusive { frame.take_dirty() } else { None };
         let transfer = Message::ToHolder(page, ToHolder::Transfer { mode, version, dirty_since });
         let (generation, to) = (visit.roster.generation, visit.roster.member(to));
-        let body = (shadow != Some(version)).then(|| contents.body());
+        let body = (standby_copy != Some(version)).then(|| contents.body());
         instance.post.send_to(generation, to, transfer, body);
         if body.is_none() {
-            instance.runtime.probe("pages: a shadow spared a page's transfer");
-            instance.counters.shadowed_transfers_out.add(1);
+            instance.runtime.probe("pages: a standby copy spared a page's transfer");
+            instance.counters.lock_only_transfers_out.add(1);
         }
         instance.counters.transfers_out.add(1);
         match mode {
@@ -163,7 +163,7 @@ impl Instance {
                 }
                 more = self.undurable_recalls.take() => waiting.extend(more),
             }
-            let durable: LogPosition = self.redo.durable_position();
+            let durable: Lsn = self.redo.durable_position();
             for (_, page) in waiting.extract_if(.., |(position, _)| *position <= durable) {
                 self.holder(page).advance(&self, page);
             }

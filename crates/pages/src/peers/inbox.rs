@@ -9,14 +9,14 @@ use conclave_redo::LogSpan;
 use conclave_types::{Epoch, HashMap, Member, NodeId, codec};
 use parking_lot::Mutex;
 
-use crate::checkpoint::gather::Tally;
+use crate::checkpoint::coalesce::Tally;
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::locks::directory::Outbox;
 use crate::peers::message::{
     Call, Envelope, Holding, Message, Post, Selection, ToDirectory, ToMember,
 };
-use crate::peers::roster::{NodeSet, Roster, Share};
-use crate::understudy::Cover;
+use crate::peers::roster::{NodeSet, Partition, Roster};
+use crate::standby::Cover;
 use crate::{Instance, Pages};
 
 /// Holds back the messages of generations that this instance has yet to hear of.
@@ -38,7 +38,7 @@ impl Gate {
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub generation: Epoch,
-    pub queries: Vec<(NodeId, Share, Selection)>,
+    pub queries: Vec<(NodeId, Partition, Selection)>,
     pub begun: NodeSet,
     pub answered: NodeSet,
     pub live_logs: Vec<LogSpan>,
@@ -53,15 +53,15 @@ pub(crate) struct Inbox {
 /// One pass over the logs.
 #[derive(Default)]
 pub(crate) struct Pass {
-    pub wanted: Vec<(Share, Selection)>,
+    pub wanted: Vec<(Partition, Selection)>,
     pub asked: NodeSet,
     pub needs_another: bool,
-    /// The understudies that offer to recover. The first does.
+    /// The standbys that offer to recover. The first does.
     pub covers: BTreeMap<NodeId, Cover>,
-    pub claimed: HashMap<Share, Vec<Holding>>,
+    pub claimed: HashMap<Partition, Vec<Holding>>,
     pub scanned: NodeSet,
-    /// Runs of entries for this instance's shares, in no order.
-    pub found: HashMap<Share, Vec<Vec<u8>>>,
+    /// Runs of entries for this instance's partitions, in no order.
+    pub found: HashMap<Partition, Vec<Vec<u8>>>,
 }
 
 impl Inbox {
@@ -71,20 +71,24 @@ impl Inbox {
 
     fn note(&mut self, from: NodeId, message: ToMember) {
         match message {
-            ToMember::Query(share, selection) => self.queries.push((from, share, selection)),
+            ToMember::Query(partition, selection) => {
+                self.queries.push((from, partition, selection))
+            }
             ToMember::Begun => self.begun.insert(from),
             ToMember::Answered(log) => {
                 self.answered.insert(from);
                 self.live_logs.push(log);
             }
-            ToMember::Want(pass, share, pages) => self.pass(pass).wanted.push((share, pages)),
+            ToMember::Want(pass, partition, pages) => {
+                self.pass(pass).wanted.push((partition, pages))
+            }
             ToMember::Asked { pass, needs_another, cover } => {
                 self.pass(pass).covers.extend(cover.map(|cover| (from, cover)));
                 self.pass(pass).asked.insert(from);
                 self.pass(pass).needs_another |= needs_another;
             }
-            ToMember::Claimed(pass, share, pages) => {
-                self.pass(pass).claimed.insert(share, pages);
+            ToMember::Claimed(pass, partition, pages) => {
+                self.pass(pass).claimed.insert(partition, pages);
             }
             ToMember::Scanned { pass } => self.pass(pass).scanned.insert(from),
             ToMember::Usage(usage) => drop(self.usage.insert(from, usage)),
@@ -123,7 +127,7 @@ impl Instance {
     pub(crate) async fn answer(self: Arc<Self>, call: Bytes) -> Vec<u8> {
         match codec::decode(&call).expect("members speak one version of the protocol") {
             Call::Offer(pages) => codec::encode(&Pages(self).take_offer(&pages).await),
-            Call::Cue => codec::encode(&self.cue()),
+            Call::LogStatus => codec::encode(&self.log_status()),
         }
     }
 
@@ -144,23 +148,23 @@ impl Instance {
         self.post.clock.advance(clock);
         match message {
             Message::ToDirectory(page, message) => {
-                let mut directory = self.directory(Share::of(page));
+                let mut directory = self.directory(Partition::of(page));
                 if directory.roster().generation == generation {
                     directory.handle(from, page, message, &mut &self.post);
                 } else if message == ToDirectory::Evicted {
                     directory.forget_holder(page, from);
                 }
             }
-            Message::ToShare(share, message) => {
-                let mut directory = self.directory(share);
+            Message::ToPartition(partition, message) => {
+                let mut directory = self.directory(partition);
                 if directory.roster().generation == generation {
-                    directory.handle_share(from, message, &mut &self.post);
+                    directory.handle_partition(from, message, &mut &self.post);
                 }
             }
             Message::ToHolder(page, message) => {
                 self.holder(page).handle(self, generation, page, message, image);
             }
-            Message::ToBorrower(ticket, loan) => self.receive_loan(ticket, loan, image),
+            Message::ToBorrower(number, loan) => self.receive_loan(number, loan, image),
             Message::ToDepositor(round, section) => self.end_deposit(sender, round, section),
             Message::ToMember(message) => self.inbox.update(|inbox| {
                 if inbox.generation == generation {

@@ -8,13 +8,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::image;
-use crate::checkpoint::gather::{Section, Tally};
+use crate::checkpoint::coalesce::{Section, Tally};
 use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::clock::Clock;
 use crate::locks::age::Age;
 use crate::page::{Body, Mode, PageId, Version};
-use crate::peers::roster::{Roster, Share};
-use crate::understudy::Cover;
+use crate::peers::roster::{Partition, Roster};
+use crate::standby::Cover;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -28,8 +28,8 @@ pub(crate) struct Envelope {
 pub(crate) enum Message {
     ToDirectory(PageId, ToDirectory),
     ToHolder(PageId, ToHolder),
-    ToShare(Share, ToShare),
-    /// The answer to a [`ToDirectory::Borrow`] with this ticket.
+    ToPartition(Partition, ToPartition),
+    /// The answer to a [`ToDirectory::Borrow`] with this number.
     ToBorrower(u64, Loan),
     /// The pages that the receiver gave the sender for this section are on disk.
     ToDepositor(Round, Section),
@@ -44,7 +44,7 @@ pub(crate) enum ToDirectory {
         age: Age,
         holds: bool,
         /// A version of the page that the sender has a copy of, under no lock.
-        shadow: Option<Version>,
+        standby_copy: Option<Version>,
     },
     /// An older claim has come to wait for the sender's request.
     Urge(Age),
@@ -55,7 +55,7 @@ pub(crate) enum ToDirectory {
     /// The sender has evicted the page, which it had no duty to write.
     Evicted,
     Borrow {
-        ticket: u64,
+        number: u64,
     },
 }
 
@@ -65,7 +65,7 @@ pub(crate) enum ToHolder {
     GrantFromDisk,
     /// The exclusive lock, on the page that the receiver has.
     Upgrade,
-    /// The lock and the page, whose image follows unless the receiver has a shadow of this version.
+    /// The lock and the page, whose image follows unless the receiver has a standby copy of this version.
     /// With an exclusive lock goes the duty to write.
     Transfer {
         mode: Mode,
@@ -76,7 +76,7 @@ pub(crate) enum ToHolder {
     /// An older claim has come to wait for the recall.
     Urge(Age),
     Lend {
-        ticket: u64,
+        number: u64,
         borrower: NodeId,
     },
 }
@@ -85,19 +85,19 @@ pub(crate) enum ToHolder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Demand {
     Drop,
-    /// With the version of the receiver's shadow, if it has one.
+    /// With the version of the receiver's standby copy, if it has one.
     Send(NodeId, Mode, Option<Version>),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ToShare {
-    /// From the share's last director: a page that nobody owns is on disk, unless it is listed.
+pub(crate) enum ToPartition {
+    /// From the partition's last lock master: a page that nobody owns is on disk, unless it is listed.
     Vouch {
         suspects: Vec<PageId>,
     },
     Holdings(Vec<Holding>),
-    /// From the director or an understudy: it has the redo of these lost pages, and now owns them. The
-    /// share's other suspects are on disk.
+    /// From the lock master or a standby: it has the redo of these lost pages, and now owns them. The
+    /// partition's other suspects are on disk.
     Recovered(Vec<PageId>),
 }
 
@@ -116,7 +116,7 @@ pub(crate) enum Loan {
     Refused,
 }
 
-/// Some or all of the pages of one share.
+/// Some or all of the pages of one partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Selection {
     Pages(Vec<PageId>),
@@ -127,21 +127,21 @@ pub(crate) enum Selection {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ToMember {
     /// Asks for the receiver's holdings among these pages.
-    Query(Share, Selection),
+    Query(Partition, Selection),
     /// The sender will send nothing more of an earlier generation, and has no more queries.
     Begun,
     /// The sender has answered every query. This much of its log may be needed by recovery.
     Answered(LogSpan),
     /// Asks, in a numbered pass over the logs, for the redo of these pages.
-    Want(u32, Share, Selection),
+    Want(u32, Partition, Selection),
     /// The sender wants no more in this pass.
     Asked {
         pass: u32,
         needs_another: bool,
         cover: Option<Cover>,
     },
-    /// To the understudy that recovers this share: what the census found held of its suspects.
-    Claimed(u32, Share, Vec<Holding>),
+    /// To the standby that recovers this partition: what the reconfiguration found held of its suspects.
+    Claimed(u32, Partition, Vec<Holding>),
     /// All that the sender found in its part of this pass has been delivered.
     Scanned {
         pass: u32,
@@ -162,8 +162,8 @@ pub(crate) enum ToMember {
 pub(crate) enum Call {
     /// From a draining member. Answered by a `bool`: whether the receiver has fetched these pages.
     Offer(Vec<PageId>),
-    /// From an understudy. Answered by a `Cue`.
-    Cue,
+    /// From a standby. Answered by a `LogStatus`.
+    LogStatus,
 }
 
 /// Sends messages, each with its generation and the clock.
@@ -178,8 +178,8 @@ impl Post {
     }
 
     pub fn send_to_directory(&self, roster: &Roster, page: PageId, message: ToDirectory) {
-        let director = roster.director(Share::of(page)).expect("the instance has joined");
-        self.send(roster, director, Message::ToDirectory(page, message));
+        let master = roster.master(Partition::of(page)).expect("the instance has joined");
+        self.send(roster, master, Message::ToDirectory(page, message));
     }
 
     pub fn broadcast(&self, roster: &Roster, message: Message) {
@@ -216,6 +216,6 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!(Envelope, Call, crate::understudy::Cue);
+        conclave_simulator::fuzz_codec!(Envelope, Call, crate::standby::LogStatus);
     }
 }

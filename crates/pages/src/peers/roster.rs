@@ -1,4 +1,4 @@
-//! Who is in the cluster, and who directs the locks of which pages.
+//! Who is in the cluster, and who masters the locks of which pages.
 
 use conclave_cluster::View;
 use conclave_types::{Epoch, Member, NodeId};
@@ -6,23 +6,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::PageId;
 
-/// The directory is divided into this many shares.
-pub(crate) const SHARE_COUNT: usize = 1024;
+/// The directory is divided into this many partitions.
+pub(crate) const PARTITION_COUNT: usize = 1024;
 
-/// Neighbouring pages fall in one share, so that recovery can read them together.
+/// Neighbouring pages fall in one partition, so that recovery can read them together.
 pub(crate) const RUN_PAGES: u64 = 16;
 
 /// One part of the lock directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Share(pub u16);
+pub(crate) struct Partition(pub u16);
 
-impl Share {
+impl Partition {
     pub fn of(page: PageId) -> Self {
-        Self((scramble(page.0 / RUN_PAGES) % SHARE_COUNT as u64) as u16)
+        Self((scramble(page.0 / RUN_PAGES) % PARTITION_COUNT as u64) as u16)
     }
 
     pub fn all() -> impl Iterator<Item = Self> {
-        (0..SHARE_COUNT as u16).map(Self)
+        (0..PARTITION_COUNT as u16).map(Self)
     }
 
     pub fn index(self) -> usize {
@@ -90,7 +90,7 @@ pub(crate) struct Roster {
     pub generation: Epoch,
     /// In order of node.
     pub members: Vec<Member>,
-    directors: Vec<NodeId>,
+    masters: Vec<NodeId>,
 }
 
 impl Roster {
@@ -98,21 +98,21 @@ impl Roster {
         Self::new(view.duties_since, view.members.clone(), &Vec::from_iter(view.on_duty()))
     }
 
-    /// Each share goes to the node on duty that scores highest on it, so a change moves only the
-    /// shares of the nodes that came or went.
+    /// Each partition goes to the node on duty that scores highest on it, so a change moves only the
+    /// partitions of the nodes that came or went.
     pub fn new(generation: Epoch, mut members: Vec<Member>, on_duty: &[Member]) -> Self {
         members.sort_unstable();
         assert!(members.iter().all(|member| (1..=NODE_MAX).contains(&member.node.0)));
-        let director = |share: Share| {
-            let score = |node: &NodeId| scramble(u64::from(share.0) << 16 | u64::from(node.0));
+        let master = |partition: Partition| {
+            let score = |node: &NodeId| scramble(u64::from(partition.0) << 16 | u64::from(node.0));
             on_duty.iter().map(|member| member.node).max_by_key(score).expect("a member")
         };
-        Self { generation, directors: Share::all().map(director).collect(), members }
+        Self { generation, masters: Partition::all().map(master).collect(), members }
     }
 
-    /// The node that keeps `share` of the directory. Only the empty roster has none.
-    pub fn director(&self, share: Share) -> Option<NodeId> {
-        self.directors.get(share.index()).copied()
+    /// The node that keeps `partition` of the directory. Only the empty roster has none.
+    pub fn master(&self, partition: Partition) -> Option<NodeId> {
+        self.masters.get(partition.index()).copied()
     }
 
     pub fn member(&self, node: NodeId) -> Member {
@@ -152,22 +152,24 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn only_the_shares_of_a_departed_node_move() {
+    fn only_the_partitions_of_a_departed_node_move() {
         let before = roster(1, &[1, 2, 3, 4, 5, 6, 7, 64]);
         let after = roster(2, &[1, 2, 4, 5, 6, 7, 64]);
         assert_eq!(before.departed_by(&after).iter().collect::<Vec<_>>(), [NodeId(3)]);
-        for share in Share::all() {
-            let moved = before.director(share) != after.director(share);
-            assert_eq!(moved, before.director(share) == Some(NodeId(3)));
+        for partition in Partition::all() {
+            let moved = before.master(partition) != after.master(partition);
+            assert_eq!(moved, before.master(partition) == Some(NodeId(3)));
         }
     }
 
     #[test]
-    fn shares_are_spread_evenly() {
+    fn partitions_are_spread_evenly() {
         let roster = roster(1, &[1, 2, 3, 4, 5, 6, 7, 8]);
         for node in roster.nodes().iter() {
-            let count = Share::all().filter(|&share| roster.director(share) == Some(node)).count();
-            assert!((96..=160).contains(&count), "node {node} has {count} shares");
+            let count = Partition::all()
+                .filter(|&partition| roster.master(partition) == Some(node))
+                .count();
+            assert!((96..=160).contains(&count), "node {node} has {count} partitions");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Reading one dead member's log in order, for the outcomes of the work that it was sent.
 
-use conclave_redo::{LogPosition, LogSpan};
+use conclave_redo::{LogSpan, Lsn};
 use conclave_types::Member;
 use futures::{StreamExt, stream};
 
@@ -10,11 +10,7 @@ use crate::{Error, Instance, Pages};
 impl Pages {
     /// The notes in the records of `dead`'s sealed log that end after `since`, or `None` if some of
     /// those records have been discarded. Waits until `dead` has been evicted.
-    pub async fn notes_of(
-        &self,
-        dead: Member,
-        since: LogPosition,
-    ) -> Result<Option<Vec<Vec<u8>>>, Error> {
+    pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Vec<Vec<u8>>>, Error> {
         let instance = &self.0;
         let mut view = instance.membership.view();
         while view.contains(dead) {
@@ -42,7 +38,7 @@ impl Instance {
     pub(crate) async fn read_dead_log(
         &self,
         log: &LogSpan,
-        since: LogPosition,
+        since: Lsn,
         look: &mut (impl FnMut(Entry) + Send),
     ) -> Result<(), conclave_redo::Error> {
         let span = LogSpan { start: since.min(log.end), ..*log };

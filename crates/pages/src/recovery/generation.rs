@@ -2,11 +2,11 @@
 //!
 //! Every generation takes the same steps, and a newer one simply cancels them and begins again:
 //!
-//! 1. **Adopt.** Forget the recalls and queued requests of the last generation. Each directory share
+//! 1. **Adopt.** Forget the recalls and queued requests of the last generation. Each directory partition
 //!    notes what it is now unsure of, asks every member about that, and serves all else at once.
 //! 2. **Begin.** Tell everyone `Begun`, and wait for theirs. The channel keeps order, so by then
 //!    every page that was on its way between survivors has arrived, and no more will.
-//! 3. **Census.** Repeat unanswered requests, answer the queries, and wait for everyone's answers.
+//! 3. **Reconfigure.** Repeat unanswered requests, answer the queries, and wait for everyone's answers.
 //! 4. **Recover** the pages that nobody owns and that may have been lost; see the parent module.
 //! 5. **Checkpoint** for as long as the generation lasts; see `checkpoint`.
 //!
@@ -20,15 +20,15 @@ use conclave_redo::LogSpan;
 use conclave_runtime::Instant;
 
 use crate::peers::inbox::Inbox;
-use crate::peers::message::{Message, Selection, ToMember, ToShare};
-use crate::peers::roster::{Roster, Share};
+use crate::peers::message::{Message, Selection, ToMember, ToPartition};
+use crate::peers::roster::{Partition, Roster};
 use crate::{Error, Event, Instance};
 
-/// What the census leaves for recovery.
-pub(crate) struct Census {
+/// What the reconfiguration leaves for recovery.
+pub(crate) struct Reconfiguration {
     pub started: Instant,
-    /// The pages of this instance's shares that may be lost.
-    pub suspects: Vec<(Share, Selection)>,
+    /// The pages of this instance's partitions that may be lost.
+    pub suspects: Vec<(Partition, Selection)>,
     /// Each member's log, as far as it can hold changes to pages that the member has passed on.
     pub live_logs: Vec<LogSpan>,
 }
@@ -70,41 +70,42 @@ impl Instance {
         self.recovered_at.store(u64::MAX, Ordering::Relaxed);
         self.inbox.set(Inbox { generation, ..Inbox::default() });
         self.rounds.enter(generation);
-        for share in Share::all() {
-            self.directory(share).adopt(roster.clone(), &mut &self.post);
-            self.holder_of(share).adopt(self, roster.clone());
+        for partition in Partition::all() {
+            self.directory(partition).adopt(roster.clone(), &mut &self.post);
+            self.holder_of(partition).adopt(self, roster.clone());
         }
-        self.tickets.cancel_all();
+        self.loans.cancel_all();
         self.reclaim_deposits(roster);
         self.tell_all(roster, ToMember::Begun);
         self.open_gate(roster);
     }
 
     async fn run_generation(self: &Arc<Self>, roster: &Arc<Roster>) -> Result<(), Error> {
-        let (census, dead_logs) = tokio::try_join!(
+        let (reconfiguration, dead_logs) = tokio::try_join!(
             biased;
-            self.take_census(roster),
+            self.reconfigure(roster),
             self.dead_logs(roster),
         )?;
-        self.recover(roster, census, &dead_logs).await?;
+        self.recover(roster, reconfiguration, &dead_logs).await?;
         self.run_checkpoints(roster, dead_logs).await
     }
 
-    async fn take_census(self: &Arc<Self>, roster: &Roster) -> Result<Census, Error> {
+    async fn reconfigure(self: &Arc<Self>, roster: &Roster) -> Result<Reconfiguration, Error> {
         let (started, everyone) = (self.runtime.now(), roster.nodes());
         self.await_inbox(|inbox| inbox.begun == everyone).await;
-        Share::all().for_each(|share| self.holder_of(share).renew_requests(self));
+        Partition::all().for_each(|partition| self.holder_of(partition).renew_requests(self));
 
-        for (director, share, selection) in self.inbox.update(|it| std::mem::take(&mut it.queries))
+        for (master, partition, selection) in
+            self.inbox.update(|it| std::mem::take(&mut it.queries))
         {
             // Sent under the lock, so that a later eviction cannot overtake the answer.
-            let holder = self.holder_of(share);
+            let holder = self.holder_of(partition);
             let holdings = holder.holdings(selection);
             if !holdings.is_empty() {
                 self.post.send(
                     roster,
-                    director,
-                    Message::ToShare(share, ToShare::Holdings(holdings)),
+                    master,
+                    Message::ToPartition(partition, ToPartition::Holdings(holdings)),
                 );
             }
         }
@@ -115,9 +116,11 @@ impl Instance {
         self.tell_all(roster, ToMember::Answered(log));
 
         self.await_inbox(|inbox| inbox.answered == everyone).await;
-        let end_census = |share| Some((share, self.directory(share).end_census(&mut &self.post)?));
-        let suspects = Share::all().filter_map(end_census).collect();
-        Ok(Census {
+        let end_reconfiguration = |partition| {
+            Some((partition, self.directory(partition).end_reconfiguration(&mut &self.post)?))
+        };
+        let suspects = Partition::all().filter_map(end_reconfiguration).collect();
+        Ok(Reconfiguration {
             started,
             suspects,
             live_logs: self.inbox.read(|inbox| inbox.live_logs.clone()),

@@ -1,7 +1,7 @@
 //! Leaving without a recovery.
 //!
-//! A member that dies leaves suspects: the pages that it owned, and all those of the shares that it
-//! directed. One that drains leaves none. Its shares are passed on, and vouched for, in the
+//! A member that dies leaves suspects: the pages that it owned, and all those of the partitions that it
+//! mastered. One that drains leaves none. Its partitions are passed on, and vouched for, in the
 //! generation that takes it off duty. Its pages are *offered* to members with room for them, which
 //! fetch them like any others, dirty or not; the rest are written and dropped.
 //!
@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::page::{Mode, PageId};
 use crate::peers::message::{Call, Selection};
-use crate::peers::roster::Share;
+use crate::peers::roster::Partition;
 use crate::statistics::Counters;
 use crate::{Error, Instance, Pages};
 
@@ -82,8 +82,8 @@ impl Pages {
 impl Instance {
     async fn owned_pages(&self) -> Vec<PageId> {
         let mut pages = Vec::new();
-        for share in Share::all() {
-            let holdings = self.holder_of(share).holdings(Selection::Everything);
+        for partition in Partition::all() {
+            let holdings = self.holder_of(partition).holdings(Selection::Everything);
             let count = pages.len();
             pages.extend(holdings.iter().filter(|it| it.is_owner).map(|it| it.page));
             if pages.len() > count {
@@ -96,8 +96,8 @@ impl Instance {
 
     /// Offers `pages` to each of `heirs`, from the last, until it is full.
     async fn part_with(self: &Arc<Self>, pages: &[PageId], mut heirs: Vec<Member>) {
-        let Counters { transfers_out, shadowed_transfers_out, .. } = &self.counters;
-        let sent = || transfers_out.get().saturating_sub(shadowed_transfers_out.get());
+        let Counters { transfers_out, lock_only_transfers_out, .. } = &self.counters;
+        let sent = || transfers_out.get().saturating_sub(lock_only_transfers_out.get());
         // Those that the traffic has fetched meanwhile are passed over.
         let mut left = pages.iter().copied().filter(|&page| self.cache.find(page).is_some());
         let (mut batch, deadline) =

@@ -8,9 +8,9 @@ use conclave_types::HashMap;
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId};
-use crate::understudy::Shadow;
+use crate::standby::StandbyCopy;
 
-/// One share's entries, left where they arrived: touching fresh memory is a recovery's main cost.
+/// One partition's entries, left where they arrived: touching fresh memory is a recovery's main cost.
 #[derive(Default)]
 struct Found {
     runs: Vec<Vec<u8>>,
@@ -24,8 +24,8 @@ pub(crate) struct LostRedo {
     found: Arc<Found>,
     places: Range<usize>,
     /// Stands for the entries in a part of one log that was not read.
-    shadow: Option<Arc<Shadow>>,
-    /// Whether the logs hold all that is later than the shadow.
+    standby_copy: Option<Arc<StandbyCopy>>,
+    /// Whether the logs hold all that is later than the standby copy.
     is_trusted: bool,
     /// Whether it is known that no member has a copy, so that the heir may lock it exclusively.
     pub is_unshared: bool,
@@ -63,17 +63,24 @@ impl LostRedo {
     }
 
     #[must_use]
-    pub fn with_shadow(self, shadow: Option<Arc<Shadow>>, is_trusted: bool) -> Self {
-        Self { shadow, is_trusted, ..self }
+    pub fn with_standby_copy(
+        self,
+        standby_copy: Option<Arc<StandbyCopy>>,
+        is_trusted: bool,
+    ) -> Self {
+        Self { standby_copy, is_trusted, ..self }
     }
 
-    /// The shadow, if it is as good a start as the disk's copy.
-    pub fn trusted_shadow(&self) -> Option<&Arc<Shadow>> {
-        self.shadow.as_ref().filter(|shadow| self.is_trusted && shadow.copy.is_some())
+    /// The standby copy, if it is as good a start as the disk's copy.
+    pub fn trusted_standby_copy(&self) -> Option<&Arc<StandbyCopy>> {
+        self.standby_copy
+            .as_ref()
+            .filter(|standby_copy| self.is_trusted && standby_copy.copy.is_some())
     }
 
     fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let pending = self.shadow.iter().flat_map(|shadow| entry::changes(&shadow.pending));
+        let pending =
+            self.standby_copy.iter().flat_map(|standby_copy| entry::changes(&standby_copy.pending));
         pending.chain(self.found_changes())
     }
 
@@ -86,8 +93,10 @@ impl LostRedo {
 
     /// Brings `copy` up to date. Returns false if a change that it lacks is missing.
     pub fn replay(&self, apply: Apply, copy: &mut PageCopy) -> bool {
-        let shadow = self.shadow.as_ref().and_then(|shadow| shadow.copy.as_ref());
-        if let Some(newer) = shadow.filter(|shadow| shadow.version > copy.version) {
+        let standby_copy =
+            self.standby_copy.as_ref().and_then(|standby_copy| standby_copy.copy.as_ref());
+        if let Some(newer) = standby_copy.filter(|standby_copy| standby_copy.version > copy.version)
+        {
             (copy.version, *copy.body) = (newer.version, *newer.body);
         }
         let mut changes: Vec<_> = self.changes().filter(|it| it.version > copy.version).collect();

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::cache::entry;
 use crate::page::{PageId, Version};
 use crate::peers::message::{Selection, ToMember};
-use crate::peers::roster::{Roster, SHARE_COUNT, Share};
+use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
 use crate::{Error, Instance};
 
 /// Chunks in progress at once: enough to overlap reading, sorting and sending.
@@ -20,7 +20,7 @@ const WORKERS_MAX: usize = 8;
 
 /// The pages whose changes are wanted, and perhaps a few more.
 struct Filter {
-    shares: Vec<Wish>,
+    partitions: Vec<Wish>,
     /// A bit for each named page. Ids are dense, so their low bits are hash enough.
     named: Vec<u64>,
 }
@@ -33,15 +33,16 @@ enum Wish {
 }
 
 impl Filter {
-    fn new(wanted: Vec<(Share, Selection)>) -> Self {
-        let count = |(_, selection): &(Share, Selection)| match selection {
+    fn new(wanted: Vec<(Partition, Selection)>) -> Self {
+        let count = |(_, selection): &(Partition, Selection)| match selection {
             Selection::Pages(pages) => pages.len(),
             Selection::Everything => 0,
         };
         let words = (wanted.iter().map(count).sum::<usize>() / 2).next_power_of_two();
-        let mut filter = Self { shares: vec![Wish::Nothing; SHARE_COUNT], named: vec![0; words] };
-        for (share, selection) in wanted {
-            filter.shares[share.index()] = match selection {
+        let mut filter =
+            Self { partitions: vec![Wish::Nothing; PARTITION_COUNT], named: vec![0; words] };
+        for (partition, selection) in wanted {
+            filter.partitions[partition.index()] = match selection {
                 Selection::Everything => Wish::Everything,
                 Selection::Pages(pages) => {
                     for page in pages {
@@ -59,8 +60,8 @@ impl Filter {
         ((page.0 / 64) as usize & (self.named.len() - 1), 1 << (page.0 % 64))
     }
 
-    fn wants(&self, share: Share, page: PageId) -> bool {
-        match self.shares[share.index()] {
+    fn wants(&self, partition: Partition, page: PageId) -> bool {
+        match self.partitions[partition.index()] {
             Wish::Nothing => false,
             Wish::Everything => true,
             Wish::Named => {
@@ -75,31 +76,31 @@ struct Scan {
     instance: Arc<Instance>,
     roster: Arc<Roster>,
     pass: u32,
-    /// Who gets all the findings, if not each share's director.
-    understudy: Option<NodeId>,
+    /// Who gets all the findings, if not each partition's lock master.
+    standby: Option<NodeId>,
     filter: Filter,
     chunks: Mutex<Vec<Chunk>>,
 }
 
-/// Entries that have yet to be sent, by share.
+/// Entries that have yet to be sent, by partition.
 struct Findings {
-    shares: Vec<Vec<u8>>,
+    partitions: Vec<Vec<u8>>,
     bytes: usize,
 }
 
 impl Scan {
     async fn work(self: Arc<Self>) -> Result<(), Error> {
         let limit = self.instance.settings.scan_chunk_bytes;
-        let mut findings = Findings { shares: vec![Vec::new(); SHARE_COUNT], bytes: 0 };
-        // Reading backwards finds a busy page's last image before the changes that it replaces.
+        let mut findings = Findings { partitions: vec![Vec::new(); PARTITION_COUNT], bytes: 0 };
+        // Reading backwards finds a hot page's last image before the changes that it replaces.
         let mut images: HashMap<PageId, Version> = HashMap::default();
         loop {
             let Some(chunk) = self.chunks.lock().pop() else { break };
             let Some(records) = self.read(chunk).await? else { continue };
             self.instance.counters.scanned_bytes.add(records.buffer().len());
             for change in records.iter().rev().flat_map(|(_, record)| entry::changes(record)) {
-                let share = Share::of(change.page);
-                if !self.filter.wants(share, change.page)
+                let partition = Partition::of(change.page);
+                if !self.filter.wants(partition, change.page)
                     || images.get(&change.page).is_some_and(|&image| image >= change.version)
                 {
                     continue;
@@ -107,7 +108,7 @@ impl Scan {
                 if change.is_image {
                     images.insert(change.page, change.version);
                 }
-                findings.shares[share.index()].extend_from_slice(change.encoded);
+                findings.partitions[partition.index()].extend_from_slice(change.encoded);
                 findings.bytes += change.encoded.len();
                 if findings.bytes >= limit {
                     self.deliver(&mut findings).await;
@@ -129,16 +130,16 @@ impl Scan {
         self.instance.persist(attempt).await
     }
 
-    /// A delivery is the generation and the pass, and then pairs of a share and a run of entries.
+    /// A delivery is the generation and the pass, and then pairs of a partition and a run of entries.
     async fn deliver(&self, findings: &mut Findings) {
-        let heir = |share| self.understudy.or(self.roster.director(share));
+        let heir = |partition| self.standby.or(self.roster.master(partition));
         let deliver_to = |node: NodeId| {
             let mut message = codec::encode(&(self.roster.generation, self.pass));
             let header_length = message.len();
-            for share in Share::all().filter(|&share| heir(share) == Some(node)) {
-                let entries = &mut findings.shares[share.index()];
+            for partition in Partition::all().filter(|&partition| heir(partition) == Some(node)) {
+                let entries = &mut findings.partitions[partition.index()];
                 if !entries.is_empty() {
-                    entry::append_number(&mut message, share.0.into());
+                    entry::append_number(&mut message, partition.0.into());
                     entry::append_bytes(&mut message, entries);
                     entries.clear();
                 }
@@ -165,9 +166,9 @@ impl Instance {
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         pass: u32,
-        wanted: Vec<(Share, Selection)>,
+        wanted: Vec<(Partition, Selection)>,
         logs: &[LogSpan],
-        understudy: Option<NodeId>,
+        standby: Option<NodeId>,
     ) -> Result<(), Error> {
         // Each log is dealt out by itself, since members may differ on whether one is retired.
         let reader = |log: &LogSpan, index: usize| {
@@ -182,7 +183,7 @@ impl Instance {
 
         let (instance, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
         let scan =
-            Arc::new(Scan { instance, roster: roster.clone(), pass, understudy, filter, chunks });
+            Arc::new(Scan { instance, roster: roster.clone(), pass, standby, filter, chunks });
         let start = |_| self.runtime.spawn_owned(scan.clone().work());
         let workers: Vec<_> = (0..self.scan_workers()).map(start).collect();
         for worker in workers {
@@ -200,13 +201,14 @@ impl Instance {
             codec::decode_prefix(message).expect("members speak one version of the protocol");
         let mut runs = Vec::new();
         while !rest.is_empty() {
-            let share = Share(entry::take_number(&mut rest) as u16);
-            runs.push((share, entry::take_bytes(&mut rest).to_vec()));
+            let partition = Partition(entry::take_number(&mut rest) as u16);
+            runs.push((partition, entry::take_bytes(&mut rest).to_vec()));
         }
         self.inbox.update(|inbox| {
             if inbox.generation == generation {
                 let found = &mut inbox.pass(pass).found;
-                runs.into_iter().for_each(|(share, run)| found.entry(share).or_default().push(run));
+                runs.into_iter()
+                    .for_each(|(partition, run)| found.entry(partition).or_default().push(run));
             }
         });
     }

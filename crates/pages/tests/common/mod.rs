@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_pages::{
-    BODY_SIZE, Body, Error, LogPosition, Mode, PageId, Pages, Version, record_size,
-};
+use conclave_pages::{BODY_SIZE, Body, Error, Lsn, Mode, PageId, Pages, Version, record_size};
 use conclave_types::{HashMap, HashSet};
 use parking_lot::Mutex;
 
@@ -136,7 +134,7 @@ impl Workload {
         pages: &Pages,
         wanted: &[(PageId, Mode)],
         reservation: &mut Option<conclave_pages::Reservation>,
-    ) -> Option<(Vec<State>, LogPosition)> {
+    ) -> Option<(Vec<State>, Lsn)> {
         let (mut reads, mut writes) = (Vec::new(), Vec::new());
         for &(page, mode) in wanted {
             match mode {

@@ -119,7 +119,7 @@ fn recovery_can_be_interrupted_anywhere() {
 #[test]
 fn pages_in_transit_survive_deaths_and_joins() {
     simulate(0..16, storm)
-        .assert_reached(&["pages: a request was repeated", "pages: a section was gathered"]);
+        .assert_reached(&["pages: a request was repeated", "pages: a section was coalesced"]);
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn sending_a_page_while_it_is_written_is_caught() {
 
 #[test]
 fn a_late_write_for_a_dead_owner_is_caught() {
-    catch_bug(Bug::GatherPastCensus, 0..400, storm);
+    catch_bug(Bug::CoalescePastReconfiguration, 0..400, storm);
 }
 
 #[test]

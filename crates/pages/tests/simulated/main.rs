@@ -6,4 +6,4 @@ mod damage;
 mod faults;
 mod rig;
 mod scenarios;
-mod understudies;
+mod standbys;

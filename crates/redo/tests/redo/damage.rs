@@ -1,6 +1,6 @@
 //! Blocks that rot, or go back in time, after they were acknowledged.
 
-use conclave_redo::{Error, LogPosition, Settings};
+use conclave_redo::{Error, Lsn, Settings};
 use conclave_runtime::Watched;
 use conclave_simulator::{DeviceSpeed, Drive, Probe, simulate};
 use conclave_types::{BLOCK_SIZE, NodeId};
@@ -9,13 +9,13 @@ use crate::{Cluster, SECOND, commit, read_all, restart, start};
 
 const RECORDS: usize = 40;
 
-/// For tests that count and damage every copy of a block, which must then have none in a siding.
+/// For tests that count and damage every copy of a block, which must then have none in a hedge log.
 fn ring_of(capacity_bytes: u64) -> Settings {
-    Settings { detours: false, ..crate::ring_of(capacity_bytes) }
+    Settings { hedged_writes: false, ..crate::ring_of(capacity_bytes) }
 }
 
 /// Commits records on node 2, each in a block of its own.
-async fn fill(cluster: &Cluster) -> Vec<(LogPosition, Vec<u8>)> {
+async fn fill(cluster: &Cluster) -> Vec<(Lsn, Vec<u8>)> {
     let redo = cluster.next_life(2).await.layers.redo;
     let mut written = Vec::new();
     for number in 0..RECORDS {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_redo::{Error, LogPosition, LogSpan, Settings};
+use conclave_redo::{Error, LogSpan, Lsn, Settings};
 use conclave_runtime::Bug;
 use conclave_simulator::{Mayhem, Probe, World, catch_bug, simulate};
 use conclave_storage::Priority;
@@ -19,10 +19,10 @@ const NODES: u16 = 3;
 #[derive(Default)]
 struct History {
     /// Each record's end and length, in order.
-    appended: Vec<(LogPosition, usize)>,
-    acknowledged: LogPosition,
-    cut_asked: LogPosition,
-    cut_done: LogPosition,
+    appended: Vec<(Lsn, usize)>,
+    acknowledged: Lsn,
+    cut_asked: Lsn,
+    cut_done: Lsn,
     published: Option<LogSpan>,
     sealed: Option<LogSpan>,
     retire_asked: bool,
@@ -41,7 +41,7 @@ fn record(member: Member, number: usize, length: usize) -> Vec<u8> {
 async fn append(life: Life, ledger: Ledger) -> Result<(), Error> {
     let (runtime, redo, me) = (&life.runtime, &life.layers.redo, life.membership.me());
     loop {
-        let mut position = LogPosition::default();
+        let mut position = Lsn::default();
         for _ in 0..runtime.random_in(1..6) {
             let longest = [1, 300, 300, 2 * BLOCK_SIZE, redo.record_limit().min(60_000)];
             let length =
@@ -81,11 +81,7 @@ async fn cut(life: Life, ledger: Ledger) -> Result<(), Error> {
 }
 
 /// Reads a span, and returns the end of its last record unless its space has rightly been reused.
-async fn check_records(
-    life: &Life,
-    ledger: &Ledger,
-    span: LogSpan,
-) -> Result<Option<LogPosition>, Error> {
+async fn check_records(life: &Life, ledger: &Ledger, span: LogSpan) -> Result<Option<Lsn>, Error> {
     let chunk_bytes = BLOCK_SIZE << life.runtime.random_in(0..7);
     let outcome = read_all(&life.layers.redo, span, chunk_bytes).await;
     let mut ledger = ledger.lock();
@@ -258,7 +254,7 @@ fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
         "redo: a record waits for room",
         "redo: sealing makes the copies equal",
         "redo: the copies of a directory are made equal",
-        "redo: a siding overtook the ring",
+        "redo: a hedge log overtook the ring",
     ]);
 }
 

@@ -2,14 +2,14 @@
 
 mod damage;
 mod faults;
-mod sidings;
+mod hedge_logs;
 mod space;
 mod threads;
 
 use std::time::Duration;
 
 use conclave_cluster::testing::Shape;
-use conclave_redo::{Error, LogPosition, LogSpan, Redo, Settings};
+use conclave_redo::{Error, LogSpan, Lsn, Redo, Settings};
 use conclave_simulator::World;
 use conclave_storage::DiskGroup;
 
@@ -46,7 +46,7 @@ fn ring_of(capacity_bytes: u64) -> Settings {
     Settings { capacity_bytes, ..Settings::default() }
 }
 
-async fn commit(redo: &Redo, record: &[u8]) -> Result<LogPosition, Error> {
+async fn commit(redo: &Redo, record: &[u8]) -> Result<Lsn, Error> {
     let position = redo.append(redo.reserve(record.len()).await?, record);
     redo.durable(position).await?;
     Ok(position)
@@ -56,7 +56,7 @@ async fn read_all(
     redo: &Redo,
     span: LogSpan,
     chunk_bytes: usize,
-) -> Result<Vec<(LogPosition, Vec<u8>)>, Error> {
+) -> Result<Vec<(Lsn, Vec<u8>)>, Error> {
     let chunks =
         futures::future::try_join_all(span.chunks(chunk_bytes).map(|chunk| redo.read(chunk)))
             .await?;

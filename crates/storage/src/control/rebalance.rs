@@ -17,7 +17,7 @@ use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::{Geometry, METADATA_FILE};
 use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::disks_of;
-use crate::reshape::{Census, Goal, Shift, votes_after};
+use crate::reshape::{Distribution, Goal, Shift, votes_after};
 use crate::{Error, Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
 
 /// Why a step was not taken.
@@ -79,13 +79,13 @@ impl Control {
 
     /// Makes every shift on paper, and returns how many copies of extents that took.
     async fn rehearse(&self, geometry: Geometry, must_fit: bool) -> Result<u64, Mistake> {
-        let (mut census, mut copies) = (self.census(geometry), 0);
-        while let Some(shift) = census.next(|_| true) {
+        let (mut distribution, mut copies) = (self.distribution(geometry), 0);
+        while let Some(shift) = distribution.next(|_| true) {
             copies += u64::from(shift.extents) * shift.gainers().count() as u64;
-            census.apply(&shift);
+            distribution.apply(&shift);
             self.node.runtime.yield_now().await;
         }
-        match census.strays() * self.node.root.extent_size {
+        match distribution.strays() * self.node.root.extent_size {
             bytes if bytes > 0 && must_fit => Err(Mistake::NoRoom { bytes }),
             _ => Ok(copies),
         }
@@ -150,8 +150,8 @@ impl Control {
             return Ok(self.propose(change).await?);
         }
         let changing = self.changing.lock().await;
-        let census = self.census(geometry.clone());
-        if census.strays() == 0
+        let distribution = self.distribution(geometry.clone());
+        if distribution.strays() == 0
             && let Some(change) = conclusion(&view, &goal, &geometry)
         {
             // No more strays can arise, but members may still be doing I/O to truncated ones.
@@ -161,7 +161,7 @@ impl Control {
             self.catalog.wait_for(is_empty).await;
             return Ok(self.propose(change).await?);
         }
-        let next = census.next(|disk| view.is_online(disk));
+        let next = distribution.next(|disk| view.is_online(disk));
         if let Some((file, planned)) = next.and_then(|shift| self.plan_move(&geometry, &shift)) {
             drop(reshaping);
             *self.obstacle.lock() = None;
@@ -177,7 +177,7 @@ impl Control {
         if let Some(&disk) = geometry.disks.keys().find(|disk| !view.is_online(**disk)) {
             return Err(Obstacle::Away(disk).into());
         }
-        if census.strays() > 0 {
+        if distribution.strays() > 0 {
             return Err(Obstacle::NoRoom.into());
         }
         tracing::info!("the disk group is balanced");
@@ -209,11 +209,11 @@ impl Control {
         }
     }
 
-    fn census(&self, geometry: Geometry) -> Census {
+    fn distribution(&self, geometry: Geometry) -> Distribution {
         let mut lanes = Vec::new();
         let space = self.catalog.read(|catalog| catalog.space().clone());
         self.for_each_lane(&geometry, |_, rows, lane| lanes.push((disks_of(lane), rows.count)));
-        Census::new(geometry, &space, lanes.into_iter())
+        Distribution::new(geometry, &space, lanes.into_iter())
     }
 
     /// Finds extents for as much of `shift` as lies in one lane, and fits in one gap of each disk.

@@ -60,12 +60,12 @@ impl Control {
     /// Keeps one task for each disk. An attempt is never cancelled, since a copy that it has sent
     /// must end before the next attempt starts.
     pub(super) async fn resync_disks(self: Arc<Self>) -> Result<(), Error> {
-        let mut keepers: BTreeMap<DiskId, Task<_>> = BTreeMap::new();
+        let mut tenders: BTreeMap<DiskId, Task<_>> = BTreeMap::new();
         loop {
-            let has_new = |view: &View| view.disks.keys().any(|disk| !keepers.contains_key(disk));
+            let has_new = |view: &View| view.disks.keys().any(|disk| !tenders.contains_key(disk));
             for disk in self.node.disks.view_when(has_new).await?.disks.keys() {
                 let keep = || self.node.runtime.spawn_owned(self.clone().keep_in_sync(*disk));
-                keepers.entry(*disk).or_insert_with(keep);
+                tenders.entry(*disk).or_insert_with(keep);
             }
         }
     }
@@ -98,7 +98,7 @@ struct Resync<'a> {
 impl Resync<'_> {
     async fn run(&self) -> Result<(), Stop> {
         let Control { node, catalog, .. } = self.control;
-        let changes = self.gather_changes().await?;
+        let changes = self.collect_changes().await?;
         node.runtime.probe(match changes.anywhere {
             true => "storage: a disk was compared in full",
             false => "storage: a disk was compared only where it was written",
@@ -149,7 +149,7 @@ impl Resync<'_> {
     }
 
     /// From the return on, every write to the disk's extents goes to the disk.
-    async fn gather_changes(&self) -> Result<Changes, Stop> {
+    async fn collect_changes(&self) -> Result<Changes, Stop> {
         loop {
             let view = self.view()?;
             let request = MemberRequest::Changes { disk: self.disk, since: self.since };

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use super::Disks;
 use super::routes::Routes;
-use super::tracker::Ticket;
+use super::tracker::TrackedWrite;
 use crate::metadata::map::{Location, Mirrors};
 use crate::{Copies, Error};
 
@@ -164,13 +164,13 @@ impl Disks {
 
     /// Makes all of `puts` durable on every disk that is not offline.
     pub async fn write(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
-        let _tickets = self.track(puts).await?;
+        let _tracked = self.track(puts).await?;
         self.send(puts, priority).await
     }
 
     /// Like [`Disks::write`], but each disk is flushed once instead of once for each put.
     pub async fn write_many(&self, mut puts: Vec<Put>, priority: Priority) -> Result<(), Error> {
-        let _tickets = self.track(&puts).await?;
+        let _tracked = self.track(&puts).await?;
         puts.sort_by_key(|put| put.disk);
         let to_one_disk = |puts| async move {
             if self.send_and_flush(puts, priority).await? {
@@ -178,7 +178,7 @@ impl Disks {
             }
             self.send(puts, priority).await
         };
-        // All are seen to their ends, even after an error, as the tickets must outlast them.
+        // All are seen to their ends, even after an error, as the tracking must outlast them.
         join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk))
             .await
             .into_iter()
@@ -203,7 +203,7 @@ impl Disks {
         steps: &[Vec<Put>],
         priority: Priority,
     ) -> Result<(), Error> {
-        let _tickets = self.track(&steps.concat()).await?;
+        let _tracked = self.track(&steps.concat()).await?;
         for step in steps {
             self.send(step, priority).await?;
             self.runtime.probe("storage: step one copy written");
@@ -212,12 +212,12 @@ impl Disks {
     }
 
     /// This comes before the look at the routes, so a resync waits for any write that skips a disk.
-    async fn track(&self, puts: &[Put]) -> Result<Few<Ticket>, Error> {
-        let mut tickets = Few::new();
+    async fn track(&self, puts: &[Put]) -> Result<Few<TrackedWrite>, Error> {
+        let mut tracked = Few::new();
         for put in puts {
-            tickets.push(self.tracker(put.disk).await?.begin(&self.runtime, put.bytes()).await);
+            tracked.push(self.tracker(put.disk).await?.begin(&self.runtime, put.bytes()).await);
         }
-        Ok(tickets)
+        Ok(tracked)
     }
 
     async fn send(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {

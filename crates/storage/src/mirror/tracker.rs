@@ -73,7 +73,7 @@ struct Watch {
 }
 
 /// A write under way. It must last until *all* copies are written, not just this disk's.
-pub(crate) struct Ticket {
+pub(crate) struct TrackedWrite {
     tracker: Tracker,
     key: usize,
 }
@@ -102,7 +102,7 @@ impl Tracker {
     }
 
     /// Notes that `bytes` are about to be written, first giving way to a resync that asked for it.
-    pub async fn begin(&self, runtime: &Runtime, bytes: Range<u64>) -> Ticket {
+    pub async fn begin(&self, runtime: &Runtime, bytes: Range<u64>) -> TrackedWrite {
         loop {
             let begun = self.0.update(|state| match state.watch_over(&bytes) {
                 _ if state.is_bequeathed => Err(None),
@@ -114,7 +114,7 @@ impl Tracker {
                 }
             });
             let held_until = match begun {
-                Ok(key) => return Ticket { tracker: self.clone(), key },
+                Ok(key) => return TrackedWrite { tracker: self.clone(), key },
                 Err(Some(held_until)) => held_until,
                 Err(None) => std::future::pending().await,
             };
@@ -212,7 +212,7 @@ impl Tracker {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for TrackedWrite {
     fn drop(&mut self) {
         self.tracker.0.update(|state| {
             let bytes = state.writes.remove(self.key).bytes;

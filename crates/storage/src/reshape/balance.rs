@@ -38,7 +38,7 @@ impl Shift {
 }
 
 /// How much data there is on each combination of disks, beside the shape that they are to have.
-pub(crate) struct Census {
+pub(crate) struct Distribution {
     geometry: Geometry,
     /// The extents that can be moved.
     lanes: BTreeMap<Lane, u64>,
@@ -47,7 +47,7 @@ pub(crate) struct Census {
     toll: f64,
 }
 
-impl Census {
+impl Distribution {
     pub fn new(
         geometry: Geometry,
         space: &Space,
@@ -181,13 +181,13 @@ mod tests {
         let mut new = Geometry::example(&Vec::from_iter(0..30), 10_000);
         new.disks.retain(|disk, _| after.contains(&disk.0));
         new.pairs = pairs::after(&old.pairs, &new, &BTreeSet::new());
-        let (mut census, mut copies) = (Census::new(new, &space, lanes.into_iter()), 0);
-        while let Some(shift) = census.next(|_| true) {
+        let (mut distribution, mut copies) = (Distribution::new(new, &space, lanes.into_iter()), 0);
+        while let Some(shift) = distribution.next(|_| true) {
             copies += u64::from(shift.extents) * shift.gainers().count() as u64;
-            census.apply(&shift);
+            distribution.apply(&shift);
         }
-        let used = || census.used.values().copied();
-        (copies, census.strays(), [used().min().unwrap(), used().max().unwrap()])
+        let used = || distribution.used.values().copied();
+        (copies, distribution.strays(), [used().min().unwrap(), used().max().unwrap()])
     }
 
     #[test]

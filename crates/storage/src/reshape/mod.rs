@@ -11,7 +11,7 @@ use conclave_cluster::{DiskState, View};
 use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::balance::{Census, Shift};
+pub(crate) use self::balance::{Distribution, Shift};
 pub(crate) use self::votes::votes_after;
 use crate::metadata::layout::{DiskShape, Geometry};
 
@@ -130,7 +130,7 @@ impl Goal {
 
 impl Reshape {
     /// The disks that are to leave and the shape of the rest, given the `goal` so far
-    /// and the most `copies` that any file has. Whether the data fits is for a [`Census`] to say.
+    /// and the most `copies` that any file has. Whether the data fits is for a [`Distribution`] to say.
     pub(crate) fn outcome(
         &self,
         view: &View,

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{Age, LogPosition, Pages};
+use conclave_pages::{Age, Lsn, Pages};
 use conclave_runtime::{Instant, Runtime};
 use conclave_types::{HashMap, Member, codec};
 use futures::FutureExt;
@@ -66,7 +66,7 @@ enum Header {
     },
     Reply {
         number: u64,
-        durable: LogPosition,
+        durable: Lsn,
     },
     /// It only read, and a failure has kept its answer from leaving.
     Blocked {
@@ -91,13 +91,13 @@ struct State {
     /// At most one for each client connection.
     unanswered: HashMap<u64, Unanswered>,
     /// A position that each hub's log is known to have reached.
-    log_reached: HashMap<Member, LogPosition>,
+    log_reached: HashMap<Member, Lsn>,
 }
 
 struct Unanswered {
     hub: Member,
     /// Its record, if any, lies after this in the hub's log.
-    logged_after: LogPosition,
+    logged_after: Lsn,
     sent_at: Instant,
     being_looked_up: bool,
     /// Dropped if the outcome is unknown.
@@ -157,7 +157,7 @@ impl Forwarder {
         Ok(answered)
     }
 
-    fn receive_reply(&self, hub: Member, number: u64, durable: LogPosition, reply: &[u8]) {
+    fn receive_reply(&self, hub: Member, number: u64, durable: Lsn, reply: &[u8]) {
         let entry = {
             let mut state = self.state.lock();
             state.log_reached.insert(hub, durable);
@@ -170,7 +170,7 @@ impl Forwarder {
     }
 
     /// Takes note that `hub`'s log has reached `position`, which shortens a later search of it.
-    pub fn note_log_position(&self, hub: Member, position: LogPosition) {
+    pub fn note_log_position(&self, hub: Member, position: Lsn) {
         self.state.lock().log_reached.insert(hub, position);
     }
 
@@ -256,7 +256,7 @@ impl Forwarder {
         // A hub that is blocked gives up a little sooner, and may know that there was no effect.
         let limit = self.blocked_limit + self.blocked_limit / 20;
         state.unanswered.retain(|_, entry| now.duration_since(entry.sent_at) < limit);
-        let mut dead_hubs = HashMap::<Member, LogPosition>::default();
+        let mut dead_hubs = HashMap::<Member, Lsn>::default();
         for entry in state.unanswered.values_mut() {
             if !view.contains(entry.hub) && !std::mem::replace(&mut entry.being_looked_up, true) {
                 let since = dead_hubs.entry(entry.hub).or_insert(entry.logged_after);
@@ -268,7 +268,7 @@ impl Forwarder {
         }
     }
 
-    async fn look_up_outcomes(self: Arc<Self>, hub: Member, since: LogPosition) {
+    async fn look_up_outcomes(self: Arc<Self>, hub: Member, since: Lsn) {
         let notes = self.pages.notes_of(hub, since).await.ok().flatten();
         let mut state = self.state.lock();
         let mut orphans: HashMap<u64, Unanswered> =

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{LogPosition, Mode, PageId};
+use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::Runtime;
 use conclave_tree::{Forest, Latched, TreeId, Want};
 use conclave_types::{Epoch, Member, NodeId, codec};
@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 use self::busy::{BusyRanges, Census};
 use self::crowds::Crowds;
 use self::gathering::{Gathered, Gathering, Load, better_hub};
-use self::succession::{Succession, Understudy, successor};
+use self::succession::{Standby, Succession, successor};
 use self::traffic::{LeafTraffic, Sampler, Writers};
 use crate::database::Counters;
 use crate::forward::Forwarder;
@@ -54,7 +54,7 @@ const FIRST_SECOND_THOUGHT: Duration = Duration::from_millis(10);
 #[derive(Serialize, Deserialize)]
 enum Message {
     Report(Report),
-    Announcement { durable: LogPosition, routes: Routes },
+    Announcement { durable: Lsn, routes: Routes },
 }
 
 /// What one instance saw in one interval.
@@ -80,7 +80,7 @@ struct Routes {
     hub: Option<Hub>,
     ranges: BusyRanges,
     gathered: Gathered,
-    understudy: Option<Understudy>,
+    standby: Option<Standby>,
 }
 
 /// What only the hub knows.
@@ -160,9 +160,9 @@ impl Placement {
     /// The hub, or else the member that is about to be.
     pub fn keeper_of_queues(&self) -> Member {
         let view = self.membership.view();
-        let Routes { hub, understudy, .. } = *self.routes.read();
+        let Routes { hub, standby, .. } = *self.routes.read();
         let hub = hub.filter(|hub| view.is_on_duty(hub.member));
-        hub.unwrap_or_else(|| successor(&view, understudy)).member
+        hub.unwrap_or_else(|| successor(&view, standby)).member
     }
 
     pub fn gathered_share(&self) -> f64 {
@@ -277,12 +277,12 @@ impl Placement {
             view = next;
             let mut routes = self.routes.write();
             if let Some(hub) = routes.hub.filter(|hub| !view.is_on_duty(hub.member)) {
-                let understudy = routes.understudy.take();
-                routes.hub = Some(successor(&view, understudy));
+                let standby = routes.standby.take();
+                routes.hub = Some(successor(&view, standby));
                 if view.contains(hub.member) {
                     self.runtime.probe("placement: the hub drained");
-                } else if understudy.is_some_and(|it| it.is_ready && view.is_on_duty(it.member)) {
-                    self.runtime.probe("placement: the hub died, and its understudy was ready");
+                } else if standby.is_some_and(|it| it.is_ready && view.is_on_duty(it.member)) {
+                    self.runtime.probe("placement: the hub died, and its standby was ready");
                 } else {
                     self.runtime.probe("placement: the hub died");
                     // All instances together rebuild the lost pages sooner than one would.
@@ -310,7 +310,7 @@ impl Placement {
             self.forest.set_bystander(is_sent_away && self.hub() != Some(self.membership.me()));
             let earlier = std::mem::replace(&mut total, self.total_load());
             let (leaves, writers) = self.sampler.take_report();
-            let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_understudy());
+            let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_standby());
             let report = Report { load, leaves, writers, is_ready_to_stand_in };
             let view = self.membership.view();
             let hub = {
@@ -374,8 +374,8 @@ impl Placement {
         if gathered.share > 0.0 && !gathered.trees.is_empty() {
             self.runtime.probe("placement: quiet transactions were gathered");
         }
-        let understudy = self.name_understudy(judge, (own_load, &loads), gathered.share, view);
-        Routes { hub: Some(hub), ranges, gathered, understudy }
+        let standby = self.name_standby(judge, (own_load, &loads), gathered.share, view);
+        Routes { hub: Some(hub), ranges, gathered, standby }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {

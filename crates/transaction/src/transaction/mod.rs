@@ -170,7 +170,7 @@ impl Transaction {
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
             self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
             self.blame_delay(waiting);
-            // The hints may not lead there: they are dropped when splits outrun their parent.
+            // The inner-node cache may not lead there: nodes are dropped when splits outrun their parent.
             if let Some(found) = self.look_up_here(tree, key, wants[0].near) {
                 return Ok(found);
             }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use conclave_disk::DiskServer;
 use conclave_pages::testing::{Setup, Shape};
-use conclave_pages::{LogPosition, Mode};
+use conclave_pages::{Lsn, Mode};
 use conclave_runtime::Runtime;
 use conclave_tree::{Forest, Settings, Side, Supplies, TreeId, Want, Write};
 use conclave_types::NodeId;
@@ -70,12 +70,7 @@ impl Ledger {
     }
 
     /// Records a transfer between two different accounts: five leaves and five writes.
-    pub async fn transfer(
-        &self,
-        forest: &Forest,
-        parties: [u32; 2],
-        reference: u64,
-    ) -> LogPosition {
+    pub async fn transfer(&self, forest: &Forest, parties: [u32; 2], reference: u64) -> Lsn {
         let (keys, reference) = (parties.map(u32::to_be_bytes), reference.to_be_bytes());
         // The first key above an account's entries has no zeros at its end.
         let next = parties.map(|account| (account + 1).to_be_bytes());

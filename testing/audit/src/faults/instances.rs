@@ -116,15 +116,15 @@ pub fn kill_in_turn(stage: &mut Stage, victims: &[u16]) {
     relaunch(stage, victims);
 }
 
-/// The understudy's copies are then out of date, and it must not take them for current.
-pub fn kill_ahead_of_understudy(stage: &mut Stage) {
-    stage.aim_at("pages: an understudy recovered its principal", |stage| {
-        let (understudy, hub) = (Process::Instance(stage.understudy()), stage.hub());
+/// The standby's copies are then out of date, and it must not take them for current.
+pub fn kill_ahead_of_standby(stage: &mut Stage) {
+    stage.aim_at("pages: a standby recovered its primary", |stage| {
+        let (standby, hub) = (Process::Instance(stage.standby()), stage.hub());
         stage.strike(&[hub], None);
-        stage.cluster.pause(understudy);
+        stage.cluster.pause(standby);
         sleep_up_to(1000);
         stage.cluster.kill(Process::Instance(hub));
-        stage.cluster.resume(understudy);
+        stage.cluster.resume(standby);
         relaunch(stage, &[hub]);
     });
 }

@@ -1,4 +1,4 @@
-//! Faults that are aimed at the ends of the logs, which only their copies and sidings protect.
+//! Faults that are aimed at the ends of the logs, which only their copies and hedge logs protect.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -53,7 +53,7 @@ pub fn restart_without_mirror(stage: &mut Stage, disk: u16) {
 }
 
 pub fn slow_disk(stage: &mut Stage) {
-    stage.aim_at("redo: a siding overtook the ring", |stage| {
+    stage.aim_at("redo: a hedge log overtook the ring", |stage| {
         let (cluster, disk) = (stage.cluster, any(&stage.cluster.disks()));
         stage.strike(&[], Some(3));
         cluster.instances().into_iter().for_each(|it| cluster.delay(it, disk, SLOWNESS));
@@ -63,8 +63,8 @@ pub fn slow_disk(stage: &mut Stage) {
     });
 }
 
-pub fn kill_behind_siding(stage: &mut Stage) {
-    stage.aim_at("redo: sealing takes blocks from a siding", |stage| {
+pub fn kill_behind_hedge_log(stage: &mut Stage) {
+    stage.aim_at("redo: sealing takes blocks from a hedge log", |stage| {
         let (cluster, hub) = (stage.cluster, stage.hub());
         stage.strike(&[hub], None);
         cluster.cut_one_way(Process::Instance(hub), any(&cluster.disks()));

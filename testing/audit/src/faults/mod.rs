@@ -57,11 +57,11 @@ pub enum Fault {
     /// The same once it has died
     RemoveDeadInstance,
     /// This needs gathered work
-    KillUnderstudy,
-    /// Both at once, or the understudy while it takes over. This needs gathered work
-    KillHubAndUnderstudy,
-    /// The understudy stops following for a moment, and the hub dies then. This needs gathered work
-    KillHubAheadOfUnderstudy,
+    KillStandby,
+    /// Both at once, or the standby while it takes over. This needs gathered work
+    KillHubAndStandby,
+    /// The standby stops following for a moment, and the hub dies then. This needs gathered work
+    KillHubAheadOfStandby,
     PauseOne,
     PauseControl,
     PauseHub,
@@ -119,8 +119,8 @@ pub enum Fault {
     SwapUnderServer,
     /// A disk answers late, so that redo goes round it
     SlowDisk,
-    /// The hub dies while its last commits are only in a siding
-    KillBehindSiding,
+    /// The hub dies while its last commits are only in a hedge log
+    KillBehindHedgeLog,
     AddDisk,
     RemoveVoteDisk,
     ReplaceVoteDisk,
@@ -176,8 +176,8 @@ impl Fault {
         Self::ReplaceBesideRot,
     ];
 
-    pub const OF_THE_UNDERSTUDY: &[Self] =
-        &[Self::KillUnderstudy, Self::KillHubAndUnderstudy, Self::KillHubAheadOfUnderstudy];
+    pub const OF_THE_STANDBY: &[Self] =
+        &[Self::KillStandby, Self::KillHubAndStandby, Self::KillHubAheadOfStandby];
 
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
@@ -208,11 +208,9 @@ impl Fault {
             Self::KillHeirWhileDraining => drains::kill_heir(stage, hub),
             Self::RemoveInstance => drains::remove(stage, hub),
             Self::RemoveDeadInstance => drains::remove_dead(stage, hub),
-            Self::KillUnderstudy => instances::kill(stage, &[stage.understudy()]),
-            Self::KillHubAndUnderstudy => {
-                instances::kill_in_turn(stage, &[hub, stage.understudy()])
-            }
-            Self::KillHubAheadOfUnderstudy => instances::kill_ahead_of_understudy(stage),
+            Self::KillStandby => instances::kill(stage, &[stage.standby()]),
+            Self::KillHubAndStandby => instances::kill_in_turn(stage, &[hub, stage.standby()]),
+            Self::KillHubAheadOfStandby => instances::kill_ahead_of_standby(stage),
             Self::PauseOne => instances::pause(stage, &[one]),
             Self::PauseControl => instances::pause(stage, &[control]),
             Self::PauseHub => instances::pause(stage, &[hub]),
@@ -248,7 +246,7 @@ impl Fault {
             Self::OldDiskRestartsAlone => logs::restart_without_mirror(stage, plain_disk),
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
-            Self::KillBehindSiding => logs::kill_behind_siding(stage),
+            Self::KillBehindHedgeLog => logs::kill_behind_hedge_log(stage),
             Self::AddDisk => reshaping::add(stage, Mishap::None),
             Self::RemoveVoteDisk => reshaping::remove(stage, vote_disk, Mishap::None),
             Self::ReplaceVoteDisk => reshaping::replace(stage, vote_disk, Mishap::None),

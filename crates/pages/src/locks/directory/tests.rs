@@ -9,7 +9,7 @@ impl Outbox for Vec<(u16, Message)> {
     }
 }
 
-/// The share of `PAGE`, and the four members: its director first.
+/// The partition of `PAGE`, and the four members: its lock master first.
 struct Scene {
     directory: Directory,
     nodes: [u16; 4],
@@ -17,11 +17,11 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let (share, roster) = (Share::of(PAGE), Arc::new(roster(1, &[1, 2, 3, 4])));
-        let director = roster.director(share).unwrap();
+        let (partition, roster) = (Partition::of(PAGE), Arc::new(roster(1, &[1, 2, 3, 4])));
+        let master = roster.master(partition).unwrap();
         let mut nodes = [1, 2, 3, 4];
-        nodes.swap(0, usize::from(director.0) - 1);
-        Self { directory: Directory::new(share, director, roster), nodes }
+        nodes.swap(0, usize::from(master.0) - 1);
+        Self { directory: Directory::new(partition, master, roster), nodes }
     }
 
     fn hear(&mut self, from: u16, message: ToDirectory) -> Vec<(u16, ToHolder)> {
@@ -32,7 +32,7 @@ impl Scene {
 
     fn request(&mut self, from: u16, mode: Mode, age: u64) -> Vec<(u16, ToHolder)> {
         let holds = self.directory.holders_of(PAGE).all.contains(NodeId(from));
-        self.hear(from, ToDirectory::Request { mode, age: Age::of(age), holds, shadow: None })
+        self.hear(from, ToDirectory::Request { mode, age: Age::of(age), holds, standby_copy: None })
     }
 
     fn adopt(&mut self, generation: u64, nodes: &[u16]) -> Vec<(u16, Message)> {
@@ -87,29 +87,29 @@ fn a_recall_that_crosses_an_eviction_ends_at_the_disk_and_leaves_nothing_behind(
 }
 
 #[test]
-fn a_dead_owners_page_waits_for_the_logs_even_if_a_survivor_shares_it() {
+fn a_dead_owners_page_waits_for_the_logs_even_if_a_survivor_partitions_it() {
     let mut scene = Scene::new();
-    let [director, owner, sharer, writer] = scene.nodes;
+    let [master, owner, sharer, writer] = scene.nodes;
     scene.request(owner, Mode::Exclusive, 1);
     scene.request(sharer, Mode::Shared, 2);
     scene.hear(sharer, ToDirectory::Received);
-    scene.adopt(2, &[director, sharer, writer]);
+    scene.adopt(2, &[master, sharer, writer]);
 
     let (directory, mut sent) = (&mut scene.directory, Vec::new());
-    let holdings = ToShare::Holdings(vec![Holding { page: PAGE, is_owner: false }]);
-    directory.handle_share(NodeId(sharer), holdings, &mut sent);
-    assert_eq!(directory.end_census(&mut sent), Some(Selection::Pages(vec![PAGE])));
+    let holdings = ToPartition::Holdings(vec![Holding { page: PAGE, is_owner: false }]);
+    directory.handle_partition(NodeId(sharer), holdings, &mut sent);
+    assert_eq!(directory.end_reconfiguration(&mut sent), Some(Selection::Pages(vec![PAGE])));
     assert_eq!(scene.request(writer, Mode::Exclusive, 3), []);
-    scene.directory.handle_share(NodeId(director), ToShare::Recovered(vec![PAGE]), &mut sent);
+    scene.directory.handle_partition(NodeId(master), ToPartition::Recovered(vec![PAGE]), &mut sent);
     assert_eq!(to_holders(sent), [(sharer, ToHolder::Recall(Demand::Drop, Age::of(3)))]);
 }
 
 #[test]
 fn a_bystanders_death_blocks_nothing() {
     let mut scene = Scene::new();
-    let [director, owner, writer, _] = scene.nodes;
+    let [master, owner, writer, _] = scene.nodes;
     scene.request(owner, Mode::Exclusive, 1);
-    assert_eq!(scene.adopt(2, &[director, owner, writer]), []);
+    assert_eq!(scene.adopt(2, &[master, owner, writer]), []);
     let recall = send_to(writer, Mode::Exclusive, 2);
     assert_eq!(scene.request(writer, Mode::Exclusive, 2), [(owner, recall)]);
 }
@@ -117,10 +117,13 @@ fn a_bystanders_death_blocks_nothing() {
 #[test]
 fn a_page_in_transit_at_a_death_stays_suspect_through_further_generations() {
     let mut scene = Scene::new();
-    let [director, owner, receiver, other] = scene.nodes;
+    let [master, owner, receiver, other] = scene.nodes;
     scene.request(owner, Mode::Exclusive, 1);
     scene.request(receiver, Mode::Exclusive, 2);
-    scene.adopt(2, &[director, owner, other]);
-    scene.adopt(3, &[director, owner, receiver, other]);
-    assert_eq!(scene.directory.end_census(&mut Vec::new()), Some(Selection::Pages(vec![PAGE])));
+    scene.adopt(2, &[master, owner, other]);
+    scene.adopt(3, &[master, owner, receiver, other]);
+    assert_eq!(
+        scene.directory.end_reconfiguration(&mut Vec::new()),
+        Some(Selection::Pages(vec![PAGE]))
+    );
 }

@@ -1,4 +1,4 @@
-//! This instance's side of the global locks, for the pages of one share: what it holds, what it
+//! This instance's side of the global locks, for the pages of one partition: what it holds, what it
 //! has asked for, and what is being asked of it.
 //!
 //! Every event only notes a fact, and then *advances* the page: it does whatever has become possible
@@ -16,13 +16,13 @@ pub(crate) use self::visit::Visit;
 use crate::cache::FrameId;
 use crate::checkpoint::Round;
 use crate::locks::age::Age;
-use crate::locks::keeper::{Keeper, Keepers, Pins};
+use crate::locks::interest::{Interest, Interests, Pins};
 use crate::locks::recall::Recall;
 use crate::page::{Body, Mode, PageId, Version};
 use crate::peers::message::{ToDirectory, ToHolder};
 use crate::peers::roster::Roster;
 use crate::recovery::lost::LostRedo;
-use crate::understudy::Shadow;
+use crate::standby::StandbyCopy;
 use crate::{Delay, Error, Instance};
 
 /// A page that is held here, or wanted.
@@ -45,7 +45,7 @@ pub(crate) struct Held {
 
 #[derive(Default)]
 struct Activity {
-    keepers: Keepers,
+    interests: Interests,
     request: Option<Request>,
     recall: Option<Recall>,
     is_loading: bool,
@@ -71,7 +71,7 @@ struct Request {
     _pins: Option<Pins>,
     _turn: OwnedSemaphorePermit,
     /// As it was when the request named its version.
-    shadow: Option<Arc<Shadow>>,
+    standby_copy: Option<Arc<StandbyCopy>>,
 }
 
 /// A page that has been read from disk.
@@ -112,7 +112,7 @@ impl Holder {
         let result = note(&mut visit, activity);
         visit.advance(activity, self.backlog.get(&page));
 
-        if !activity.is_under_way() && activity.keepers.is_empty() {
+        if !activity.is_under_way() && activity.interests.is_empty() {
             slot.activity = None;
             if slot.held.frame.is_none() {
                 self.slots.remove(&page);
@@ -143,11 +143,11 @@ impl Holder {
         let is_current = generation == self.roster.generation;
         match message {
             ToHolder::Recall(..) | ToHolder::Urge(_) | ToHolder::Lend { .. } if !is_current => {}
-            ToHolder::Lend { ticket, borrower } => {
-                instance.lend(generation, self.roster.member(borrower), ticket, page);
+            ToHolder::Lend { number, borrower } => {
+                instance.lend(generation, self.roster.member(borrower), number, page);
             }
             ToHolder::Recall(demand, age) => self.update(instance, page, |_, activity| {
-                activity.keepers.grant_turns();
+                activity.interests.grant_turns();
                 let previous = activity.recall.replace(Recall::new(demand, age));
                 assert!(previous.is_none(), "page {page} is recalled twice");
             }),
@@ -160,19 +160,19 @@ impl Holder {
         }
     }
 
-    pub fn keep(&mut self, instance: &Arc<Instance>, page: PageId, mode: Mode, keeper: Keeper) {
-        self.update(instance, page, |_, activity| activity.keepers.insert(mode, keeper));
+    pub fn keep(&mut self, instance: &Arc<Instance>, page: PageId, mode: Mode, interest: Interest) {
+        self.update(instance, page, |_, activity| activity.interests.insert(mode, interest));
     }
 
-    /// Changes the page's keepers, if it has any.
-    pub fn with_keepers(
+    /// Changes the page's interests, if it has any.
+    pub fn with_interests(
         &mut self,
         instance: &Arc<Instance>,
         page: PageId,
-        change: impl FnOnce(&mut Keepers),
+        change: impl FnOnce(&mut Interests),
     ) {
         if self.slots.get(&page).is_some_and(|slot| slot.activity.is_some()) {
-            self.update(instance, page, |_, activity| change(&mut activity.keepers));
+            self.update(instance, page, |_, activity| change(&mut activity.interests));
         }
     }
 
@@ -205,14 +205,14 @@ impl Holder {
         }
         self.update(instance, page, |visit, activity| {
             assert!(std::mem::take(&mut activity.is_loading), "page {page} was not being loaded");
-            activity.keepers.delay = if was_lost { Delay::Recovery } else { Delay::Disk };
+            activity.interests.delay = if was_lost { Delay::Recovery } else { Delay::Disk };
             match loaded {
                 Ok(Loaded { version, body, is_dirty }) => {
                     let dirty_since = is_dirty.then_some(Round::BEFORE_ALL);
                     visit.install(version, dirty_since, |frame| *frame = *body);
                 }
                 Err(error) => {
-                    activity.keepers.fail(&error);
+                    activity.interests.fail(&error);
                     visit.unlock(&mut visit.frame().contents.write());
                     // Otherwise it could cross a grant, and make the directory forget that.
                     if activity.request.is_none() {
@@ -227,7 +227,7 @@ impl Holder {
     /// Drops the page if it is clean and nobody is waiting with it.
     pub fn try_evict(&mut self, instance: &Arc<Instance>, page: PageId) -> bool {
         let Some(slot) = self.slots.get_mut(&page) else { return false };
-        let is_pinned = |it: &Activity| it.is_under_way() || it.keepers.pins().is_some();
+        let is_pinned = |it: &Activity| it.is_under_way() || it.interests.pins().is_some();
         if slot.held.lock.is_none() || slot.activity.as_deref().is_some_and(is_pinned) {
             return false;
         }
@@ -248,6 +248,6 @@ impl Holder {
 
     pub fn fail_all(&mut self, error: &Error) {
         let activities = self.slots.values_mut().filter_map(|slot| slot.activity.as_mut());
-        activities.for_each(|activity| activity.keepers.fail(error));
+        activities.for_each(|activity| activity.interests.fail(error));
     }
 }

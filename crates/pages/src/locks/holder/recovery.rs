@@ -1,4 +1,4 @@
-//! A holder's part in a change of membership: answering the census, and inheriting lost pages.
+//! A holder's part in a change of membership: saying what it holds, and inheriting lost pages.
 
 use std::sync::Arc;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_types::Epoch;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -18,7 +18,7 @@ use crate::peers::roster::Roster;
 use crate::recovery::lost::LostRedo;
 use crate::{Event, Instance};
 
-/// One page, while its share's holder is locked.
+/// One page, while its partition's holder is locked.
 pub(crate) struct Visit<'a> {
     pub instance: &'a Arc<Instance>,
     pub roster: &'a Roster,
@@ -62,7 +62,7 @@ impl<'a> Visit<'a> {
         let mut contents = self.frame().contents.write();
         fill(contents.body_mut());
         contents.version = version;
-        contents.logged_at = LogPosition::default();
+        contents.logged_at = Lsn::default();
         self.instance.arrivals.fetch_add((version > Version(0)).into(), Ordering::Relaxed);
         if let Some(round) = dirty_since {
             self.frame().mark_dirty(round);
@@ -89,7 +89,7 @@ impl<'a> Visit<'a> {
     }
 
     fn begin_load(&self, activity: &mut Activity) {
-        match activity.keepers.source() {
+        match activity.interests.source() {
             Source::Blank => self.install(Version(0), None, |body| *body = BLANK),
             source => {
                 activity.is_loading = true;
@@ -119,29 +119,29 @@ impl<'a> Visit<'a> {
             && let Some(_turn) = self.find_turn(activity)
             && self.find_frame(activity)
         {
-            let _pins = activity.keepers.pins();
-            let shadow = self.instance.shadow_of(self.page);
-            let version = shadow.as_ref().and_then(|it| Some(it.copy.as_ref()?.version));
-            activity.request = Some(Request { generation, age, _pins, _turn, shadow });
+            let _pins = activity.interests.pins();
+            let standby_copy = self.instance.standby_copy_of(self.page);
+            let version = standby_copy.as_ref().and_then(|it| Some(it.copy.as_ref()?.version));
+            activity.request = Some(Request { generation, age, _pins, _turn, standby_copy });
             self.instance.counters.lock_requests.add(1);
             let holds = self.held.lock.is_some();
-            self.tell_directory(ToDirectory::Request { mode, age, holds, shadow: version });
+            self.tell_directory(ToDirectory::Request { mode, age, holds, standby_copy: version });
         }
     }
 
     pub(super) fn advance(&mut self, activity: &mut Activity, redo: Option<&LostRedo>) {
-        activity.keepers.update(self.access());
-        let is_wanted = activity.is_under_way() || !activity.keepers.is_empty();
+        activity.interests.update(self.access());
+        let is_wanted = activity.is_under_way() || !activity.interests.is_empty();
         if let Some(redo) = redo.filter(|_| is_wanted) {
             return self.begin_rebuild(activity, redo);
         }
         if let Some(recall) = activity.recall.as_mut().filter(|_| !activity.is_loading) {
-            if recall.serve(self, &mut activity.keepers) {
+            if recall.serve(self, &mut activity.interests) {
                 activity.recall = None;
             }
-            activity.keepers.update(self.access());
+            activity.interests.update(self.access());
         }
-        if let Some((mode, age)) = activity.keepers.want() {
+        if let Some((mode, age)) = activity.interests.want() {
             self.request(activity, mode, age);
         }
         if self.held.lock.is_none() && activity.request.is_none() {
@@ -178,8 +178,11 @@ impl<'a> Visit<'a> {
             ToHolder::Upgrade => self.begin_load(activity),
             ToHolder::Transfer { mode, version, dirty_since } => {
                 self.held.lock = Some(mode);
-                let shadow = request.shadow.as_ref().and_then(|shadow| shadow.copy.as_ref());
-                self.install(version, dirty_since, |body| match shadow {
+                let standby_copy = request
+                    .standby_copy
+                    .as_ref()
+                    .and_then(|standby_copy| standby_copy.copy.as_ref());
+                self.install(version, dirty_since, |body| match standby_copy {
                     Some(copy) if copy.version == version => *body = *copy.body,
                     _ => image::unpack(image, body),
                 });

@@ -6,7 +6,7 @@ use conclave_types::{DiskId, NodeId};
 use crate::damage::copies_of;
 use crate::{Cluster, Layers, Life, SECOND, commit, read_all, ring_of, start};
 
-/// Enough for a siding to share no disk with the start of the ring.
+/// Enough for a hedge log to share no disk with the start of the ring.
 const DISKS: u16 = 24;
 
 /// A cluster in which node 2 has logged one record, and the disks that its next few will go to.
@@ -33,7 +33,7 @@ fn a_paused_disk_does_not_hold_up_commits() {
 }
 
 #[test]
-fn commits_that_reached_only_a_siding_are_read_and_survive_their_writer() {
+fn commits_that_reached_only_a_hedge_log_are_read_and_survive_their_writer() {
     let coverage = simulate(0..12, |world| async move {
         let (cluster, writer, disks) = begin(&world).await;
         let (redo, reader) = (&writer.layers.redo, cluster.next_life(1).await.layers.redo);
@@ -49,21 +49,21 @@ fn commits_that_reached_only_a_siding_are_read_and_survive_their_writer() {
         world.repair_network();
         cluster.members([1]).await;
         let span = reader.sealed_logs().await.unwrap()[0];
-        // The node's next life takes the sidings over, so the ring must have it all by now.
+        // The node's next life takes the hedge logs over, so the ring must have it all by now.
         let files = cluster.next_life(1).await.layers.group;
-        let sidings = files.open_file("db/sidings-2").await.unwrap();
-        let zeros = vec![0; sidings.size() as usize].into();
-        sidings.write(0, zeros, conclave_storage::Priority::Redo).await.unwrap();
+        let hedge_logs = files.open_file("db/sidings-2").await.unwrap();
+        let zeros = vec![0; hedge_logs.size() as usize].into();
+        hedge_logs.write(0, zeros, conclave_storage::Priority::Redo).await.unwrap();
         assert!(read_all(&reader, span, 8 << 10).await.unwrap()[1..] == written);
     });
     coverage.assert_reached(&[
-        "redo: a reader turns to the sidings",
-        "redo: sealing takes blocks from a siding",
+        "redo: a reader turns to the hedge logs",
+        "redo: sealing takes blocks from a hedge log",
     ]);
 }
 
 #[test]
-fn one_sound_copy_of_a_block_in_a_siding_is_enough() {
+fn one_sound_copy_of_a_block_in_a_hedge_log_is_enough() {
     simulate(0..12, |world| async move {
         let (cluster, writer, disks) = begin(&world).await;
         let reader = cluster.next_life(1).await.layers.redo;
@@ -102,13 +102,13 @@ fn a_discard_that_was_cut_short_is_finished_by_the_next() {
 }
 
 #[test]
-fn a_full_siding_takes_no_more_until_the_ring_has_caught_up() {
+fn a_full_hedge_log_takes_no_more_until_the_ring_has_caught_up() {
     simulate(0..6, |world| async move {
         let (cluster, writer, disks) = begin(&world).await;
         let (redo, reader) = (&writer.layers.redo, cluster.next_life(1).await.layers.redo);
         disks.iter().for_each(|disk| world.cut(&cluster.node(2), &cluster.disk(disk.0)));
         let mut written = Vec::new();
-        // Each takes a block, and a siding has 32.
+        // Each takes a block, and a hedge log has 32.
         for number in 0..60 {
             let record = vec![number; 100];
             let Ok(end) = world.runtime().timeout(SECOND / 5, commit(redo, &record)).await else {
@@ -127,7 +127,7 @@ fn a_full_siding_takes_no_more_until_the_ring_has_caught_up() {
 }
 
 #[test]
-fn a_log_is_not_cut_at_a_block_that_only_a_siding_has() {
+fn a_log_is_not_cut_at_a_block_that_only_a_hedge_log_has() {
     simulate(0..6, |world| async move {
         let (cluster, writer, of_cut_mark) = begin(&world).await;
         let redo = &writer.layers.redo;

@@ -1,8 +1,8 @@
-//! What an understudy knows of the pages that its principal has changed. It does no I/O.
+//! What a standby knows of the pages that its primary has changed. It does no I/O.
 
 use std::sync::Arc;
 
-use conclave_redo::LogPosition;
+use conclave_redo::Lsn;
 use conclave_types::HashMap;
 
 use crate::cache::entry::{self, Change};
@@ -11,16 +11,16 @@ use crate::page::{Apply, BLANK, PageCopy, PageId, Version};
 
 /// Stands for all the entries of one page in the part of a log that has been followed.
 #[derive(Clone, Default)]
-pub(crate) struct Shadow {
+pub(crate) struct StandbyCopy {
     /// A durable version of the page, which no entry but those in `pending` is later than.
     pub copy: Option<PageCopy>,
     /// The entries that `copy` does not lead to, because the page was changed elsewhere before them.
     pub pending: Vec<u8>,
     /// The end of the record with the last entry.
-    pub seen_at: LogPosition,
+    pub seen_at: Lsn,
 }
 
-impl Shadow {
+impl StandbyCopy {
     /// Every page begins as a blank one.
     fn version(&self) -> Version {
         self.copy.as_ref().map_or(Version(0), PageCopy::version)
@@ -53,7 +53,7 @@ impl Shadow {
     }
 }
 
-/// How much a set of shadows holds.
+/// How much a set of standby copies holds.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Size {
     pub pages: usize,
@@ -72,50 +72,50 @@ impl std::iter::Sum for Size {
     }
 }
 
-/// The shadows of one share. Whoever has a clone of one keeps it as it was.
+/// The standby copies of one partition. Whoever has a clone of one keeps it as it was.
 #[derive(Default)]
-pub(super) struct Shadows {
-    pub all: HashMap<PageId, Arc<Shadow>>,
+pub(super) struct StandbyCopies {
+    pub all: HashMap<PageId, Arc<StandbyCopy>>,
     unseeded: usize,
     pending_bytes: usize,
 }
 
-impl Shadows {
+impl StandbyCopies {
     pub fn size(&self) -> Size {
         Size { pages: self.all.len(), unseeded: self.unseeded, pending_bytes: self.pending_bytes }
     }
 
     /// Takes the next entry of the log. Returns whether its page has just come to need a seed.
-    pub fn absorb(&mut self, apply: Apply, change: Change, position: LogPosition) -> bool {
-        let (before, after) = self.change(change.page, |shadow| {
-            shadow.seen_at = position;
-            shadow.absorb(apply, change);
+    pub fn absorb(&mut self, apply: Apply, change: Change, position: Lsn) -> bool {
+        let (before, after) = self.change(change.page, |standby_copy| {
+            standby_copy.seen_at = position;
+            standby_copy.absorb(apply, change);
         });
         before == 0 && after > 0
     }
 
     /// Takes a durable copy from elsewhere. Returns whether its page still needs a seed.
     pub fn seed(&mut self, apply: Apply, copy: PageCopy) -> bool {
-        self.change(copy.page, |shadow| shadow.seed(apply, copy)).1 > 0
+        self.change(copy.page, |standby_copy| standby_copy.seed(apply, copy)).1 > 0
     }
 
     pub fn remove(&mut self, page: PageId) {
-        let pending = self.all.remove(&page).map_or(0, |shadow| shadow.pending.len());
+        let pending = self.all.remove(&page).map_or(0, |standby_copy| standby_copy.pending.len());
         self.account(pending, 0);
     }
 
-    /// Drops the shadows whose entries all end by `position`.
-    pub fn forget_until(&mut self, position: LogPosition) {
-        let old = self.all.iter().filter(|(_, shadow)| shadow.seen_at <= position);
+    /// Drops the standby copies whose entries all end by `position`.
+    pub fn forget_until(&mut self, position: Lsn) {
+        let old = self.all.iter().filter(|(_, standby_copy)| standby_copy.seen_at <= position);
         Vec::from_iter(old.map(|(&page, _)| page)).into_iter().for_each(|page| self.remove(page));
     }
 
     /// Returns the length of the page's pending entries, before and after.
-    fn change(&mut self, page: PageId, change: impl FnOnce(&mut Shadow)) -> (usize, usize) {
-        let shadow = Arc::make_mut(self.all.entry(page).or_default());
-        let before = shadow.pending.len();
-        change(shadow);
-        let after = shadow.pending.len();
+    fn change(&mut self, page: PageId, change: impl FnOnce(&mut StandbyCopy)) -> (usize, usize) {
+        let standby_copy = Arc::make_mut(self.all.entry(page).or_default());
+        let before = standby_copy.pending.len();
+        change(standby_copy);
+        let after = standby_copy.pending.len();
         self.account(before, after);
         (before, after)
     }
@@ -133,28 +133,28 @@ mod tests {
     const PAGE: PageId = PageId(7);
     const COUNT: Apply = |body, _| body[0] += 1;
 
-    fn absorb(shadows: &mut Shadows, version: u64) -> bool {
+    fn absorb(standby_copies: &mut StandbyCopies, version: u64) -> bool {
         let mut record = Vec::new();
         entry::append_change(&mut record, PAGE, Version(version), b"");
-        shadows.absorb(COUNT, entry::changes(&record).next().unwrap(), LogPosition(version))
+        standby_copies.absorb(COUNT, entry::changes(&record).next().unwrap(), Lsn(version))
     }
 
-    fn seed(shadows: &mut Shadows, version: u8) -> bool {
+    fn seed(standby_copies: &mut StandbyCopies, version: u8) -> bool {
         let mut copy = PageCopy::new(PAGE, Version(version.into()), &BLANK);
         copy.body[0] = version;
-        shadows.seed(COUNT, copy)
+        standby_copies.seed(COUNT, copy)
     }
 
     #[test]
     fn entries_after_a_gap_wait_for_a_copy_that_leads_to_them() {
-        let mut shadows = Shadows::default();
-        let needs_seed = [1, 2, 5, 6].map(|version| absorb(&mut shadows, version));
+        let mut standby_copies = StandbyCopies::default();
+        let needs_seed = [1, 2, 5, 6].map(|version| absorb(&mut standby_copies, version));
         assert_eq!(needs_seed, [false, false, true, false]);
-        assert!(seed(&mut shadows, 3));
-        assert!(!seed(&mut shadows, 5));
-        assert!(!seed(&mut shadows, 4) && !absorb(&mut shadows, 7));
-        let copy = shadows.all[&PAGE].copy.as_ref().unwrap();
+        assert!(seed(&mut standby_copies, 3));
+        assert!(!seed(&mut standby_copies, 5));
+        assert!(!seed(&mut standby_copies, 4) && !absorb(&mut standby_copies, 7));
+        let copy = standby_copies.all[&PAGE].copy.as_ref().unwrap();
         assert_eq!((copy.version, copy.body[0]), (Version(7), 7));
-        assert_eq!((shadows.size().unseeded, shadows.size().pending_bytes), (0, 0));
+        assert_eq!((standby_copies.size().unseeded, standby_copies.size().pending_bytes), (0, 0));
     }
 }

@@ -1,5 +1,5 @@
-//! The links between claims and the pages that they wait for or keep. A page's keepers belong to its
-//! share's holder; a claim's wave has a lock of its own, taken under that.
+//! The links between claims and the pages that they wait for or keep. A page's interests belong to its
+//! partition's holder; a claim's wave has a lock of its own, taken under that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ pub(crate) type Pins = Arc<OwnedSemaphorePermit>;
 /// A claim's age, and a number that sets it apart from others of that age on this instance.
 pub(crate) type Rank = (Age, u64);
 
-/// What a claim shares with its keepers.
+/// What a claim shares with its interests.
 pub(crate) struct Claimant {
     pub rank: Rank,
     pub source: Source,
@@ -29,7 +29,7 @@ pub(crate) struct Claimant {
 
 #[derive(Default)]
 pub(crate) struct Wave {
-    /// Rises when a wave ends, so the keepers of earlier waves can tell.
+    /// Rises when a wave ends, so the interests of earlier waves can tell.
     pub number: u32,
     /// Pages of this wave that are not here.
     pub missing: usize,
@@ -64,12 +64,12 @@ impl Wave {
 }
 
 /// One claim's interest in one page.
-pub(crate) struct Keeper {
+pub(crate) struct Interest {
     pub claimant: Arc<Claimant>,
     pub wave: u32,
 }
 
-impl Keeper {
+impl Interest {
     /// Notes that the page has come, or gone. Returns whether the interest goes on.
     fn note(&self, is_here: bool, delay: Option<Delay>) -> bool {
         let mut wave = self.claimant.wave.lock();
@@ -93,10 +93,10 @@ impl Keeper {
     }
 }
 
-/// The keepers that want one page in one mode, oldest first.
+/// The interests that want one page in one mode, oldest first.
 #[derive(Default)]
 struct Group {
-    keepers: BTreeMap<Rank, Keeper>,
+    interests: BTreeMap<Rank, Interest>,
     /// Whether the page is here in that mode.
     is_satisfied: bool,
 }
@@ -104,7 +104,7 @@ struct Group {
 /// The claims that are interested in one page. There can be thousands, so only the page's coming and
 /// going may cost a pass over them.
 #[derive(Default)]
-pub(crate) struct Keepers {
+pub(crate) struct Interests {
     /// By mode.
     groups: [Group; 2],
     /// Those that came before the recall, and have not yet been seen waiting for something else. Later
@@ -114,29 +114,29 @@ pub(crate) struct Keepers {
     pub delay: Delay,
 }
 
-impl Keepers {
+impl Interests {
     const MODES: [Mode; 2] = [Mode::Shared, Mode::Exclusive];
 
     pub fn is_empty(&self) -> bool {
-        self.groups.iter().all(|group| group.keepers.is_empty())
+        self.groups.iter().all(|group| group.interests.is_empty())
     }
 
-    fn iter(&self) -> impl Iterator<Item = &Keeper> {
-        self.groups.iter().flat_map(|group| group.keepers.values())
+    fn iter(&self) -> impl Iterator<Item = &Interest> {
+        self.groups.iter().flat_map(|group| group.interests.values())
     }
 
-    pub fn insert(&mut self, mode: Mode, keeper: Keeper) {
-        self.remove(keeper.claimant.rank, Removal::All);
+    pub fn insert(&mut self, mode: Mode, interest: Interest) {
+        self.remove(interest.claimant.rank, Removal::All);
         let group = &mut self.groups[mode as usize];
-        if !group.is_satisfied || keeper.note(true, None) {
-            group.keepers.insert(keeper.claimant.rank, keeper);
+        if !group.is_satisfied || interest.note(true, None) {
+            group.interests.insert(interest.claimant.rank, interest);
         }
     }
 
     pub fn remove(&mut self, rank: Rank, removal: Removal) {
         for group in self.groups.iter_mut().filter(|it| removal == Removal::All || it.is_satisfied)
         {
-            group.keepers.remove(&rank);
+            group.interests.remove(&rank);
         }
     }
 
@@ -146,7 +146,7 @@ impl Keepers {
         for (group, mode) in self.groups.iter_mut().zip(Self::MODES) {
             let is_here = access >= Some(mode);
             if is_here != std::mem::replace(&mut group.is_satisfied, is_here) {
-                group.keepers.retain(|_, keeper| keeper.note(is_here, delay));
+                group.interests.retain(|_, interest| interest.note(is_here, delay));
             }
         }
     }
@@ -155,16 +155,16 @@ impl Keepers {
     pub fn want(&self) -> Option<(Mode, Age)> {
         let waiting = self.groups.iter().zip(Self::MODES).filter(|(group, _)| !group.is_satisfied);
         let oldest =
-            waiting.filter_map(|(group, mode)| Some((mode, group.keepers.keys().next()?.0)));
+            waiting.filter_map(|(group, mode)| Some((mode, group.interests.keys().next()?.0)));
         oldest.reduce(|(_, shared_age), (mode, age)| (mode, age.min(shared_age)))
     }
 
     pub fn source(&self) -> Source {
-        self.iter().map(|keeper| keeper.claimant.source).max().unwrap_or(Source::AnyCopy)
+        self.iter().map(|interest| interest.claimant.source).max().unwrap_or(Source::AnyCopy)
     }
 
     pub fn grant_turns(&mut self) {
-        self.turns = self.iter().map(|keeper| keeper.claimant.rank).collect();
+        self.turns = self.iter().map(|interest| interest.claimant.rank).collect();
     }
 
     /// For how long a recall of this age may be put off, if at all.
@@ -175,15 +175,18 @@ impl Keepers {
         settings: &Settings,
     ) -> Option<Duration> {
         let losers = self.groups[usize::from(stays_readable)..].iter().filter(|it| it.is_satisfied);
-        let oldest = losers.clone().filter_map(|group| group.keepers.first_key_value());
-        if let Some((_, keeper)) = oldest.filter(|(rank, _)| rank.0 < age).min_by_key(|it| it.0) {
+        let oldest = losers.clone().filter_map(|group| group.interests.first_key_value());
+        if let Some((_, interest)) = oldest.filter(|(rank, _)| rank.0 < age).min_by_key(|it| it.0) {
             // Longer patience is only for waiting for pages. Between waves the claim may be waiting
             // for anything, even for the one that it holds up.
-            let wave = keeper.claimant.wave.lock();
+            let wave = interest.claimant.wave.lock();
             return Some(if wave.missing > 0 { wave.patience } else { wave.hold });
         }
         while let Some(rank) = self.turns.last() {
-            if losers.clone().any(|group| group.keepers.get(rank).is_some_and(Keeper::is_running)) {
+            if losers
+                .clone()
+                .any(|group| group.interests.get(rank).is_some_and(Interest::is_running))
+            {
                 return Some(settings.turn);
             }
             self.turns.pop();
@@ -193,16 +196,16 @@ impl Keepers {
 
     /// The pins of a wave that is still under way, and so needs the page to stay in the cache.
     pub fn pins(&self) -> Option<Pins> {
-        self.iter().find_map(|keeper| {
-            let wave = keeper.claimant.wave.lock();
-            wave.pins.clone().filter(|_| wave.number == keeper.wave)
+        self.iter().find_map(|interest| {
+            let wave = interest.claimant.wave.lock();
+            wave.pins.clone().filter(|_| wave.number == interest.wave)
         })
     }
 
     pub fn fail(&mut self, error: &Error) {
-        for keeper in self.iter() {
-            let mut wave = keeper.claimant.wave.lock();
-            if wave.number == keeper.wave {
+        for interest in self.iter() {
+            let mut wave = interest.claimant.wave.lock();
+            if wave.number == interest.wave {
                 wave.failure = Some(error.clone());
                 wave.wake();
             }
@@ -211,7 +214,7 @@ impl Keepers {
     }
 }
 
-/// Which of a claim's keepers to remove.
+/// Which of a claim's interests to remove.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Removal {
     All,

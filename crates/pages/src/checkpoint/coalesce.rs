@@ -2,12 +2,12 @@
 //!
 //! Under even traffic nearly every page is dirty by the time of a round, but each member owns only
 //! scattered ones, and a device takes scattered blocks several times more slowly than runs. So for
-//! each section of the file that is densely dirty, one member gathers copies from all owners, writes
+//! each section of the file that is densely dirty, one member coalesces copies from all owners, writes
 //! them together, and tells the owners. To an owner this is a write like any other, which keeps the
 //! page from leaving until it has ended. Two rules make sure that it has, whoever dies:
 //!
-//! - An owner gives up on a gatherer only once that has been fenced, and the pages are dirty again.
-//! - A gatherer answers no census until its writes have ended, so no page of a dead owner is
+//! - An owner gives up on a coalescer only once that has been fenced, and the pages are dirty again.
+//! - A coalescer finishes no lock reconfiguration until its writes have ended, so no page of a dead owner is
 //!   recovered while an older copy is on its way to the disk.
 
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ number_type! {
 /// How many of a section's pages a member has to write.
 pub(crate) type Tally = Vec<(Section, u64)>;
 
-/// The sections that a round gathers, and who gathers each. Every member works out the same.
+/// The sections that a round coalesces, and who coalesces each. Every member works out the same.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Plan(BTreeMap<Section, NodeId>);
 
@@ -65,14 +65,14 @@ impl Plan {
     }
 }
 
-/// The pages whose copies are with gatherers.
+/// The pages whose copies are with coalescers.
 #[derive(Default)]
 pub(crate) struct Deposits {
     generation: Epoch,
     open: HashMap<(Member, Round, Section), Vec<PageId>>,
 }
 
-/// The gatherer's side.
+/// The coalescer's side.
 impl Instance {
     pub(crate) async fn plan_round(&self, roster: &Roster, round: Round) -> Plan {
         let section_pages = self.settings.section_pages;
@@ -87,8 +87,8 @@ impl Instance {
         Plan::new(&self.inbox.update(|inbox| std::mem::take(&mut inbox.tallies)), section_pages)
     }
 
-    /// Gathers this member's sections at the round's pace.
-    pub(crate) async fn gather_all(
+    /// Coalesces this member's sections at the round's pace.
+    pub(crate) async fn coalesce_all(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         round: Round,
@@ -101,10 +101,11 @@ impl Instance {
             self.await_progress(Progress::of(index as f64 / mine.len() as f64)).await;
             let permit = batches.clone().acquire_owned().await;
             let unfinished = self.rounds.unfinished.clone().read_owned().await;
-            let unfinished = (!self.runtime.planted(Bug::GatherPastCensus)).then_some(unfinished);
+            let unfinished =
+                (!self.runtime.planted(Bug::CoalescePastReconfiguration)).then_some(unfinished);
             let roster = roster.clone();
             self.spawn(|instance| async move {
-                instance.gather(&roster, round, section).await?;
+                instance.coalesce(&roster, round, section).await?;
                 drop((permit, unfinished));
                 Ok(())
             });
@@ -112,8 +113,8 @@ impl Instance {
         drop(batches.acquire_many(limit as u32).await);
     }
 
-    async fn gather(&self, roster: &Roster, round: Round, section: Section) -> Result<(), Error> {
-        self.runtime.probe("pages: a section was gathered");
+    async fn coalesce(&self, roster: &Roster, round: Round, section: Section) -> Result<(), Error> {
+        self.runtime.probe("pages: a section was coalesced");
         let request = codec::encode(&(roster.generation, round, section));
         let call = |&owner| self.post.mesh.call(owner, Channel::Checkpoint, &request);
         let replies = join_all(roster.members.iter().map(call)).await;
@@ -130,7 +131,7 @@ impl Instance {
             blocks.is_sorted_by(|a, b| a.0 < b.0),
             "a page of section {section} has two owners"
         );
-        if self.runtime.buggify("pages: dawdle with gathered pages") {
+        if self.runtime.buggify("pages: dawdle with coalesced pages") {
             self.runtime.sleep(self.settings.dawdle()).await;
         }
         let observe = |is_in_flight| {
@@ -153,10 +154,10 @@ impl Instance {
 
 /// The owner's side.
 impl Instance {
-    /// Answers a gatherer with the blocks of the section's pages that are dirty here.
+    /// Answers a coalescer with the blocks of the section's pages that are dirty here.
     pub(crate) fn deposit(
         self: &Arc<Self>,
-        gatherer: Member,
+        coalescer: Member,
         request: &[u8],
     ) -> impl Future<Output = Vec<u8>> + use<> {
         let (generation, round, section): (Epoch, Round, Section) =
@@ -166,27 +167,27 @@ impl Instance {
         let pages = (section.0 * size..section.next().0 * size).map(PageId);
         let batch = self.copy_dirty(pages.filter(|_| generation == deposits.generation));
         if !batch.pages.is_empty() {
-            deposits.open.insert((gatherer, round, section), batch.ids());
+            deposits.open.insert((coalescer, round, section), batch.ids());
         }
         let instance = self.clone();
         // It fails only on eviction, and then the reply goes nowhere.
         async move { instance.seal(batch).await.unwrap_or_default() }
     }
 
-    pub(crate) fn end_deposit(self: &Arc<Self>, gatherer: Member, round: Round, section: Section) {
-        let pages = self.deposits.lock().open.remove(&(gatherer, round, section));
-        self.end_writes(&pages.expect("a gatherer reports once on each deposit"));
+    pub(crate) fn end_deposit(self: &Arc<Self>, coalescer: Member, round: Round, section: Section) {
+        let pages = self.deposits.lock().open.remove(&(coalescer, round, section));
+        self.end_writes(&pages.expect("a coalescer reports once on each deposit"));
     }
 
     /// Takes back the duty to write what was with members that have been fenced.
     pub(crate) fn reclaim_deposits(self: &Arc<Self>, roster: &Roster) {
         let mut deposits = self.deposits.lock();
         deposits.generation = roster.generation;
-        let lost = deposits.open.extract_if(|&(gatherer, ..), _| !roster.contains(gatherer));
+        let lost = deposits.open.extract_if(|&(coalescer, ..), _| !roster.contains(coalescer));
         let pages: Vec<PageId> = lost.flat_map(|(_, pages)| pages).collect();
         drop(deposits);
         for &page in &pages {
-            self.runtime.probe("pages: a gatherer died");
+            self.runtime.probe("pages: a coalescer died");
             let frame = self.cache.find(page).expect("a page stays while it is written");
             let _latch = frame.contents.write();
             frame.mark_dirty(Round::BEFORE_ALL);
@@ -200,7 +201,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_dense_sections_with_several_owners_are_gathered() {
+    fn only_dense_sections_with_several_owners_are_coalesced() {
         let tally = |counts: [u64; 3]| (0..).map(Section).zip(counts).collect();
         let tallies = [(NodeId(1), tally([20, 240, 100])), (NodeId(2), tally([20, 10, 120]))];
         assert_eq!(Plan::new(&tallies.into(), 256), Plan([(Section(2), NodeId(2))].into()));

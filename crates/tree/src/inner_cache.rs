@@ -19,29 +19,29 @@ use crate::node::{self, Bearing, Cell, Node, Shape, child_value, entry_size};
 
 const WAYS: usize = 8;
 
-/// Roomier than a page, because a hint learns of splits before its page does.
-const HINT_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
+/// Roomier than a page, because a cached node learns of splits before its page does.
+const CACHED_NODE_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
 
 /// Copies of different ages may link in a circle, so a walk over them must be bounded.
 const STEPS_MAX: usize = 64;
 
-pub(crate) struct Hint {
+pub(crate) struct CachedNode {
     used: AtomicBool,
-    body: [u8; HINT_SIZE],
+    body: [u8; CACHED_NODE_SIZE],
 }
 
-impl Hint {
+impl CachedNode {
     fn new<'e>(shape: Shape, entries: impl Iterator<Item = (Key<'e>, &'e [u8])>) -> Self {
-        let mut hint = Self { used: AtomicBool::new(true), body: [0; HINT_SIZE] };
-        node::build(&mut hint.body, shape, entries);
-        hint
+        let mut cached_node = Self { used: AtomicBool::new(true), body: [0; CACHED_NODE_SIZE] };
+        node::build(&mut cached_node.body, shape, entries);
+        cached_node
     }
 
     /// The room beyond the page's end is a gap like any other, and is closed when it is needed.
     fn copy_of(node: Node) -> Self {
-        let mut hint = Self { used: AtomicBool::new(true), body: [0; HINT_SIZE] };
-        hint.body[..node.body().len()].copy_from_slice(node.body());
-        hint
+        let mut cached_node = Self { used: AtomicBool::new(true), body: [0; CACHED_NODE_SIZE] };
+        cached_node.body[..node.body().len()].copy_from_slice(node.body());
+        cached_node
     }
 
     /// A parent with nothing but `child`.
@@ -63,9 +63,9 @@ impl Hint {
 
 #[derive(Default)]
 struct Set {
-    /// The page of each hint. Page 0 is never a node.
+    /// The page of each cached node. Page 0 is never a node.
     pages: [AtomicU64; WAYS],
-    hints: [ArcSwapOption<Hint>; WAYS],
+    cached_nodes: [ArcSwapOption<CachedNode>; WAYS],
 }
 
 impl Set {
@@ -75,30 +75,38 @@ impl Set {
 
     /// An empty way, or else one that has not been used since the last time all of them were.
     fn victim(&self) -> usize {
-        let hints = self.hints.each_ref().map(ArcSwapOption::load_full);
-        let unused = |hint: &Option<Arc<Hint>>| hint.as_ref().is_none_or(|h| !h.used.load(Relaxed));
-        let victim = hints.iter().position(Option::is_none).or(hints.iter().position(unused));
+        let cached_nodes = self.cached_nodes.each_ref().map(ArcSwapOption::load_full);
+        let unused = |cached_node: &Option<Arc<CachedNode>>| {
+            cached_node.as_ref().is_none_or(|h| !h.used.load(Relaxed))
+        };
+        let victim =
+            cached_nodes.iter().position(Option::is_none).or(cached_nodes.iter().position(unused));
         victim.unwrap_or_else(|| {
-            hints.iter().flatten().for_each(|hint| hint.used.store(false, Relaxed));
-            let level = |way: &usize| hints[*way].as_ref().map(|hint| hint.node().level());
+            cached_nodes
+                .iter()
+                .flatten()
+                .for_each(|cached_node| cached_node.used.store(false, Relaxed));
+            let level = |way: &usize| {
+                cached_nodes[*way].as_ref().map(|cached_node| cached_node.node().level())
+            };
             (0..WAYS).min_by_key(level).expect("a set has ways")
         })
     }
 }
 
-/// The right to fetch one page's hint, so that a crowd which misses it fetches it once.
+/// The right to fetch one page's cached node, so that a crowd which misses it fetches it once.
 pub(crate) type Turn = tokio::sync::OwnedMutexGuard<()>;
 
-pub(crate) struct Hints {
+pub(crate) struct InnerNodeCache {
     sets: Box<[Set]>,
     /// Held for every change to `sets`.
     writer: Mutex<()>,
     fetches: Mutex<HashMap<PageId, std::sync::Weak<tokio::sync::Mutex<()>>>>,
 }
 
-impl Hints {
+impl InnerNodeCache {
     pub fn new(bytes: usize) -> Self {
-        let sets = (0..(bytes / size_of::<Hint>() / WAYS).max(1)).map(|_| Set::default());
+        let sets = (0..(bytes / size_of::<CachedNode>() / WAYS).max(1)).map(|_| Set::default());
         Self { sets: sets.collect(), writer: Mutex::default(), fetches: Mutex::default() }
     }
 
@@ -111,23 +119,23 @@ impl Hints {
         })
     }
 
-    /// Shows `look` the hint above `level` that covers `place`, or the root's if that is no higher.
+    /// Shows `look` the cached node above `level` that covers `place`, or the root's if that is no higher.
     pub fn with_parent<R>(
         &self,
         tree: TreeId,
         level: u8,
         place: Place,
-        look: impl FnOnce(PageId, &Hint) -> R,
+        look: impl FnOnce(PageId, &CachedNode) -> R,
     ) -> Option<R> {
         let (mut page, mut expected_level) = (tree.root, None);
         for _ in 0..STEPS_MAX {
             let guard = self.load(page)?;
-            let hint = guard.as_ref()?;
-            let here = *expected_level.get_or_insert(hint.node().level());
-            match Bearing::of(&hint.body, tree, here, place) {
+            let cached_node = guard.as_ref()?;
+            let here = *expected_level.get_or_insert(cached_node.node().level());
+            match Bearing::of(&cached_node.body, tree, here, place) {
                 Bearing::Stray => return None,
                 Bearing::Right(_, right) => page = right,
-                Bearing::Here(_) if here <= level + 1 => return Some(look(page, hint)),
+                Bearing::Here(_) if here <= level + 1 => return Some(look(page, cached_node)),
                 Bearing::Here(node) => {
                     page = node.child(node.child_index(place));
                     expected_level = Some(here - 1);
@@ -137,25 +145,25 @@ impl Hints {
         None
     }
 
-    /// Whether a hint for `page` would push another out.
+    /// Whether a cached node for `page` would push another out.
     pub fn is_full_for(&self, page: PageId) -> bool {
         self.set_of(page).way_of(PageId(0)).is_none()
     }
 
-    pub fn get(&self, page: PageId) -> Option<Arc<Hint>> {
+    pub fn get(&self, page: PageId) -> Option<Arc<CachedNode>> {
         self.load(page).and_then(Guard::into_inner)
     }
 
-    /// Replaces the hint for `page` with a copy of `node`, which was read from it. A root that is a
-    /// leaf gets a hint that points at itself.
-    pub fn install(&self, page: PageId, node: Node) -> Arc<Hint> {
-        let hint = Arc::new(match node.level() {
-            0 => Hint::above(node.tree(), 0, page),
-            _ => Hint::copy_of(node),
+    /// Replaces the cached node for `page` with a copy of `node`, which was read from it. A root that is a
+    /// leaf gets a cached node that points at itself.
+    pub fn install(&self, page: PageId, node: Node) -> Arc<CachedNode> {
+        let cached_node = Arc::new(match node.level() {
+            0 => CachedNode::above(node.tree(), 0, page),
+            _ => CachedNode::copy_of(node),
         });
         let _writer = self.writer.lock();
-        self.put(page, hint.clone());
-        hint
+        self.put(page, cached_node.clone());
+        cached_node
     }
 
     pub fn forget(&self, page: PageId) {
@@ -177,13 +185,13 @@ impl Hints {
         turn.lock_owned().await
     }
 
-    /// Brings the hints up to date with `news`, which may be late, early or repeated. Returns
-    /// whether a hint has outgrown its page, and so can take few more splits until that is split too.
+    /// Brings the cached nodes up to date with `news`, which may be late, early or repeated. Returns
+    /// whether a cached node has outgrown its page, and so can take few more splits until that is split too.
     pub fn hear(&self, news: &News) -> bool {
         let _writer = self.writer.lock();
         match news {
             News::Grew { tree, level, child } => {
-                self.put(tree.root, Arc::new(Hint::above(*tree, *level, *child)));
+                self.put(tree.root, Arc::new(CachedNode::above(*tree, *level, *child)));
             }
             News::Split { boundary, left, right } => {
                 let is_outgrown = self.add_child(boundary, *right);
@@ -203,17 +211,17 @@ impl Hints {
 
     fn add_child(&self, boundary: &Boundary, child: PageId) -> bool {
         let mut size = 0;
-        self.change_parent(boundary, |hint| {
-            let (node, value) = (hint.node(), child_value(child));
+        self.change_parent(boundary, |cached_node| {
+            let (node, value) = (cached_node.node(), child_value(child));
             let suffix = Key { prefix: &[], suffix: &boundary.fence[node.prefix().len()..] };
             size = node.size() + entry_size(suffix.len(), value.len());
-            if size > HINT_SIZE {
-                // Dropping a full hint would lose the way to the start of the links as well.
+            if size > CACHED_NODE_SIZE {
+                // Dropping a full cached node would lose the way to the start of the links as well.
                 return None;
             }
             let mut cell = Vec::new();
             Cell::encode(suffix, &value, &mut cell);
-            Some(hint.changed(|body| {
+            Some(cached_node.changed(|body| {
                 let found = node.search(&boundary.fence);
                 let index = found.inspect(|&index| node::remove(body, index));
                 node::insert(body, index.unwrap_or_else(|index| index), Cell::parse(&cell));
@@ -223,27 +231,34 @@ impl Hints {
     }
 
     fn remove_child(&self, boundary: &Boundary) {
-        self.change_parent(boundary, |hint| {
-            let index = hint.node().search(&boundary.fence).ok()?;
-            Some(hint.changed(|body| node::remove(body, index)))
+        self.change_parent(boundary, |cached_node| {
+            let index = cached_node.node().search(&boundary.fence).ok()?;
+            Some(cached_node.changed(|body| node::remove(body, index)))
         });
     }
 
-    /// Offers `change` the hint above `boundary`, if the boundary lies inside it.
-    fn change_parent(&self, boundary: &Boundary, change: impl FnOnce(&Hint) -> Option<Hint>) {
+    /// Offers `change` the cached node above `boundary`, if the boundary lies inside it.
+    fn change_parent(
+        &self,
+        boundary: &Boundary,
+        change: impl FnOnce(&CachedNode) -> Option<CachedNode>,
+    ) {
         let Boundary { tree, level, fence } = boundary;
-        self.with_parent(*tree, *level, Place::at(fence), |page, hint| {
-            if hint.node().level() == level + 1 && hint.node().low() < &fence[..] {
-                change(hint).into_iter().for_each(|changed| self.put(page, Arc::new(changed)));
+        self.with_parent(*tree, *level, Place::at(fence), |page, cached_node| {
+            if cached_node.node().level() == level + 1 && cached_node.node().low() < &fence[..] {
+                change(cached_node)
+                    .into_iter()
+                    .for_each(|changed| self.put(page, Arc::new(changed)));
             }
         });
     }
 
-    /// Splits a hint as its page was split, which keeps what it knows beyond the page.
+    /// Splits a cached node as its page was split, which keeps what it knows beyond the page.
     fn divide(&self, boundary: &Boundary, left: PageId, right: PageId) {
         let Boundary { tree, level, fence } = boundary;
-        let Some(hint) = self.get(left) else { return };
-        let Bearing::Here(node) = Bearing::of(&hint.body, *tree, *level, Place::at(fence)) else {
+        let Some(cached_node) = self.get(left) else { return };
+        let Bearing::Here(node) = Bearing::of(&cached_node.body, *tree, *level, Place::at(fence))
+        else {
             return;
         };
         let cut = node.search(fence).ok().filter(|&cut| cut > 0);
@@ -254,8 +269,8 @@ impl Hints {
         ];
         for (page, shape, indexes) in halves {
             let entries = indexes.map(|index| node.entry(index));
-            if shape.size(entries.clone()) <= HINT_SIZE {
-                self.put(page, Arc::new(Hint::new(shape, entries)));
+            if shape.size(entries.clone()) <= CACHED_NODE_SIZE {
+                self.put(page, Arc::new(CachedNode::new(shape, entries)));
             } else {
                 self.remove(page);
             }
@@ -267,10 +282,10 @@ impl Hints {
         &self.sets[((scattered * self.sets.len() as u64) >> 32) as usize]
     }
 
-    /// During a replacement this may yield another page's hint, which is then just a bad hint.
-    fn load(&self, page: PageId) -> Option<Guard<Option<Arc<Hint>>>> {
+    /// During a replacement this may yield another page's node, which is then just a bad guess.
+    fn load(&self, page: PageId) -> Option<Guard<Option<Arc<CachedNode>>>> {
         let set = self.set_of(page);
-        let guard = set.hints[set.way_of(page)?].load();
+        let guard = set.cached_nodes[set.way_of(page)?].load();
         let used = &guard.as_ref()?.used;
         if !used.load(Relaxed) {
             used.store(true, Relaxed);
@@ -278,10 +293,10 @@ impl Hints {
         Some(guard)
     }
 
-    fn put(&self, page: PageId, hint: Arc<Hint>) {
+    fn put(&self, page: PageId, cached_node: Arc<CachedNode>) {
         let set = self.set_of(page);
         let way = set.way_of(page).unwrap_or_else(|| set.victim());
-        set.hints[way].store(Some(hint));
+        set.cached_nodes[way].store(Some(cached_node));
         set.pages[way].store(page.0, Relaxed);
     }
 
@@ -289,7 +304,7 @@ impl Hints {
         let set = self.set_of(page);
         if let Some(way) = set.way_of(page) {
             set.pages[way].store(0, Relaxed);
-            set.hints[way].store(None);
+            set.cached_nodes[way].store(None);
         }
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use crate::block::Kind;
 use crate::ring::{Register, Ring};
-use crate::{Error, Life, LogPosition, LogSpan, seal};
+use crate::{Error, Life, LogSpan, Lsn, seal};
 
 /// A log with this many unretired predecessors takes no records, and is forgotten when it ends. So a
 /// node that restarts over and over cannot outgrow its directory's one block.
@@ -37,7 +37,7 @@ struct Directory {
     /// The life whose log is not sealed, if there is one.
     open: Option<Incarnation>,
     /// Where that log starts, or the next will.
-    next_start: LogPosition,
+    next_start: Lsn,
     /// The last logs to be sealed, retired or not, oldest first and with what was cut from them.
     ended: Vec<LogSpan>,
 }
@@ -139,17 +139,17 @@ async fn ask<T: DeserializeOwned>(membership: &Membership, request: Request) -> 
 
 /// Answers requests, should this member be or become the control node.
 pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGroup) {
-    let keeper = Arc::new(Keeper {
+    let registrar = Arc::new(Registrar {
         runtime: runtime.clone(),
         membership: membership.clone(),
         group: group.clone(),
         shelves: OnceCell::new(),
     });
     membership.mesh().serve_calls(Channel::Redo, move |from, request| {
-        let keeper = keeper.clone();
+        let registrar = registrar.clone();
         let (epoch, request) = codec::decode(&request).expect("members speak one protocol");
         async move {
-            let answer = keeper.answer(from, epoch, request).await;
+            let answer = registrar.answer(from, epoch, request).await;
             answer.unwrap_or_else(|error| codec::encode(&Reply::<()>::Err(error)))
         }
     });
@@ -159,7 +159,7 @@ fn reply<T: Serialize>(logs: impl IntoIterator<Item = T>) -> Vec<u8> {
     codec::encode(&Reply::Ok(Vec::from_iter(logs)))
 }
 
-struct Keeper {
+struct Registrar {
     runtime: Runtime,
     membership: Membership,
     group: DiskGroup,
@@ -176,7 +176,7 @@ struct Kept {
     directory: Directory,
 }
 
-impl Keeper {
+impl Registrar {
     async fn answer(&self, from: Member, epoch: Epoch, request: Request) -> Result<Vec<u8>, Error> {
         let mut view = self.membership.view();
         while view.epoch < epoch {

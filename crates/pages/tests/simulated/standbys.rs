@@ -12,7 +12,7 @@ use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change_all, quiet};
 
-/// Every member changes every page, which is the worst case: shadows are always out of date.
+/// Every member changes every page, which is the worst case: standby copies are always out of date.
 async fn start(world: &World) -> Rig {
     let shape = Shape::new(world.random_in(2..5) as u16, 3);
     let mut setup = Setup::varied(world, *world.choose(&[150, 1000]));
@@ -32,14 +32,14 @@ async fn cast(rig: &Rig) {
                 let (pages, membership) = (&life.layers, life.layers.membership());
                 let members = &membership.view().members;
                 let next = members.iter().find(|&&it| it > membership.me()).or(members.first());
-                pages.understudy(next.copied());
+                pages.stand_by_for(next.copied());
             });
         }
         rig.world.sleep(SECOND / 5).await;
     }
 }
 
-async fn with_understudies(rig: &Rig, faults: impl Future<Output = ()>) {
+async fn with_standbys(rig: &Rig, faults: impl Future<Output = ()>) {
     tokio::select! {
         biased;
         () = faults => {}
@@ -60,44 +60,44 @@ async fn deaths(world: World) {
             }
         }
     };
-    with_understudies(&rig, faults).await;
+    with_standbys(&rig, faults).await;
 }
 
 #[test]
-fn an_understudy_recovers_its_principal_and_loses_nothing() {
+fn a_standby_recovers_its_primary_and_loses_nothing() {
     simulate(0..24, deaths).assert_reached(&[
-        "pages: an understudy recovered its principal",
-        "pages: a lost page was rebuilt from its shadow",
-        "pages: a shadow spared a page's transfer",
-        "pages: old shadows were dropped",
+        "pages: a standby recovered its primary",
+        "pages: a lost page was rebuilt from its standby copy",
+        "pages: a standby copy spared a page's transfer",
+        "pages: old standby copies were dropped",
     ]);
 }
 
 #[test]
-fn understudies_come_through_any_faults() {
+fn standbys_come_through_any_faults() {
     simulate(0..12, |world| async move {
         let rig = start(&world).await;
         let victims = [rig.cluster.nodes(), rig.cluster.disks()].concat();
         let mayhem = Mayhem::new(&victims);
-        with_understudies(&rig, mayhem.run(&world, 15 * SECOND)).await;
+        with_standbys(&rig, mayhem.run(&world, 15 * SECOND)).await;
     });
 }
 
 /// Node 3 has changed every page, and node 2 is ready to take its place.
 async fn rehearsed(world: &World) -> Rig {
     let rig = quiet(world, Setup::small(1000)).await;
-    let (understudy, principal) = (rig.life(2).layers, rig.life(3).layers.membership().me());
+    let (standby, primary) = (rig.life(2).layers, rig.life(3).layers.membership().me());
     change_all(&rig, 1).await;
-    understudy.understudy(Some(principal));
+    standby.stand_by_for(Some(primary));
     world.sleep(SECOND).await;
     change_all(&rig, 3).await;
     world.sleep(SECOND).await;
-    assert!(understudy.understudy(Some(principal)));
+    assert!(standby.stand_by_for(Some(primary)));
     rig
 }
 
 #[test]
-fn a_ready_understudy_reads_no_page_from_disk() {
+fn a_ready_standby_reads_no_page_from_disk() {
     simulate(0..4, |world| async move {
         let rig = rehearsed(&world).await;
         let before = rig.life(2).layers.statistics().pages_read;
@@ -109,9 +109,9 @@ fn a_ready_understudy_reads_no_page_from_disk() {
     });
 }
 
-/// The pages are changed elsewhere and come back. Those changes are cut, but the principal dies
+/// The pages are changed elsewhere and come back. Those changes are cut, but the primary dies
 /// before it has cut its own, earlier ones.
-async fn a_cut_overtakes_the_shadows(world: World) {
+async fn a_cut_overtakes_the_standby_copies(world: World) {
     let rig = rehearsed(&world).await;
     change_all(&rig, 1).await;
     rig.on(3, |pages, workload| async move {
@@ -119,40 +119,43 @@ async fn a_cut_overtakes_the_shadows(world: World) {
         pages.claim(pages.age_now()).acquire(&Vec::from_iter(all)).await.unwrap();
     })
     .await;
-    let principal = rig.cluster.node(3);
+    let primary = rig.cluster.node(3);
     world.observe(move |origin, observation: &Observation| {
-        if matches!(observation.event, Event::Cut { .. }) && origin.process == principal {
-            principal.pause();
+        if matches!(observation.event, Event::Cut { .. }) && origin.process == primary {
+            primary.pause();
         }
     });
     rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     rig.cluster.node(3).kill();
     world.sleep(SECOND).await;
-    assert_eq!(world.probe_count("pages: an understudy recovered its principal"), 1);
+    assert_eq!(world.probe_count("pages: a standby recovered its primary"), 1);
     rig.verify_on(1).await;
 }
 
 #[test]
-fn a_shadow_is_not_trusted_past_a_cut() {
-    simulate(0..4, a_cut_overtakes_the_shadows);
-    assert!(catch_bug(Bug::TrustOldShadows, 0..4, a_cut_overtakes_the_shadows).contains("stale"));
+fn a_standby_copy_is_not_trusted_past_a_cut() {
+    simulate(0..4, a_cut_overtakes_the_standby_copies);
+    assert!(
+        catch_bug(Bug::TrustOldStandbyCopies, 0..4, a_cut_overtakes_the_standby_copies)
+            .contains("stale")
+    );
 }
 
-/// In a hurry it passes over a long log, and then the principal dies instead of leaving.
+/// In a hurry it passes over a long log, and then the primary dies instead of leaving.
 #[test]
-fn an_understudy_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
+fn a_standby_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
     let coverage = simulate(0..2, |world| async move {
         let mut setup = Setup::small(1000);
         setup.pages.scan_chunk_bytes = 8 << 10;
         let rig = quiet(&world, setup).await;
-        let (understudy, principal) = (rig.life(2).layers, rig.life(3).layers);
+        let (standby, primary) = (rig.life(2).layers, rig.life(3).layers);
         change_all(&rig, 3).await;
-        principal.hurry_understudy();
-        let follow = || understudy.understudy(Some(principal.membership().me()));
+        primary.hurry_standby();
+        let follow = || standby.stand_by_for(Some(primary.membership().me()));
         world.until(5 * SECOND, follow).await;
         rig.cluster.node(3).kill();
         world.sleep(SECOND).await;
         rig.verify_on(1).await;
     });
-    coverage.assert_reached(&["pages: an understudy skipped to the end of the log"]);
+    coverage.assert_reached(&["pages: a standby skipped to the end of the log"]);
 }

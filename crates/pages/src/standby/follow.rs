@@ -1,0 +1,275 @@
+//! Reading the primary's log as it grows, and borrowing the pages that it does not explain.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use conclave_redo::{LogSpan, Lsn, Records};
+use conclave_types::{BLOCK_SIZE, Member};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, UNSEEDED_PART};
+use crate::cache::entry;
+use crate::page::PageId;
+use crate::peers::message::Call;
+use crate::peers::roster::Partition;
+use crate::{Error, Instance, Pages};
+
+/// Tasks that absorb one chunk, each for its own partitions.
+const WORKERS_MAX: usize = 4;
+const CHANGES_PER_YIELD: usize = 256;
+
+/// Pages that are borrowed at once. The primary's redo may have to wait behind them.
+const SEED_PAGES: usize = 48;
+const HURRIED_SEED_PAGES: usize = 128;
+
+/// A standby that is so many chunks from the end has caught up.
+const CHUNKS_BEHIND_MAX: u64 = 16;
+
+/// It takes so long to see which pages are in use.
+const INTERVALS_BEFORE_READY: u32 = 40;
+const HASTE: u32 = 8;
+
+/// The pause after a failure, or after memory has run out.
+const REST: Duration = Duration::from_secs(1);
+const RESTS_WITHOUT_ROOM: u32 = 60;
+
+/// Where a primary's log stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LogStatus {
+    durable: LogSpan,
+    pub(super) end: Lsn,
+    is_leaving: bool,
+}
+
+impl Instance {
+    pub(crate) fn log_status(&self) -> LogStatus {
+        let is_leaving = self.standby.is_leaving.load(Ordering::Relaxed);
+        LogStatus { durable: self.redo.span(), end: self.redo.end(), is_leaving }
+    }
+
+    pub(super) async fn ask_for_log_status(&self, primary: Member) -> Option<LogStatus> {
+        self.post.call(primary, &Call::LogStatus).await
+    }
+
+    pub(crate) async fn follow_primaries(self: Arc<Self>) -> Result<(), Error> {
+        let current = &self.standby.replica;
+        loop {
+            let replica = current.wait_for(Option::clone).await;
+            let is_replaced =
+                |it: &Option<_>| it.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &replica));
+            let work = async {
+                tokio::select! {
+                    biased;
+                    () = self.follow(&replica) => {}
+                    () = self.seed(&replica) => {}
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                _ = current.wait_until(is_replaced) => {}
+                () = work => {}
+            }
+        }
+    }
+
+    /// Returns when the primary has gone.
+    async fn follow(self: &Arc<Self>, replica: &Arc<Replica>) {
+        let mut is_first = true;
+        while let Some(log_status) = self.ask_for_log_status(replica.primary).await {
+            // Every page that a leaving primary changes after the last look has to be sent whole.
+            let haste = if log_status.is_leaving { HASTE } else { 1 };
+            let tick = self.runtime.sleep(self.settings.follow_interval / haste);
+            if std::mem::take(&mut is_first) {
+                // Every round that has already been let through began before this.
+                let mut state = replica.state.lock();
+                state.trusted_after = state.trusted_after.max(log_status.end);
+                state.watching_since = self.runtime.now();
+            }
+            let Some(behind) = self.read_on(replica, log_status).await else { return };
+            if !self.make_room(replica, log_status.durable.start) {
+                return self.rest_without_room(replica).await;
+            }
+            let (size, chunk_bytes) = (replica.size(), self.follow_chunk_bytes() as u64);
+            let watched_for = self.runtime.now() - replica.state.lock().watching_since;
+            let is_ready = watched_for >= self.settings.follow_interval * INTERVALS_BEFORE_READY
+                && behind <= CHUNKS_BEHIND_MAX * chunk_bytes
+                && size.unseeded * UNSEEDED_PART <= size.pages;
+            if !std::mem::replace(&mut replica.state.lock().is_ready, is_ready) && is_ready {
+                self.runtime.probe("pages: a standby became ready");
+                tracing::info!(primary = %replica.primary, pages = size.pages, "ready to stand in");
+            }
+            if behind == 0 {
+                tick.await;
+            }
+            // Entries that wait for their pages take memory, so the seeding must keep up.
+            while replica.size().pending_bytes as u64 > self.settings.recovery_bytes / 4
+                && self.membership.view().is_on_duty(replica.primary)
+            {
+                self.runtime.sleep(self.settings.follow_interval).await;
+            }
+        }
+    }
+
+    fn follow_chunk_bytes(&self) -> usize {
+        self.settings.scan_chunk_bytes / 2
+    }
+
+    /// Absorbs a few chunks. Returns how much of the log is left, unless a recovery has taken over.
+    async fn read_on(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        log_status: LogStatus,
+    ) -> Option<u64> {
+        let mut rest = log_status.durable;
+        rest.start = rest.start.max((*replica.followed_to.lock().await)?);
+        replica.state.lock().is_hurried = log_status.is_leaving;
+        if log_status.is_leaving
+            && rest.bytes() > CHUNKS_BEHIND_MAX * self.follow_chunk_bytes() as u64
+        {
+            // A drain needs only the pages that are in use, which the end of the log will show.
+            self.runtime.probe("pages: a standby skipped to the end of the log");
+            {
+                let mut state = replica.state.lock();
+                (state.has_holes, state.watching_since) = (true, self.runtime.now());
+            }
+            *replica.followed_to.lock().await.as_mut()? = rest.end;
+            return Some(0);
+        }
+        let mut chunks = rest.chunks(self.follow_chunk_bytes());
+        for chunk in chunks.by_ref().take(CHUNKS_BEHIND_MAX as usize / 4) {
+            let records = match self.redo.read(chunk).await {
+                Ok(records) => Arc::new(records),
+                Err(conclave_redo::Error::Evicted) => return None,
+                Err(error) => {
+                    tracing::debug!(%error, "the primary's log cannot be followed just now");
+                    self.runtime.sleep(REST).await;
+                    return Some(rest.bytes());
+                }
+            };
+            let mut followed_to = replica.followed_to.lock().await;
+            // If this is cancelled halfway, no position says what the standby copies hold.
+            followed_to.take()?;
+            self.absorb(replica, &records).await?;
+            rest.start = records.iter().next_back().map_or(rest.start, |(end, _)| end);
+            *followed_to = Some(rest.start);
+        }
+        Some(if chunks.next().is_some() { rest.bytes() } else { 0 })
+    }
+
+    async fn absorb(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        records: &Arc<Records>,
+    ) -> Option<()> {
+        let workers = self.runtime.parallelism().div_ceil(2).min(WORKERS_MAX);
+        let start = |worker| {
+            let (instance, replica, records) = (self.clone(), replica.clone(), records.clone());
+            self.runtime.spawn_owned(async move {
+                let mut count = 0_usize;
+                for (end, record) in records.iter() {
+                    for change in entry::changes(record) {
+                        let partition = Partition::of(change.page);
+                        if partition.index() % workers == worker {
+                            count += 1;
+                            if replica.partition(partition).absorb(instance.apply, change, end) {
+                                replica.unseeded.push(change.page);
+                            }
+                        }
+                    }
+                    if count >= CHANGES_PER_YIELD {
+                        count = 0;
+                        instance.runtime.yield_now().await;
+                    }
+                }
+            })
+        };
+        self.counters.followed_bytes.add(records.buffer().len());
+        join_all((0..workers).map(start)).await.into_iter().all(|it| it.is_ok()).then_some(())
+    }
+
+    /// Standby copies get the memory of frames that have never been used, less some for the cache to grow
+    /// into. Those whose entries have been cut go first. Returns whether the rest fit.
+    fn make_room(&self, replica: &Replica, cut: Lsn) -> bool {
+        let room = self.cache.never_used_count().saturating_sub(self.cache.capacity() / 8);
+        let used = || {
+            let size = replica.size();
+            size.pages + size.pending_bytes / BLOCK_SIZE
+        };
+        if used() <= room {
+            return true;
+        }
+        self.runtime.probe("pages: old standby copies were dropped");
+        Partition::all().for_each(|partition| replica.partition(partition).forget_until(cut));
+        used() <= room - room / 16
+    }
+
+    async fn rest_without_room(&self, replica: &Arc<Replica>) {
+        tracing::info!(primary = %replica.primary, "no room to keep ready to stand in");
+        {
+            // A recovery that has been promised the standby copies must get them.
+            let mut state = replica.state.lock();
+            if state.frozen_at.is_some() {
+                return;
+            }
+            (state.has_holes, state.is_ready) = (true, false);
+        }
+        Partition::all()
+            .for_each(|partition| replica.partition(partition).forget_until(Lsn(u64::MAX)));
+        self.runtime.sleep(REST * RESTS_WITHOUT_ROOM).await;
+        if self.replica().is_some_and(|current| Arc::ptr_eq(&current, replica)) {
+            self.set_replica(None);
+        }
+    }
+
+    async fn seed(self: &Arc<Self>, replica: &Replica) {
+        let (pages, mut waiting) = (Pages(self.clone()), Vec::new());
+        loop {
+            if waiting.is_empty() {
+                waiting = replica.unseeded.take().await;
+                waiting.reverse();
+            }
+            let (is_hurried, began) = (replica.state.lock().is_hurried, self.runtime.now());
+            let count = if is_hurried { HURRIED_SEED_PAGES } else { SEED_PAGES };
+            let wave = waiting.split_off(waiting.len().saturating_sub(count));
+            if !self.membership.view().is_on_duty(replica.primary) {
+                // Its pages are on their way here, or lost.
+                self.runtime.sleep(REST).await;
+                waiting.extend(wave);
+                continue;
+            }
+            let outcomes =
+                join_all(wave.into_iter().map(|it| pages.seed_standby_copy(replica, it))).await;
+            if outcomes.iter().any(Result::is_err) {
+                self.runtime.sleep(REST).await;
+            } else if !is_hurried {
+                // At most half of the time, so that it fills no link.
+                self.runtime.sleep((self.runtime.now() - began).min(REST)).await;
+            } else {
+                self.runtime.yield_now().await;
+            }
+        }
+    }
+}
+
+impl Pages {
+    async fn seed_standby_copy(&self, replica: &Replica, page: PageId) -> Result<(), Error> {
+        let partition = Partition::of(page);
+        if replica
+            .partition(partition)
+            .all
+            .get(&page)
+            .is_none_or(|standby_copy| standby_copy.pending.is_empty())
+        {
+            return Ok(());
+        }
+        let outcome =
+            self.borrow(page).await.map(|it| replica.partition(partition).seed(self.0.apply, it));
+        if outcome != Ok(false) {
+            replica.unseeded.push(page);
+        }
+        outcome.map(drop)
+    }
+}

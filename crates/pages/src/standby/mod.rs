@@ -1,0 +1,259 @@
+//! Keeping ready to take another member's place.
+//!
+//! When one member has all the pages in use, its death or its drain would move them all, and its
+//! whole log, through one network link or a few. Its *standby* does that beforehand. It follows
+//! the *primary's* log on the disks, and keeps a *standby copy* of each page in it, in memory that its
+//! own cache has no use for. The primary waits for none of this, and standby copies hold no lock.
+//!
+//! - When the standby asks for a page, it names its standby copy's version. A holder with that very
+//!   version sends the lock without the page. Durable versions are never reused, so this is exact.
+//! - When the primary has died, the standby copies stand for the part of its log that was followed. Only
+//!   the rest is read, and the standby inherits all lost pages instead of their lock masters.
+//!
+//! # When a standby copy can replace the disk's copy
+//!
+//! Rebuilding needs every version after the one that it starts from. A page may have left the
+//! primary, been changed and written elsewhere, and come back, and those changes may have been
+//! cut. But a round cuts only what was logged before all members had begun it. So after they have,
+//! the standby asks where the primary's log ends, and before it lets the round finish, it stops
+//! trusting the standby copies that have no entry beyond that. Whatever follows such an entry, in any log,
+//! is still there. The other standby copies are merely compared with the disk's copy.
+
+mod follow;
+mod standby_copy;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use conclave_redo::{LogSpan, Lsn};
+use conclave_runtime::{Bug, Instant, Watched};
+use conclave_types::{HashMap, HashSet, Member};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+
+#[cfg(test)]
+pub(crate) use self::follow::LogStatus;
+pub(crate) use self::standby_copy::StandbyCopy;
+use self::standby_copy::{Size, StandbyCopies};
+use crate::page::PageId;
+use crate::peers::message::{Holding, Selection};
+use crate::peers::roster::{Partition, Roster};
+use crate::queue::Queue;
+use crate::recovery::lost::LostRedo;
+use crate::{Instance, Pages};
+
+/// A standby is ready while at most one standby copy in so many lacks its page.
+const UNSEEDED_PART: usize = 16;
+
+/// This member as a standby, and as a primary.
+#[derive(Default)]
+pub(crate) struct Standby {
+    replica: Watched<Option<Arc<Replica>>>,
+    is_leaving: AtomicBool,
+}
+
+/// All that has been learnt of one primary.
+pub(crate) struct Replica {
+    primary: Member,
+    partitions: Box<[Mutex<StandbyCopies>]>,
+    unseeded: Queue<PageId>,
+    /// How far the log has been followed, or nothing once it is no longer to be. Held while
+    /// records are absorbed.
+    followed_to: tokio::sync::Mutex<Option<Lsn>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// A standby copy whose last entry ends after this can replace the disk's copy.
+    trusted_after: Lsn,
+    /// What that becomes at the end of the present round.
+    next_trusted_after: Lsn,
+    /// Whether some entries that may yet be needed are in no standby copy.
+    has_holes: bool,
+    /// Since when the log has been followed without a jump.
+    watching_since: Instant,
+    is_ready: bool,
+    is_hurried: bool,
+    /// How far the log had been followed when a recovery first asked.
+    frozen_at: Option<Lsn>,
+}
+
+/// A standby's word that its standby copies stand for a dead member's log up to a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cover {
+    member: Member,
+    until: Lsn,
+}
+
+impl Cover {
+    /// Where the covered log begins.
+    pub fn start_among(self, logs: &[LogSpan]) -> Lsn {
+        logs.iter().find(|log| log.member == self.member).expect("it was offered for these").start
+    }
+
+    /// What is left to be read of `log`.
+    pub fn rest_of(self, log: LogSpan) -> LogSpan {
+        let is_covered = log.member == self.member;
+        LogSpan { start: if is_covered { log.start.max(self.until) } else { log.start }, ..log }
+    }
+}
+
+impl Pages {
+    /// Follows `primary` from now on, or nobody. Returns whether this member is ready to take its
+    /// place. A primary that has died or is draining is kept until its pages have been passed on.
+    pub fn stand_by_for(&self, primary: Option<Member>) -> bool {
+        let (view, current) = (self.0.membership.view(), self.0.replica());
+        let primary = primary.filter(|&it| it != self.0.me && view.is_on_duty(it));
+        match current {
+            Some(replica) if Some(replica.primary) == primary => {
+                return replica.state.lock().is_ready;
+            }
+            Some(replica) if !view.is_on_duty(replica.primary) => {}
+            None if primary.is_none() => {}
+            _ => self.0.set_replica(primary.map(Replica::new)),
+        }
+        false
+    }
+
+    /// Asks this member's standby, if it has one, to get ready as fast as it can.
+    pub fn hurry_standby(&self) {
+        self.0.standby.is_leaving.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Replica {
+    fn new(primary: Member) -> Arc<Self> {
+        Arc::new(Self {
+            primary,
+            partitions: Partition::all().map(|_| Mutex::default()).collect(),
+            unseeded: Queue::default(),
+            followed_to: tokio::sync::Mutex::new(Some(Lsn::default())),
+            state: Mutex::default(),
+        })
+    }
+
+    fn partition(&self, partition: Partition) -> MutexGuard<'_, StandbyCopies> {
+        self.partitions[partition.index()].lock()
+    }
+
+    fn size(&self) -> Size {
+        Partition::all().map(|partition| self.partition(partition).size()).sum()
+    }
+
+    /// The lost pages of `partition` that the logs mention, with their redo. `found` is what the rest of
+    /// the logs holds, and the primary's begins at `start`.
+    ///
+    /// A page that any member `claimed` to own in the reconfiguration is not lost, even if it has no owner by now.
+    /// It may have been changed since the logs were measured, and only the disk would show that.
+    pub fn lost_pages(
+        &self,
+        (partition, suspects, claimed): (Partition, Selection, Vec<Holding>),
+        found: Vec<(PageId, LostRedo)>,
+        start: Lsn,
+    ) -> Vec<(PageId, LostRedo)> {
+        let trusted_after = self.state.lock().trusted_after;
+        let standby_copies = self.partition(partition);
+        let mut found = HashMap::from_iter(found);
+        let held = HashSet::from_iter(claimed.iter().map(|it| it.page));
+        let owned = HashSet::from_iter(claimed.iter().filter(|it| it.is_owner).map(|it| it.page));
+        let suspects = match suspects {
+            Selection::Pages(pages) => pages,
+            Selection::Everything => {
+                let uncopied = found.keys().filter(|page| !standby_copies.all.contains_key(page));
+                standby_copies.all.keys().chain(uncopied).copied().collect()
+            }
+        };
+        let nothing = LostRedo::default();
+        let redo_of = |page| {
+            let (found, standby_copy) = (found.remove(&page), standby_copies.all.get(&page));
+            let is_mentioned =
+                standby_copy.is_some_and(|standby_copy| standby_copy.seen_at > start);
+            let redo = found.or_else(|| is_mentioned.then(|| nothing.clone()))?;
+            let is_trusted =
+                standby_copy.is_some_and(|standby_copy| standby_copy.seen_at > trusted_after);
+            let mut redo = redo.with_standby_copy(standby_copy.cloned(), is_trusted);
+            // Otherwise each page would have to be asked for again before it could be changed.
+            redo.is_unshared = !held.contains(&page);
+            Some((page, redo))
+        };
+        suspects.into_iter().filter(|page| !owned.contains(page)).filter_map(redo_of).collect()
+    }
+}
+
+impl Instance {
+    fn replica(&self) -> Option<Arc<Replica>> {
+        self.standby.replica.get()
+    }
+
+    fn set_replica(&self, replica: Option<Arc<Replica>>) {
+        // The last one may hold a whole cache, which is not to be freed under the lock.
+        let last = self.standby.replica.update(|current| std::mem::replace(current, replica));
+        self.runtime.spawn(async move { drop(last) });
+    }
+
+    /// The standby copy that a request for `page` can name.
+    pub(crate) fn standby_copy_of(&self, page: PageId) -> Option<Arc<StandbyCopy>> {
+        let replica = self.replica()?;
+        let mut standby_copies = replica.partition(Partition::of(page));
+        let standby_copy = standby_copies.all.get(&page).filter(|it| it.copy.is_some()).cloned()?;
+        // The pages of a draining primary are coming to stay, and must not be kept twice.
+        if self.membership.view().draining.contains(&replica.primary) {
+            let mut state = replica.state.lock();
+            if state.frozen_at.is_none() {
+                state.has_holes = true;
+                standby_copies.remove(page);
+            }
+        }
+        Some(standby_copy)
+    }
+
+    /// To be called in each round, once all members are known to have begun it.
+    pub(crate) async fn note_round_begun(&self) {
+        let Some(replica) = self.replica() else { return };
+        // Without an answer the primary has gone, and this round is about to be cancelled.
+        let end = self.ask_for_log_status(replica.primary).await.map_or(Lsn(u64::MAX), |it| it.end);
+        replica.state.lock().next_trusted_after = end;
+    }
+
+    /// To be called before this member lets a round cut the logs.
+    pub(crate) fn note_round_ending(&self) {
+        if let Some(replica) =
+            self.replica().filter(|_| !self.runtime.planted(Bug::TrustOldStandbyCopies))
+        {
+            let mut state = replica.state.lock();
+            state.trusted_after = state.trusted_after.max(state.next_trusted_after);
+        }
+    }
+
+    /// Offers to recover all lost pages here, if that saves time and what is left of `logs` fits.
+    pub(crate) async fn offer_cover(
+        &self,
+        roster: &Roster,
+        logs: &[LogSpan],
+    ) -> Option<(Arc<Replica>, Cover)> {
+        // A primary that has joined since this generation began is no business of its recovery.
+        let is_dead = |it: &Arc<Replica>| logs.iter().any(|log| log.member == it.primary);
+        let replica = self.replica().filter(|it| !roster.contains(it.primary)).filter(is_dead)?;
+        let followed_to = replica.followed_to.lock().await.take();
+        let mut state = replica.state.lock();
+        state.frozen_at = state.frozen_at.or(followed_to);
+        let cover = Cover { member: replica.primary, until: state.frozen_at? };
+        let is_whole = !state.has_holes;
+        let left: u64 = logs.iter().map(|&log| cover.rest_of(log).bytes()).sum();
+        let saves_time = state.is_ready && left <= self.settings.recovery_bytes / 2;
+        drop(state);
+        let is_offered = saves_time || self.runtime.buggify("pages: an unready standby recovers");
+        (is_whole && is_offered).then_some((replica, cover))
+    }
+
+    /// Frees the standby copies of a primary whose pages have been recovered.
+    pub(crate) fn end_replica_of_departed(&self, roster: &Roster) {
+        let view = self.membership.view();
+        let has_departed =
+            |it: &Arc<Replica>| !roster.contains(it.primary) && view.has_evicted(it.primary);
+        if self.replica().filter(has_departed).is_some() {
+            self.set_replica(None);
+        }
+    }
+}
