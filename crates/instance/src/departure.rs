@@ -75,7 +75,7 @@ impl Departure<'_> {
     async fn drain(&self, stack: &Stack) -> bool {
         let (membership, started) = (&stack.membership, self.runtime.now());
         let go_off_duty = async {
-            let standby = stack.database.await_standby();
+            let standby = stack.router.await_standby();
             let _ = self.runtime.timeout(self.settings.standby_limit, standby).await;
             membership.drain().await
         };
@@ -87,7 +87,7 @@ impl Departure<'_> {
         let is_drained = tokio::select! {
             biased;
             () = self.nobody_stays(stack) => false,
-            outcome = stack.pages.hand_over(stack.database.statistics().hub) => outcome.is_ok(),
+            outcome = stack.pages.hand_over(stack.router.statistics().hub) => outcome.is_ok(),
         };
         if is_drained {
             self.runtime.probe("instance: step drained");

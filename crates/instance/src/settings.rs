@@ -16,6 +16,7 @@ pub struct Settings {
     pub pages: conclave_pages::Settings,
     pub tree: conclave_tree::Settings,
     pub transaction: conclave_transaction::Settings,
+    pub routing: conclave_routing::Settings,
     pub sql: conclave_sql::Settings,
     pub wire: conclave_wire::Settings,
     pub departure: crate::DepartureSettings,
@@ -44,13 +45,13 @@ impl Settings {
             settings.scrub.bytes_per_second = rate.0;
         }
         if let Some(forwarding) = tuning.forwarding {
-            settings.transaction.forwarding = forwarding;
+            settings.routing.forwarding = forwarding;
         }
         if tuning.standby == Some(false) {
-            settings.transaction.standby_from_share = None;
+            settings.routing.standby_from_share = None;
         }
         if let Some(gathering) = tuning.gathering {
-            settings.transaction.gathering = gathering;
+            settings.routing.gathering = gathering;
         }
         if let Some(memory) = tuning.snapshot_memory {
             settings.transaction.snapshot_memory_bytes = memory.0 as usize;

@@ -1,8 +1,12 @@
 //! The layers of one incarnation, from the bottom up.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
 use conclave_pages::{EmptyCache, Pages};
+use conclave_profile::Profiler;
+use conclave_routing::Router;
 use conclave_runtime::Runtime;
 use conclave_sql::Engine;
 use conclave_storage::DiskGroup;
@@ -22,7 +26,9 @@ pub struct Stack {
     pub group: DiskGroup,
     pub pages: Pages,
     pub forest: Forest,
+    pub profiler: Arc<Profiler>,
     pub database: Database,
+    pub router: Router,
     pub engine: Engine,
     pub backups: conclave_backup::Service,
     pub scrubber: Scrubber,
@@ -47,8 +53,22 @@ impl Stack {
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
-        let engine = Engine::start(runtime.clone(), database.clone(), settings.sql);
+        let profiler = Profiler::new(&runtime);
+        let router = Router::start(&database, &profiler, settings.routing);
+        let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
         let scrubber = Scrubber::start(&group, &forest, settings.scrub);
-        Ok(Self { runtime, membership, group, pages, forest, database, engine, backups, scrubber })
+        Ok(Self {
+            runtime,
+            membership,
+            group,
+            pages,
+            forest,
+            profiler,
+            database,
+            router,
+            engine,
+            backups,
+            scrubber,
+        })
     }
 }

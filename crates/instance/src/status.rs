@@ -61,12 +61,12 @@ pub struct InstanceStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub pages: conclave_pages::Statistics,
-    pub transactions: conclave_transaction::Statistics,
+    pub transactions: conclave_routing::Statistics,
 }
 
 impl Activity {
     pub(crate) fn of(stack: &Stack) -> Self {
-        Self { pages: stack.pages.statistics(), transactions: stack.database.statistics() }
+        Self { pages: stack.pages.statistics(), transactions: stack.router.statistics() }
     }
 }
 

@@ -30,7 +30,8 @@ impl Settings {
         let Setup { storage, pages } = Setup::varied(world, cache_pages);
         let (tree, transaction) =
             (conclave_tree::Settings::small(), conclave_transaction::Settings::small());
-        Self { storage, pages, tree, transaction, ..Self::default() }
+        let routing = conclave_routing::Settings::small();
+        Self { storage, pages, tree, transaction, routing, ..Self::default() }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use conclave_profile::Rates;
 use conclave_transaction::TreeId;
-use conclave_transaction::profile::Rates;
 use conclave_value::{Context, key};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ impl Engine {
     /// What the transactions that committed on this instance have touched most, within `window`.
     /// Nothing is read for this, so whatever the cached catalog does not know is left out.
     pub fn busiest(&self, window: Duration) -> Vec<Busy> {
-        let (busiest, catalog) = (self.database().busiest(window), self.latest_catalog());
+        let (busiest, catalog) = (self.router().profiler().busiest(window), self.latest_catalog());
         let trees = busiest.trees.into_iter().filter_map(|(tree, rates)| {
             let (table, path) = owner(&catalog, tree)?;
             Some(Busy { relation: relation_name(table, path), key: None, rates })

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use conclave_routing::Router;
 use conclave_runtime::Runtime;
 use conclave_transaction::{Database, Transaction};
 use conclave_value::SqlError;
@@ -85,7 +86,7 @@ pub struct Engine(Arc<Shared>, Option<Arc<str>>);
 #[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
 struct Shared {
     runtime: Runtime,
-    database: Database,
+    router: Router,
     settings: Settings,
     /// The newest committed catalog that any transaction here has seen.
     catalog: RwLock<Arc<Catalog>>,
@@ -98,13 +99,13 @@ struct Shared {
 
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
-    pub fn start(runtime: Runtime, database: Database, settings: Settings) -> Self {
+    pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Self {
         let (catalog, statements, stocks, guests) = Default::default();
         let engine = Self(
             Arc::new(Shared {
-                pulse: Pulse::start(&runtime, &database, settings.request_limit),
+                pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
                 runtime,
-                database,
+                router,
                 budget: Budget::new(settings.client_memory_bytes),
                 settings,
                 catalog,
@@ -114,10 +115,10 @@ impl Engine {
             }),
             None,
         );
-        // The database keeps the handler, so a strong reference would keep both for ever.
+        // The router keeps the handler, so a strong reference would keep both for ever.
         let shared = Arc::downgrade(&engine.0);
         engine.runtime().spawn(Self::expire_guests(engine.runtime().clone(), shared.clone()));
-        engine.database().serve_forwarded(move |work| {
+        engine.router().serve_forwarded(move |work| {
             Box::pin(crate::session::serve(shared.upgrade().map(|shared| Self(shared, None)), work))
         });
         engine
@@ -127,7 +128,7 @@ impl Engine {
         loop {
             runtime.sleep(Duration::from_secs(1)).await;
             let Some(shared) = shared.upgrade() else { return };
-            let is_alive = |origin| !shared.database.has_evicted(origin);
+            let is_alive = |origin| !shared.router.database().has_evicted(origin);
             shared.guests.expire(runtime.now(), shared.settings.guest_idle_limit, is_alive);
         }
     }
@@ -157,7 +158,11 @@ impl Engine {
     }
 
     pub(crate) fn database(&self) -> &Database {
-        &self.0.database
+        self.0.router.database()
+    }
+
+    pub(crate) fn router(&self) -> &Router {
+        &self.0.router
     }
 
     pub(crate) fn settings(&self) -> &Settings {
@@ -263,6 +268,7 @@ impl Engine {
 
 #[cfg(test)]
 mod tests {
+    use conclave_profile::Profiler;
     use conclave_simulator::simulate;
     use conclave_transaction::testing;
     use conclave_value::SqlState;
@@ -272,8 +278,10 @@ mod tests {
     #[test]
     fn a_wait_that_nothing_will_end_ends_with_the_incarnation() {
         simulate(0..2, |world| async move {
-            let open =
-                async |runtime, database| Engine::start(runtime, database, Settings::default());
+            let open = async |runtime, database| {
+                let router = Router::start(&database, &Profiler::new(&runtime), Default::default());
+                Engine::start(runtime, router, Settings::default())
+            };
             let cluster = testing::start(&world, 2, Default::default(), open).await;
             cluster.whole().await;
             let engine = cluster.next_life(1).await.layers;

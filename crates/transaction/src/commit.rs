@@ -3,19 +3,16 @@
 use std::time::Duration;
 
 use conclave_pages::{Lsn, Mode, PageId};
+use conclave_profile::Wait;
 use conclave_runtime::{Bug, Instant};
 use conclave_tree::{Latched, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
-use crate::forward::Ticket;
 use crate::reads::Verdict;
 use crate::snapshot::Stamp;
 use crate::transaction::Attempt;
 use crate::turns::Blocker;
-use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result, Transaction, Wait};
-
-/// A reader with a longer reply waits with it, and so stays within the limits on its memory.
-const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
+use crate::{Database, Error, FreshTree, KeyBuffer, RESERVED, Result, Transaction};
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
@@ -29,11 +26,22 @@ enum Goal<'a> {
     Apply { note: &'a [u8] },
 }
 
-/// What an answer must wait for.
-pub(crate) struct Happened {
-    pub logged_at: Lsn,
+/// A transaction's place in history, and so what its answer must wait for.
+#[must_use]
+pub struct Validated {
+    logged_at: Lsn,
     stamp: Stamp,
 }
+
+impl Validated {
+    /// How far the log must be durable.
+    pub fn logged_at(&self) -> Lsn {
+        self.logged_at
+    }
+}
+
+/// The vote disks' word that this instance was a member after the clock had reached a stamp.
+pub struct Confirmation(Stamp);
 
 /// This instance was a member at `at`, after the transaction began, and after so many pages had
 /// come into its cache. Those hold a state that the cluster has had since then, even if the instance
@@ -65,8 +73,8 @@ enum Obstacle {
 
 /// Writes that have been applied, and of which nobody may be told yet.
 #[must_use]
-pub(crate) struct Commit {
-    happened: Happened,
+pub struct Commit {
+    happened: Validated,
     /// Their handles stay alive until the outcome is known.
     _attached: Vec<FreshTree>,
     dropped_a_tree: bool,
@@ -74,25 +82,34 @@ pub(crate) struct Commit {
 
 impl Database {
     /// Waits until a client may hear of what happened.
-    pub(crate) async fn await_release(
-        &self,
-        &Happened { logged_at, stamp }: &Happened,
-    ) -> Result<()> {
+    async fn await_release(&self, &Validated { logged_at, stamp }: &Validated) -> Result<()> {
         self.0.pages.durable(logged_at).await?;
         self.0.snapshots.may_answer(stamp).await;
         Ok(())
     }
 
-    /// What a reader needs in place of a write to the log.
-    pub(crate) async fn confirm_membership(&self) -> Result<()> {
+    /// What readers need in place of a write to the log. It covers all that were validated before.
+    pub async fn confirm_membership(&self) -> Result<Confirmation> {
+        let asked_at = Stamp(self.0.pages.clock().now());
         if !self.0.runtime.planted(Bug::NoMembershipCheckOnReads) {
             self.0.pages.confirm().await?;
         }
+        Ok(Confirmation(asked_at))
+    }
+
+    /// Waits until a client may hear what [`Transaction::end_reading`] has validated.
+    pub async fn release_reads(&self, reads: &Validated, member: &Confirmation) -> Result<()> {
+        assert!(
+            reads.stamp.0 <= member.0.0,
+            "invariant 2: membership is confirmed after the reads"
+        );
+        self.await_release(reads).await?;
+        self.0.counters.checks.increment();
         Ok(())
     }
 
     /// Waits until a client may hear of `commit`. After an error its outcome is unknown.
-    pub(crate) async fn release(&self, commit: Commit) -> Result<()> {
+    pub async fn release(&self, commit: Commit) -> Result<()> {
         self.await_release(&commit.happened).await?;
         self.0.counters.commits.increment();
         if commit.dropped_a_tree {
@@ -122,7 +139,7 @@ impl Transaction {
         Ok(())
     }
 
-    async fn await_confirmation(&mut self, happened: Option<Happened>) -> Result<()> {
+    async fn await_confirmation(&mut self, happened: Option<Validated>) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
         let wanted =
             MembershipProof { at: shared.runtime.now(), arrivals: shared.pages.arrivals() };
@@ -133,7 +150,7 @@ impl Transaction {
             .then(|| shared.membership.confirm());
         if let Some(happened) = &happened {
             // A busy row changes hands once for each write of the log, so it sets the pace.
-            if self.places.as_ref().is_some_and(|places| places.has_waited) {
+            if self.is_awaited() {
                 shared.pages.hurry(happened.logged_at);
             }
             let _waiting = self.stopwatch.wait(Wait::Redo);
@@ -158,33 +175,22 @@ impl Transaction {
         released.map_err(|_| Error::Unknown)
     }
 
-    /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns
-    /// before then, so the caller must tell nobody. `reply` also goes into the redo record, so that
-    /// the origin gets it even if this instance dies. Keep it short.
-    pub async fn commit_forwarded(&mut self, ticket: Ticket, reply: &[u8]) -> Result<()> {
+    /// Ends a transaction that has only read, and leaves the wait to [`Database::release_reads`].
+    /// Returns nothing, and does nothing, unless it has reads to validate and no writes.
+    pub async fn end_reading(&mut self) -> Result<Option<Validated>> {
         // Reads that were confirmed earlier have had their instant, and need not still stand.
-        let is_unconfirmed_reader = !self.has_writes() && self.attempt.unconfirmed;
-        if is_unconfirmed_reader && !self.is_on_snapshot() && reply.len() <= LEFT_REPLY_BYTES_MAX {
-            let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
-            self.note_rows();
-            self.places = None;
-            self.stopwatch.leave_waiting(Wait::Membership);
-            self.database.0.replies.of_reads.owe(happened, ticket, reply, self.stopwatch.clone());
-            return Ok(());
+        if self.has_writes() || !self.attempt.unconfirmed || self.is_on_snapshot() {
+            return Ok(None);
         }
-        match self.commit_noting(&ticket.note(reply)).await? {
-            Some(commit) => {
-                self.stopwatch.leave_waiting(Wait::Redo);
-                let replies = &self.database.0.replies;
-                replies.of_commits.owe(commit, ticket, reply, self.stopwatch.clone());
-            }
-            None => self.database.0.forwarder.send_reply(ticket, reply),
-        }
-        Ok(())
+        let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
+        self.note_rows();
+        self.places = None;
+        Ok(Some(happened))
     }
 
-    /// Returns nothing if there were no writes, and so nothing is left to wait for.
-    async fn commit_noting(&mut self, note: &[u8]) -> Result<Option<Commit>> {
+    /// Commits with `note` in the redo record, and leaves the wait to [`Database::release`]. Returns
+    /// nothing if there were no writes, and so nothing is left to wait for.
+    pub async fn commit_noting(&mut self, note: &[u8]) -> Result<Option<Commit>> {
         if !self.has_writes() {
             self.confirm().await?;
             self.note_rows();
@@ -202,9 +208,10 @@ impl Transaction {
     fn note_rows(&self) {
         let Attempt { reads, writes, .. } = &self.attempt;
         self.stopwatch.note_rows(|| {
-            let written = writes.iter().map(|write| (write.tree, write.key, Intent::Write));
+            let written = writes.iter().map(|write| (write.tree, write.key, Mode::Exclusive));
             let read = reads.wants().filter(|want| !self.has_written(want.tree, want.key));
-            written.chain(read.map(|want| (want.tree, want.key, Intent::Read)))
+            let all = written.chain(read.map(|want| (want.tree, want.key, Mode::Shared)));
+            all.filter(|&(tree, key, _)| tree != TreeId::ROOT && key.first() != Some(&RESERVED))
         });
     }
 
@@ -213,7 +220,7 @@ impl Transaction {
         self.turn = None;
     }
 
-    async fn happen(&mut self, goal: Goal<'_>) -> Result<Happened> {
+    async fn happen(&mut self, goal: Goal<'_>) -> Result<Validated> {
         let mut supplies = Supplies::default();
         let mut patience = self.database.patience();
         let mut located = Located::new();
@@ -280,7 +287,7 @@ impl Transaction {
         goal: Goal,
         located: &Located,
         supplies: &mut Supplies,
-    ) -> Result<Happened, Obstacle> {
+    ) -> Result<Validated, Obstacle> {
         let shared = &self.database.0;
         let wants = wants(&self.attempt, goal, located);
         let latched = shared.forest.latch(&wants).ok_or(Obstacle::MissingLeaves)?;
@@ -290,13 +297,15 @@ impl Transaction {
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
         }
         let stamp = Stamp(shared.pages.clock().tick());
-        shared.placement.sample(stamp, self.origin, &wants, &latched);
+        if let Some(hooks) = shared.hooks.get() {
+            hooks.sample(stamp.0, self.origin, &wants, &latched);
+        }
         let logged_at = match goal {
             Goal::Check => self.attempt.reads.logged_at(&latched, &shared.last_writes),
             // This record follows all that the transaction saw, in the same log.
             Goal::Apply { note } => self.apply(latched, stamp, note, supplies)?,
         };
-        Ok(Happened { logged_at, stamp })
+        Ok(Validated { logged_at, stamp })
     }
 
     fn apply(

@@ -1,31 +1,22 @@
 //! One incarnation's handle on the database, and what its transactions share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use conclave_cluster::Membership;
-use conclave_pages::Pages;
+use conclave_pages::{Age, Pages};
 use conclave_runtime::{Instant, Runtime};
 use conclave_tree::Forest;
-use conclave_types::Member;
-use futures::future::BoxFuture;
-use serde::{Deserialize, Serialize};
+use conclave_types::{Member, NodeId};
 
-use crate::forward::Forwarder;
-use crate::forward::replies::Replies;
 use crate::fresh::FreshTrees;
 use crate::last_writes::LastWrites;
 use crate::memory::Budget;
-use crate::placement::Placement;
-use crate::profile::{Busiest, Profile, Profiler};
 use crate::queue::Queues;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
-use crate::{
-    BulkLoad, Error, Footprint, Forwarded, KeyBuffer, Result, Settings, Stopwatch, Ticket,
-    Transaction,
-};
+use crate::{BulkLoad, Error, Hooks, KeyBuffer, Result, Settings, Transaction};
 
 /// A cheap handle.
 #[derive(Clone)]
@@ -43,12 +34,9 @@ pub(crate) struct Shared {
     pub snapshots: Snapshots,
     pub queues: Arc<Queues>,
     pub last_writes: LastWrites,
-    pub forwarder: Arc<Forwarder>,
-    pub replies: Replies,
-    pub placement: Arc<Placement>,
+    pub hooks: OnceLock<Arc<dyn Hooks>>,
     pub fresh: FreshTrees,
-    pub counters: Arc<Counters>,
-    profiler: Arc<Profiler>,
+    pub counters: Counters,
     unique_keys: AtomicU64,
 }
 
@@ -57,7 +45,6 @@ pub(crate) struct Counters {
     pub commits: Counter,
     pub checks: Counter,
     pub conflicts: Counter,
-    pub forwarded: Counter,
 }
 
 #[derive(Default)]
@@ -74,23 +61,23 @@ impl Counter {
     }
 }
 
-/// Counts since this incarnation began, and the present placement.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Statistics {
+/// Since this incarnation began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
     /// Transactions that wrote here, for this instance's clients or for another's.
     pub commits: u64,
     /// Transactions that answered without, or before, a commit of writes.
     pub checks: u64,
     /// Runs that were thrown away.
     pub conflicts: u64,
-    /// Transactions sent to the hub.
-    pub forwarded: u64,
-    pub hub: Option<Member>,
-    /// The instance that is ready to take the hub's place at once.
-    pub standby: Option<Member>,
-    pub busy_ranges: usize,
-    /// The part of the quiet transactions that goes to the hub too.
-    pub gathered_share: f64,
+}
+
+impl Shared {
+    /// Without hooks, all members agree on the last that is on duty.
+    pub fn queue_master(&self) -> Member {
+        let last = || self.membership.view().on_duty().next_back().expect("somebody is on duty");
+        self.hooks.get().map_or_else(last, |hooks| hooks.queue_master())
+    }
 }
 
 impl Database {
@@ -102,10 +89,6 @@ impl Database {
         forest: &Forest,
         settings: Settings,
     ) -> Self {
-        let profiler = Profiler::new(runtime);
-        let forwarder =
-            Forwarder::start(runtime, membership, pages, &profiler, settings.blocked_limit);
-        let (counters, queues) = (Arc::default(), Queues::start(runtime, membership, &settings));
         let database = Self(Arc::new(Shared {
             runtime: runtime.clone(),
             membership: membership.clone(),
@@ -115,28 +98,38 @@ impl Database {
             turns: Turns::new(runtime.clone(), settings.turn_limit),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
             last_writes: LastWrites::new(),
-            placement: Placement::start(
-                runtime, membership, forest, &counters, &forwarder, &queues, &settings,
-            ),
-            forwarder,
-            queues,
-            replies: Replies::default(),
+            queues: Queues::start(runtime, membership, &settings),
+            hooks: OnceLock::new(),
             fresh: FreshTrees::default(),
-            counters,
-            profiler,
+            counters: Counters::default(),
             unique_keys: AtomicU64::new(0),
             settings,
         }));
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().spill_old_rows());
         runtime.spawn(database.clone().stop_keeping_last_writes());
-        runtime.spawn(database.clone().reply_to_commits());
-        runtime.spawn(database.clone().reply_to_reads());
         database
     }
 
     pub fn begin(&self) -> Transaction {
         Transaction::new(self.clone(), self.0.pages.age_now(), self.me().node)
+    }
+
+    /// For a client of another instance. `age` is that of its request's arrival here.
+    pub fn begin_for(&self, origin: NodeId, age: Age) -> Transaction {
+        Transaction::new(self.clone(), age, origin)
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
+    pub fn forest(&self) -> &Forest {
+        &self.0.forest
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.0.settings
     }
 
     pub fn bulk_load(&self) -> BulkLoad {
@@ -179,78 +172,23 @@ impl Database {
         key
     }
 
-    /// For an instance that is about to drain: waits until another is ready to be the hub.
-    pub async fn await_standby(&self) {
-        self.0.placement.await_standby().await;
+    /// May be called once. The database keeps `hooks`, which must not keep it in turn.
+    pub fn set_hooks(&self, hooks: Arc<dyn Hooks>) {
+        assert!(self.0.hooks.set(hooks).is_ok(), "a database has one set of hooks");
     }
 
-    /// Another instance that had better run a whole transaction with this footprint.
-    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
-        self.0.placement.route(footprint)
+    /// For the queue master, now and then. Returns `heir` if that can take over, as no row is held.
+    pub fn leave_queues_to(&self, heir: Option<Member>) -> Option<Member> {
+        self.0.queues.leave_to(heir)
     }
 
-    /// The hub, if it is another instance.
-    pub fn other_hub(&self) -> Option<Member> {
-        self.0.placement.hub().filter(|&hub| hub != self.me())
-    }
-
-    /// Like [`Self::route`], for a transaction whose quiet leaves have been fetched here already.
-    pub fn hub_of_busy_rows(&self, footprint: &Footprint) -> Option<Member> {
-        self.0.placement.hub_of_busy_rows(footprint)
-    }
-
-    /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
-    /// commits at most once and by [`Transaction::commit_forwarded`], and does not route again.
-    /// It returns the reply, unless that commit has taken charge of it.
-    /// Until it is set, this instance gets no replies to its own requests either.
-    pub fn serve_forwarded(
-        &self,
-        handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
-    ) {
-        self.0.forwarder.serve(handler);
-    }
-
-    pub fn begin_forwarded(&self, ticket: Ticket) -> Transaction {
-        Transaction::new(self.clone(), ticket.age, ticket.origin.node)
-    }
-
-    /// A stopwatch for a client's request, which runs only if the request is drawn to be timed.
-    /// `lot` is any number at hand that differs from one request to the next.
-    #[inline]
-    pub fn time_request(&self, lot: u64) -> Stopwatch {
-        self.0.profiler.time_request(lot)
-    }
-
-    /// Has ten times as many requests timed, for a while.
-    pub fn watch_for(&self, span: Duration) {
-        self.0.profiler.watch_for(span);
-    }
-
-    pub fn profile(&self) -> Profile {
-        self.0.profiler.profile()
-    }
-
-    /// Of the transactions that committed here within `window`, or as much of it as is remembered.
-    pub fn busiest(&self, window: Duration) -> Busiest {
-        self.0.profiler.busiest(window)
-    }
-
-    pub fn statistics(&self) -> Statistics {
-        let Counters { commits, checks, conflicts, forwarded } = &*self.0.counters;
-        Statistics {
-            commits: commits.get(),
-            checks: checks.get(),
-            conflicts: conflicts.get(),
-            forwarded: forwarded.get(),
-            gathered_share: self.0.placement.gathered_share(),
-            hub: self.0.placement.hub(),
-            standby: self.0.placement.standby(),
-            busy_ranges: self.0.placement.busy_range_count(),
-        }
+    pub fn counts(&self) -> Counts {
+        let Counters { commits, checks, conflicts } = &self.0.counters;
+        Counts { commits: commits.get(), checks: checks.get(), conflicts: conflicts.get() }
     }
 
     /// Bounds a wait for the disks, which lasts for as long as too many of them are away.
-    pub(crate) async fn unless_blocked<T, E: Into<Error>>(
+    pub async fn unless_blocked<T, E: Into<Error>>(
         &self,
         wait: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {

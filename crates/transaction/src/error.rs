@@ -5,7 +5,7 @@ use crate::KEY_LENGTH_MAX;
 /// Every error but [`Error::Unknown`] means that the transaction had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Call `restart` and run again. From `forward`: route again and run again.
+    /// Call `restart` and run again.
     #[error("what the transaction read has changed")]
     Conflict,
     #[error("the transaction met conflicts for too long")]

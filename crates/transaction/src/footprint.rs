@@ -54,7 +54,8 @@ impl Footprint {
         self.touches.push(Touch { tree, key: end_of_prefix(prefix), side: Side::Below, intent });
     }
 
-    pub(crate) fn wants(&self) -> impl Iterator<Item = Want<'_>> {
+    /// The leaves that it needs.
+    pub fn wants(&self) -> impl Iterator<Item = Want<'_>> {
         self.touches
             .iter()
             .map(|touch| Want::new(touch.tree, &touch.key, touch.side, touch.intent.mode()))

@@ -5,18 +5,18 @@
 //! lets go. Only then does it wait for the log. A transaction that arrives whole is run like this:
 //!
 //! ```text
-//! if Transaction::route_or_prefetch names a hub: Transaction::forward
-//! else loop: prefetch, run, commit; on a Conflict, restart
+//! loop: prefetch, run, commit; on a Conflict, restart
 //! ```
 //!
 //! | module | idea |
 //! |---|---|
 //! | `transaction`, `reads`, `writes`, `commit` | one transaction, from its first read to its answer |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
-//! | `footprint`, `placement`, `forward` | finding the busy rows, and sending work to them |
+//! | `footprint` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `long_value` | making, filling and dropping trees; values larger than a leaf |
-//! | `memory`, `profile` | what transactions may hold, and where their time goes |
+//! | `memory` | what transactions may hold |
+//! | `hooks` | all that it knows of the layer that decides where it runs |
 //!
 //! # Invariants
 //!
@@ -26,29 +26,26 @@
 //!    change to a neighbouring row, or a split, is no conflict. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
 //!    and this instance has been a member since the transaction began and since all that it saw came
-//!    into this cache: its own redo write proves both, and a reader asks the vote disks. The reply
-//!    to a forwarded commit waits for the same. (`commit`, `last_writes`, `forward::replies`)
+//!    into this cache: its own redo write proves both, and a reader asks the vote disks. A caller
+//!    that does the waiting itself is given a [`Commit`] or a [`Validated`] to wait with.
+//!    (`commit`, `last_writes`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
-//! 4. **Forwarded work is run at most once**, and is called "no effect" only on the word of the hub
-//!    or of its sealed log. (`forward`)
-//! 5. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
+//! 4. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
 //!    commit one. (`fresh`)
 //!
-//! Footprints, placement, turns and row queues make things quick or fair. No invariant rests on them.
+//! Footprints, hooks, turns and row queues make things quick or fair. No invariant rests on them.
 
 mod bulk;
 mod commit;
 mod database;
 mod error;
 mod footprint;
-mod forward;
 mod fresh;
+mod hooks;
 mod last_writes;
 mod long_value;
 mod memory;
-mod placement;
-pub mod profile;
 mod queue;
 mod reads;
 mod rows;
@@ -62,14 +59,14 @@ mod turns;
 mod writes;
 
 pub use bulk::BulkLoad;
+pub use commit::{Commit, Confirmation, Validated};
 pub use conclave_tree::TreeId;
-pub use database::{Database, Statistics};
+pub use database::{Counts, Database};
 pub use error::{Error, Result};
 pub use footprint::{Footprint, Intent};
-pub use forward::{Forwarded, Ticket};
 pub use fresh::FreshTree;
-pub use profile::{Stopwatch, Wait};
-pub use rows::{Cursor, Direction, Rows, prefix_end};
+pub use hooks::Hooks;
+pub use rows::{Cursor, Direction, KeyRange, Rows, prefix_end};
 pub use settings::Settings;
 pub use transaction::Transaction;
 pub use writes::Savepoint;
@@ -81,4 +78,4 @@ pub const KEY_LENGTH_MAX: usize = conclave_tree::KEY_SIZE_MAX - long_value::PIEC
 const RESERVED: u8 = 0xFF;
 
 /// Most keys fit without an allocation.
-type KeyBuffer = smallvec::SmallVec<[u8; 32]>;
+pub type KeyBuffer = smallvec::SmallVec<[u8; 32]>;

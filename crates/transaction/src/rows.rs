@@ -37,7 +37,7 @@ pub(crate) fn key_after(key: &[u8]) -> KeyBuffer {
 
 /// The keys from `low`, included, to `high`, excluded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeyRange {
+pub struct KeyRange {
     pub low: KeyBuffer,
     pub high: KeyBuffer,
 }

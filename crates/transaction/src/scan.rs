@@ -1,6 +1,7 @@
 //! Scans: leaf by leaf with a record of what was read, or in large batches on a snapshot.
 
 use conclave_pages::{Mode, PageId};
+use conclave_profile::Wait;
 use conclave_tree::{Forest, Leaf, TreeId};
 
 use crate::database::Shared;
@@ -8,7 +9,7 @@ use crate::long_value::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::snapshot::Coverage;
-use crate::{Database, Error, Intent, Result, Savepoint, Transaction, Wait};
+use crate::{Database, Error, Intent, Result, Savepoint, Transaction};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const READ_AHEAD_MAX: usize = 256;

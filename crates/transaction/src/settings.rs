@@ -27,16 +27,6 @@ pub struct Settings {
     pub queue_lease: Duration,
     /// How often the queues are searched for holders that are dead, or have had their time.
     pub queue_check_interval: Duration,
-    /// Whether transactions on busy rows are sent to the hub, rather than their pages fetched.
-    pub forwarding: bool,
-    /// Whether the others are sent there too, while the hub has room for all their pages.
-    pub gathering: bool,
-    /// The hub has a standby while it has at least this share of the work, if any is given.
-    pub standby_from_share: Option<f64>,
-    /// How often traffic is reported to the hub, and the busy ranges announced.
-    pub placement_interval: Duration,
-    /// A leaf that several instances touch this often, and that is written, is busy.
-    pub busy_touches_per_second: u32,
     /// How often trees that nobody keeps are looked for.
     pub reclaim_interval: Duration,
 }
@@ -55,11 +45,6 @@ impl Default for Settings {
             turn_limit: Duration::from_secs(1),
             queue_lease: Duration::from_secs(10),
             queue_check_interval: Duration::from_millis(200),
-            forwarding: true,
-            gathering: true,
-            standby_from_share: Some(1.0),
-            placement_interval: Duration::from_millis(250),
-            busy_touches_per_second: 25,
             reclaim_interval: Duration::from_secs(10),
         }
     }

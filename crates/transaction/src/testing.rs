@@ -8,7 +8,9 @@ use conclave_runtime::Runtime;
 use conclave_simulator::World;
 use conclave_tree::Forest;
 
-use crate::{Database, Result, Settings};
+use crate::{Cursor, Database, Result, Settings, Transaction, TreeId};
+
+pub type Row = (Vec<u8>, Vec<u8>);
 
 /// Starts `nodes` nodes. Each incarnation opens the database, and then whatever `open` makes of it.
 pub async fn start<T, Opening>(
@@ -35,6 +37,51 @@ where
     conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open).await
 }
 
+/// Runs `$body`, which uses `$transaction`, until it commits.
+#[macro_export]
+macro_rules! committed {
+    ($transaction:ident, $body:block) => {
+        loop {
+            let outcome = async {
+                let result = $body;
+                $transaction.commit().await?;
+                $crate::Result::Ok(result)
+            };
+            match outcome.await {
+                Err($crate::Error::Conflict) => {
+                    if let Err(error) = $transaction.restart().await {
+                        break Err(error);
+                    }
+                }
+                outcome => break outcome,
+            }
+        }
+    };
+}
+
+pub async fn create_tree(database: &Database) -> TreeId {
+    let tree = database.create_tree().await.unwrap();
+    let mut transaction = database.begin();
+    committed!(transaction, { transaction.attach_tree(&tree)? }).unwrap();
+    tree.id()
+}
+
+pub async fn drain(
+    transaction: &mut Transaction,
+    mut cursor: Cursor,
+    limit: usize,
+) -> Result<Vec<Row>> {
+    let mut all = Vec::new();
+    loop {
+        let rows = transaction.scan(&mut cursor, limit).await?;
+        assert!(rows.len() <= limit);
+        if rows.is_empty() {
+            return Ok(all);
+        }
+        all.extend(rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+    }
+}
+
 impl Database {
     /// See [`Pages::dawdle`].
     pub fn dawdle(&self) -> Duration {
@@ -49,8 +96,6 @@ impl Settings {
             sort_memory_bytes: 8 << 10,
             merge_fan_in: 6,
             long_read_leaves: 3,
-            placement_interval: Duration::from_millis(100),
-            busy_touches_per_second: 10,
             reclaim_interval: Duration::from_secs(2),
             ..Self::default()
         }

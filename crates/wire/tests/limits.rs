@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use conclave_routing::Router;
 use conclave_runtime::{Runtime, Stream};
 use conclave_simulator::{World, simulate};
 use conclave_sql::Engine;
@@ -18,7 +19,9 @@ const STALL: Duration = Duration::from_secs(5);
 
 /// Returns also a runtime for clients.
 async fn start(world: &World) -> (Server, Runtime) {
-    let open = async |runtime, database| Engine::start(runtime, database, Default::default());
+    let open = async |runtime, database| {
+        Engine::start(runtime, Router::small(&database), Default::default())
+    };
     let life = testing::start(world, 1, conclave_transaction::Settings::small(), open)
         .await
         .next_life(1)

@@ -34,7 +34,7 @@ impl Subject for Vitals {
         clients(&mut page, self);
         let Some(stack) = self.stack() else { return page.finish() };
         membership(&mut page, &stack);
-        requests(&mut page, &stack.database.profile());
+        requests(&mut page, &stack.profiler.profile());
         transactions(&mut page, &stack);
         pages(&mut page, &stack.pages.statistics());
         let view = stack.membership.view();
@@ -86,8 +86,8 @@ fn requests(page: &mut Exposition, Profile { latency, own, for_others, under_way
 }
 
 #[rustfmt::skip]
-fn transactions(page: &mut Exposition, Stack { database, membership, .. }: &Stack) {
-    let counts = database.statistics();
+fn transactions(page: &mut Exposition, Stack { router, membership, .. }: &Stack) {
+    let counts = router.statistics();
     page.one("conclave_commits_total", "Transactions that wrote here, for any instance's client.", counts.commits);
     page.one("conclave_read_checks_total", "Transactions that answered without, or before, a commit of writes.", counts.checks);
     page.one("conclave_conflicts_total", "Runs of transactions that were thrown away.", counts.conflicts);

@@ -17,9 +17,9 @@ mod instance;
 use std::fmt;
 use std::time::Duration;
 
+pub use conclave_profile::{Histogram, PerWait, Profile, Rates, Wait};
 use conclave_runtime::{Runtime, Watched};
 use conclave_sql::Busy;
-pub use conclave_transaction::profile::{Histogram, PerWait, Profile, Rates, Wait};
 use conclave_types::{Member, NodeId};
 use conclave_wire::{Failure, Gauges};
 use serde::{Deserialize, Serialize};
@@ -116,12 +116,12 @@ impl Vitals {
     /// With the tables and keys that were busiest within `window`. The next reading is
     /// expected after as long again, and more requests are timed until then.
     pub fn read(&self, window: Duration) -> Reading {
-        let watch = |stack: &Stack| stack.database.watch_for(window.min(LONGEST_WATCH) + LATENESS);
+        let watch = |stack: &Stack| stack.profiler.watch_for(window.min(LONGEST_WATCH) + LATENESS);
         let life = self.stack().inspect(watch).map(|stack| Life {
             member: stack.membership.me(),
             heartbeat: stack.membership.heartbeat_latency(),
             activity: Activity::of(&stack),
-            profile: stack.database.profile(),
+            profile: stack.profiler.profile(),
             busiest: stack.engine.busiest(window),
         });
         let failures = Failure::ALL.into_iter().filter(|&failure| failure != Failure::Client);

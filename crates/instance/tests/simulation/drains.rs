@@ -18,7 +18,7 @@ const ROWS: u64 = 300;
 pub async fn start(world: &World, instances: u16) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
     let mut settings = Settings::varied(world, cache_pages);
-    settings.transaction.standby_from_share = Some(*world.choose(&[0.0, 1.0]));
+    settings.routing.standby_from_share = Some(*world.choose(&[0.0, 1.0]));
     settings.sql.load_threshold_bytes = 256 << 10;
     let cluster = SimulatedCluster::start(world, instances, 4, settings).await;
     let create = format!(

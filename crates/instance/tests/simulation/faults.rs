@@ -143,7 +143,7 @@ impl Faults {
         for _ in 0..2 * EPISODES {
             self.world.sleep(self.world.random_duration(SECOND..4 * SECOND)).await;
             let stack = self.run.any_stack().await;
-            let (statistics, pages) = (stack.database.statistics(), stack.pages);
+            let (statistics, pages) = (stack.router.statistics(), stack.pages);
             let [hub, standby] = [statistics.hub, statistics.standby]
                 .map(|it| it.map_or_else(|| self.run.any_instance(), |member| member.node.0));
             if self.world.chance(0.5) {

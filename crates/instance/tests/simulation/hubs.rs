@@ -15,10 +15,10 @@ async fn hubs_are_struck(world: World) {
     shape.layout.instances = shape.layout.instances.clamp(3, 5);
     (shape.accounts, shape.busy_share) = (500, *world.choose(&[0.3, 0.5]));
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
-    let transaction = &mut shape.settings.transaction;
-    transaction.forwarding = true;
-    transaction.standby_from_share = Some(0.0);
-    transaction.placement_interval = Duration::from_millis(50);
+    let routing = &mut shape.settings.routing;
+    routing.forwarding = true;
+    routing.standby_from_share = Some(0.0);
+    routing.placement_interval = Duration::from_millis(50);
     scenario_with(world, shape, Faults::strike_hubs).await;
 }
 

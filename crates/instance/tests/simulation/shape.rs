@@ -119,12 +119,13 @@ fn vary_storage(world: &World, settings: &mut Settings) {
 fn vary_transactions(world: &World, settings: &mut Settings) {
     settings.departure.grace = millis(world, &[50, 10_000]);
     settings.pages.handover_pages_per_second = *world.choose(&[500, 40_000]);
+    let routing = &mut settings.routing;
+    routing.forwarding = world.chance(0.8);
+    routing.gathering = world.chance(0.5);
+    routing.standby_from_share = Some(*world.choose(&[0.0, 0.0, 1.0]));
+    routing.busy_touches_per_second = *world.choose(&[3, 10, 25]);
+    routing.placement_interval = millis(world, &[50, 250]);
     let transaction = &mut settings.transaction;
-    transaction.forwarding = world.chance(0.8);
-    transaction.gathering = world.chance(0.5);
-    transaction.standby_from_share = Some(*world.choose(&[0.0, 0.0, 1.0]));
-    transaction.busy_touches_per_second = *world.choose(&[3, 10, 25]);
-    transaction.placement_interval = millis(world, &[50, 250]);
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);
     transaction.snapshot_memory_bytes = *world.choose(&[4, 1 << 16, 1 << 16]) * KIB;
     transaction.snapshot_patience = millis(world, &[2, 50, 50, 5000]);

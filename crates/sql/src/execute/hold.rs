@@ -9,7 +9,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_transaction::{Error, Transaction, TreeId, Wait};
+use conclave_profile::Wait;
+use conclave_transaction::{Error, Transaction, TreeId};
 
 use super::Executor;
 use crate::Engine;

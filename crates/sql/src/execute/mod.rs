@@ -18,9 +18,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_profile::Wait;
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::{Savepoint, TreeId, Wait};
+use conclave_transaction::{Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_transaction::Wait;
+use conclave_profile::Wait;
 use futures::future::BoxFuture;
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, interruptible};

@@ -17,8 +17,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_profile::Stopwatch;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
-use conclave_transaction::{Footprint, Stopwatch};
+use conclave_transaction::Footprint;
 use conclave_value::{SqlError, timestamp_of};
 
 pub use self::cancel::Canceller;
@@ -257,7 +258,7 @@ impl Session {
         script.extend(steps, closes);
         let began = engine.runtime().now();
         self.identity.deadline.start(began);
-        let stopwatch = engine.database().time_request(began.as_nanos());
+        let stopwatch = engine.router().profiler().time_request(began.as_nanos());
         script.work.transaction.time_with(stopwatch.clone());
         let origin = Origin { client, identity: &self.identity };
         let result = {

@@ -108,9 +108,7 @@ impl Script {
         footprint.clear();
         self.work.is_interactive = !self.will_end();
         let may_visit = match self.whereabouts {
-            Whereabouts::Here => {
-                self.work.is_interactive && engine.database().other_hub().is_some()
-            }
+            Whereabouts::Here => self.work.is_interactive && engine.router().other_hub().is_some(),
             Whereabouts::Away => true,
             Whereabouts::HereForGood => false,
         };
@@ -122,7 +120,7 @@ impl Script {
             }
             footprint.clear();
         } else if self.first > 0 {
-            self.work.transaction.give_way().await;
+            engine.router().give_way(&mut self.work.transaction).await;
         }
         let rolls_back = self
             .steps
@@ -150,9 +148,9 @@ impl Script {
 
     async fn route(&mut self, engine: &Engine, footprint: &Footprint) -> Flow<Option<Member>> {
         if self.first > 0 {
-            return Ok(engine.database().hub_of_busy_rows(footprint));
+            return Ok(engine.router().hub_of_busy_rows(footprint));
         }
-        Ok(self.work.transaction.route_or_prefetch(footprint).await?)
+        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, footprint).await?)
     }
 
     /// Notes the rows that the steps from `start` on will touch, and says whether another instance
@@ -302,7 +300,7 @@ impl Script {
         }
         self.is_in_doubt = ending == Ending::Committed && self.work.transaction.has_writes();
         match (ending, &self.errand) {
-            (Ending::Committed, Some(errand)) => errand.commit(&mut self.work).await?,
+            (Ending::Committed, Some(errand)) => errand.commit(engine, &mut self.work).await?,
             (Ending::Committed, None) => self.work.transaction.commit().await?,
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}

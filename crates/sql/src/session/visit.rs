@@ -52,10 +52,10 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         if !self.is_over {
-            let (database, hub) = (self.engine.database().clone(), self.hub);
+            let (router, hub) = (self.engine.router().clone(), self.hub);
             let farewell = super::forward::farewell(self.number);
             self.engine.runtime().spawn(async move {
-                _ = database.begin().forward(hub, &farewell).await;
+                _ = router.forward(&mut router.database().begin(), hub, &farewell).await;
             });
         }
     }
@@ -133,11 +133,11 @@ impl Script {
             let there = self.visit.as_ref().filter(|_| is_away).map(|visit| visit.hub);
             let on_a_whim = || {
                 engine
-                    .database()
+                    .router()
                     .other_hub()
                     .filter(|_| engine.runtime().buggify("sql: visit the hub for no reason"))
             };
-            let Some(hub) = there.or_else(|| engine.database().route(footprint)).or_else(on_a_whim)
+            let Some(hub) = there.or_else(|| engine.router().route(footprint)).or_else(on_a_whim)
             else {
                 return Ok(None);
             };

@@ -1,5 +1,6 @@
 //! The check notices damage that is done behind SQL's back.
 
+use conclave_routing::Router;
 use conclave_simulator::simulate;
 use conclave_sql::{Engine, Settings};
 use conclave_transaction::{Cursor, Direction, Intent, TreeId, testing};
@@ -10,7 +11,7 @@ use crate::connection::Connection;
 fn a_row_that_is_changed_without_its_index_is_found() {
     simulate(0..1, |world| async move {
         let open = async |runtime, database: conclave_transaction::Database| {
-            (Engine::start(runtime, database.clone(), Settings::default()), database)
+            (Engine::start(runtime, Router::small(&database), Settings::default()), database)
         };
         let cluster = testing::start(&world, 1, Default::default(), open).await;
         let (engine, database) = cluster.next_life(1).await.layers;
@@ -40,7 +41,7 @@ fn a_row_that_is_changed_without_its_index_is_found() {
 fn a_catalog_of_an_unknown_format_is_refused() {
     simulate(0..1, |world| async move {
         let open = async |runtime, database: conclave_transaction::Database| {
-            (Engine::start(runtime, database.clone(), Settings::default()), database)
+            (Engine::start(runtime, Router::small(&database), Settings::default()), database)
         };
         let cluster = testing::start(&world, 1, Default::default(), open).await;
         let (engine, database) = cluster.next_life(1).await.layers;

@@ -13,6 +13,7 @@ mod schema;
 mod transactions;
 mod visits;
 
+use conclave_routing::Router;
 use conclave_simulator::World;
 use conclave_sql::{Engine, Settings};
 use conclave_transaction::testing::{self, Cluster};
@@ -40,7 +41,9 @@ async fn start_with(
     nodes: u16,
     settings: conclave_transaction::Settings,
 ) -> Cluster<Engine> {
-    let open = async |runtime, database| Engine::start(runtime, database, small_settings());
+    let open = async |runtime, database| {
+        Engine::start(runtime, Router::small(&database), small_settings())
+    };
     let cluster = testing::start(world, nodes, settings, open).await;
     cluster.whole().await;
     cluster

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use conclave_routing::Router;
 use conclave_simulator::{Process, simulate};
 use conclave_sql::{Engine, Request, Settings, TransactionStatus};
 use conclave_transaction::testing;
@@ -250,7 +251,7 @@ fn a_commit_that_meets_its_deadline_is_unknown_and_a_read_has_had_no_effect() {
     let coverage = simulate(0..4, |world| async move {
         let open = async |runtime, database| {
             let settings = Settings { request_limit: Duration::from_secs(1), ..small_settings() };
-            Engine::start(runtime, database, settings)
+            Engine::start(runtime, Router::small(&database), settings)
         };
         world.configure(|settings| settings.buggify = false);
         let cluster =

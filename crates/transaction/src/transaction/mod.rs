@@ -1,13 +1,14 @@
-//! One transaction: its lookups and its writes. `route` comes before them, and `restart` after a
+//! One transaction: its lookups and its writes. `prefetch` comes before them, and `restart` after a
 //! conflict.
 
+mod prefetch;
 mod queueing;
 mod restart;
-mod route;
 
 use std::sync::Arc;
 
 use conclave_pages::{Age, Claim, Mode, PageId};
+use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
 use conclave_tree::{Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, NodeId};
@@ -23,7 +24,7 @@ use crate::snapshot::{Coverage, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
 use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
-use crate::{Result, Stopwatch, Wait, fresh};
+use crate::{Result, fresh};
 
 /// A strictly serializable transaction. Dropping it rolls it back.
 pub struct Transaction {

@@ -1,11 +1,12 @@
 //! A transaction's places in the queues for rows; see `queue`.
 
+use conclave_profile::Wait;
 use conclave_tree::TreeId;
 use conclave_types::Member;
 
 use super::Transaction;
+use crate::Result;
 use crate::queue::Places;
-use crate::{Result, Wait};
 
 impl Transaction {
     /// Waits for this row's cluster-wide queue, and keeps the place until the transaction ends. For
@@ -29,7 +30,7 @@ impl Transaction {
         let (shared, places) = (&self.database.0, self.places.as_mut().expect("it has a number"));
         shared.last_writes.keep_for_a_while(&shared.pages);
         let _waiting = self.stopwatch.wait(Wait::RowQueue);
-        places.join(shared.placement.keeper_of_queues(), tree, key, may_wait).await
+        places.join(shared.queue_master(), tree, key, may_wait).await
     }
 
     /// Names the transaction to other instances, for [`Self::stand_in_for`].
@@ -44,6 +45,11 @@ impl Transaction {
         self.places.is_some()
     }
 
+    /// Whether it has had to wait for a row, so that others are probably waiting for it in turn.
+    pub fn is_awaited(&self) -> bool {
+        self.places.as_ref().is_some_and(|places| places.has_waited)
+    }
+
     /// Makes this new transaction share the places of the one to which `origin` gave that number.
     /// They are all given up when either ends, if that has joined a queue.
     pub fn stand_in_for(&mut self, origin: Member, number: u64) {
@@ -54,7 +60,7 @@ impl Transaction {
     /// would otherwise be blocked for as long each, one after another.
     pub fn dismiss_queues(&mut self) {
         if let Some(places) = &self.places {
-            places.dismiss_waiters(self.database.0.placement.keeper_of_queues());
+            places.dismiss_waiters(self.database.0.queue_master());
         }
     }
 }

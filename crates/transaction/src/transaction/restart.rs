@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use conclave_pages::Mode;
+use conclave_profile::Wait;
 
 use super::{Attempt, Transaction};
-use crate::{Error, Result, Wait};
+use crate::{Error, Result};
 
 /// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
 const WIDE_READS: usize = 12;

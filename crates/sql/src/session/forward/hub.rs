@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_transaction::{Footprint, Forwarded, Stopwatch, Ticket};
+use conclave_profile::Stopwatch;
+use conclave_routing::{Forwarded, RequestId};
+use conclave_transaction::Footprint;
 use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
@@ -29,7 +31,7 @@ const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 
 /// What the hub knows of a forwarded transaction, beyond its steps.
 pub(in crate::session) struct Errand {
-    ticket: Ticket,
+    id: RequestId,
     version: SchemaVersion,
 }
 
@@ -38,9 +40,9 @@ impl Errand {
         if catalog.version == self.version { Ok(()) } else { Err(Stop::Declined) }
     }
 
-    pub async fn commit(&self, work: &mut Work) -> Flow<()> {
+    pub async fn commit(&self, engine: &Engine, work: &mut Work) -> Flow<()> {
         let reply = answered(work);
-        Ok(work.transaction.commit_forwarded(self.ticket, &reply).await?)
+        Ok(engine.router().commit_forwarded(&mut work.transaction, self.id, &reply).await?)
     }
 }
 
@@ -66,7 +68,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
         _ => return Some(codec::encode(&Reply::Declined)),
     };
     let name = request.stay.map(|stay| (forwarded.origin, stay.number));
-    let Some(mut script) = receive(&engine, request, forwarded.ticket, name) else {
+    let Some(mut script) = receive(&engine, request, forwarded.id, name) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch);
@@ -135,12 +137,7 @@ impl Script {
 }
 
 /// Returns nothing if a statement, or the beginning of the transaction, is not known here.
-fn receive(
-    engine: &Engine,
-    request: Request,
-    ticket: Ticket,
-    name: Option<Name>,
-) -> Option<Script> {
+fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>) -> Option<Script> {
     let steps = steps_of(engine, request.calls)?;
     let (known, patience) = request.stay.map_or((0, None), |stay| (stay.known, stay.patience));
     let guest = name.and_then(|name| engine.guests().take(name));
@@ -156,7 +153,7 @@ fn receive(
                 guest.work.transaction
             }
             None => {
-                let mut transaction = engine.database().begin_forwarded(ticket);
+                let mut transaction = engine.router().begin_forwarded(id);
                 name.inspect(|&(origin, number)| transaction.stand_in_for(origin, number));
                 transaction
             }
@@ -172,7 +169,7 @@ fn receive(
     };
     (script.work.is_interactive, script.work.patience) =
         (patience.is_some(), patience.unwrap_or_default());
-    script.errand = Some(Errand { ticket, version: request.version });
+    script.errand = Some(Errand { id, version: request.version });
     Some(script)
 }
 

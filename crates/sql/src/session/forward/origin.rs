@@ -103,7 +103,7 @@ impl Script {
         deadlines: Deadlines,
     ) -> Flow<Bytes> {
         let is_interactive = self.work.is_interactive;
-        let reply = self.work.transaction.forward(hub, request);
+        let reply = engine.router().forward(&mut self.work.transaction, hub, request);
         if !is_interactive {
             return Ok(reply.await?);
         }
@@ -116,8 +116,8 @@ impl Script {
 
     fn next_hub(&self, engine: &Engine, footprint: &Footprint) -> Option<Member> {
         match self.whereabouts {
-            Whereabouts::Away => engine.database().other_hub(),
-            _ => engine.database().route(footprint),
+            Whereabouts::Away => engine.router().other_hub(),
+            _ => engine.router().route(footprint),
         }
     }
 

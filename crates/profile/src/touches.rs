@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use conclave_pages::Mode;
 use conclave_runtime::Instant;
 use conclave_tree::TreeId;
-
-use crate::{Intent, KeyBuffer, RESERVED};
+use smallvec::SmallVec;
 
 const TOUCHES_KEPT: usize = 8192;
 
@@ -42,8 +42,8 @@ struct Touch {
     at: Instant,
     weight: u32,
     tree: TreeId,
-    key: KeyBuffer,
-    intent: Intent,
+    key: SmallVec<[u8; 32]>,
+    mode: Mode,
 }
 
 #[derive(Default)]
@@ -56,9 +56,9 @@ struct Tally {
 impl Tally {
     fn count(&mut self, touch: &Touch) {
         self.samples += 1;
-        match touch.intent {
-            Intent::Read => self.reads += u64::from(touch.weight),
-            Intent::Write => self.writes += u64::from(touch.weight),
+        match touch.mode {
+            Mode::Shared => self.reads += u64::from(touch.weight),
+            Mode::Exclusive => self.writes += u64::from(touch.weight),
         }
     }
 
@@ -72,16 +72,13 @@ impl Touches {
         &mut self,
         at: Instant,
         weight: u32,
-        rows: impl Iterator<Item = (TreeId, &'a [u8], Intent)>,
+        rows: impl Iterator<Item = (TreeId, &'a [u8], Mode)>,
     ) {
-        for (tree, key, intent) in rows.take(TOUCHES_PER_TRANSACTION) {
-            if tree == TreeId::ROOT || key.first() == Some(&RESERVED) {
-                continue;
-            }
+        for (tree, key, mode) in rows.take(TOUCHES_PER_TRANSACTION) {
             if self.0.len() == TOUCHES_KEPT {
                 self.0.pop_front();
             }
-            self.0.push_back(Touch { at, weight, tree, key: key.into(), intent });
+            self.0.push_back(Touch { at, weight, tree, key: key.into(), mode });
         }
     }
 

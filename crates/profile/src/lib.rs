@@ -6,6 +6,12 @@
 //!
 //! When the load is light, all are timed. A request that is forwarded takes its weight along, so
 //! that the origin and the hub time the same ones, and the hub's part can be subtracted.
+//!
+//! # Invariants
+//!
+//! 1. **Each instant of a timed request is charged to exactly one [`Wait`]**, so the parts add up to
+//!    its latency. (`stopwatch`)
+//! 2. **Nothing here changes what a request does.** No answer rests on this crate.
 
 mod histogram;
 mod stopwatch;
@@ -57,7 +63,8 @@ enum Source {
     OtherInstance,
 }
 
-pub(crate) struct Profiler {
+/// One for each incarnation.
+pub struct Profiler {
     runtime: Runtime,
     weight: Weight,
     ledger: Mutex<Ledger>,
@@ -102,7 +109,7 @@ impl Profiler {
 
     /// `weight` is that of the origin's stopwatch.
     #[inline]
-    pub fn time_errand(self: &Arc<Self>, weight: u32) -> Stopwatch {
+    pub fn time_forwarded(self: &Arc<Self>, weight: u32) -> Stopwatch {
         if weight > 0 { self.start(Source::OtherInstance, weight) } else { Stopwatch::default() }
     }
 
@@ -158,6 +165,7 @@ impl Profiler {
         self.weight.0.store(weight.max(1), Ordering::Relaxed);
     }
 
+    /// Has ten times as many requests timed, for a while.
     pub fn watch_for(&self, span: Duration) {
         let (mut ledger, now) = (self.ledger.lock(), self.runtime.now());
         ledger.watched_until = ledger.watched_until.max(now + span);
@@ -175,6 +183,7 @@ impl Profiler {
         profile
     }
 
+    /// Of the transactions that committed here within `window`, or as much of it as is remembered.
     pub fn busiest(&self, window: Duration) -> Busiest {
         let touches = self.touches.lock().clone();
         touches.busiest(self.runtime.now(), window)

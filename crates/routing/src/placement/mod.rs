@@ -29,6 +29,7 @@ use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::Runtime;
+use conclave_transaction::{Counts, Database, Footprint, Hooks};
 use conclave_tree::{Forest, Latched, TreeId, Want};
 use conclave_types::{Epoch, Member, NodeId, codec};
 use parking_lot::{Mutex, RwLock};
@@ -39,11 +40,8 @@ use self::crowds::Crowds;
 use self::gathering::{Gathered, Gathering, Load, better_hub};
 use self::succession::{Standby, Succession, successor};
 use self::traffic::{LeafTraffic, Sampler, Writers};
-use crate::database::Counters;
+use crate::Settings;
 use crate::forward::Forwarder;
-use crate::queue::Queues;
-use crate::snapshot::Stamp;
-use crate::{Footprint, Settings};
 
 /// A new member listens for this many intervals before it supposes that there is no hub.
 const INTERVALS_OF_LISTENING: u64 = 3;
@@ -101,13 +99,12 @@ impl Judge {
     }
 }
 
+/// The database keeps this as its hooks, so only tasks may keep the database.
 pub(crate) struct Placement {
     runtime: Runtime,
     membership: Membership,
     forest: Forest,
-    counters: Arc<Counters>,
     forwarder: Arc<Forwarder>,
-    queues: Arc<Queues>,
     settings: Settings,
     sampler: Sampler,
     routes: RwLock<Routes>,
@@ -117,23 +114,15 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub fn start(
-        runtime: &Runtime,
-        membership: &Membership,
-        forest: &Forest,
-        counters: &Arc<Counters>,
-        forwarder: &Arc<Forwarder>,
-        queues: &Arc<Queues>,
-        settings: &Settings,
-    ) -> Arc<Self> {
+    pub fn start(database: &Database, forwarder: &Arc<Forwarder>, settings: Settings) -> Arc<Self> {
+        let (runtime, forest) = (database.runtime(), database.forest());
+        let membership = forest.pages().membership();
         let placement = Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
             forest: forest.clone(),
-            counters: counters.clone(),
             forwarder: forwarder.clone(),
-            queues: queues.clone(),
-            settings: settings.clone(),
+            settings,
             sampler: Sampler::default(),
             routes: RwLock::default(),
             crowds: Crowds::new(),
@@ -146,8 +135,9 @@ impl Placement {
                 placement.receive(from, codec::decode(message).expect("a member sends only these"));
             }
         });
-        if settings.forwarding {
-            runtime.spawn(placement.clone().exchange());
+        database.set_hooks(placement.clone());
+        if placement.settings.forwarding {
+            runtime.spawn(placement.clone().exchange(database.clone()));
             runtime.spawn(placement.clone().follow_membership());
         }
         placement
@@ -155,14 +145,6 @@ impl Placement {
 
     pub fn hub(&self) -> Option<Member> {
         self.routes.read().hub.map(|hub| hub.member)
-    }
-
-    /// The hub, or else the member that is about to be.
-    pub fn keeper_of_queues(&self) -> Member {
-        let view = self.membership.view();
-        let Routes { hub, standby, .. } = *self.routes.read();
-        let hub = hub.filter(|hub| view.is_on_duty(hub.member));
-        hub.unwrap_or_else(|| successor(&view, standby)).member
     }
 
     pub fn gathered_share(&self) -> f64 {
@@ -243,13 +225,6 @@ impl Placement {
         written.filter_map(|want| Some((want.tree, self.forest.guess(want)?)))
     }
 
-    /// Takes note of a transaction's leaves, now and then.
-    pub fn sample(&self, stamp: Stamp, origin: NodeId, wants: &[Want], latched: &Latched) {
-        if self.settings.forwarding {
-            self.sampler.sample(stamp, origin, wants, latched);
-        }
-    }
-
     fn receive(&self, from: Member, message: Message) {
         match message {
             Message::Report(report) if self.hub() == Some(self.membership.me()) => {
@@ -298,8 +273,8 @@ impl Placement {
         }
     }
 
-    async fn exchange(self: Arc<Self>) {
-        let mut total = self.total_load();
+    async fn exchange(self: Arc<Self>, database: Database) {
+        let mut total = self.total_load(database.counts());
         for intervals in 1_u64.. {
             self.runtime.sleep(self.settings.placement_interval).await;
             if self.membership.is_evicted() {
@@ -308,7 +283,7 @@ impl Placement {
             self.crowds.close_interval();
             let is_sent_away = self.gathered_share() >= 1.0 || self.crowds.has_trees();
             self.forest.set_bystander(is_sent_away && self.hub() != Some(self.membership.me()));
-            let earlier = std::mem::replace(&mut total, self.total_load());
+            let earlier = std::mem::replace(&mut total, self.total_load(database.counts()));
             let (leaves, writers) = self.sampler.take_report();
             let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_standby());
             let report = Report { load, leaves, writers, is_ready_to_stand_in };
@@ -322,7 +297,7 @@ impl Placement {
             };
             match hub {
                 Some(hub) if hub.member == self.membership.me() => {
-                    self.announce(hub, report, &view);
+                    self.announce(&database, hub, report, &view);
                 }
                 Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(report))),
                 None => {}
@@ -330,11 +305,11 @@ impl Placement {
         }
     }
 
-    fn total_load(&self) -> Load {
+    fn total_load(&self, counts: Counts) -> Load {
         let pages = self.forest.pages().statistics();
         Load {
-            commits: self.counters.commits.get(),
-            readers: self.counters.checks.get(),
+            commits: counts.commits,
+            readers: counts.checks,
             transfers: pages.transfers_in,
             pages_read: pages.pages_read,
             pages_evicted: pages.evicted_pages,
@@ -344,14 +319,14 @@ impl Placement {
         }
     }
 
-    fn announce(&self, hub: Hub, own: Report, view: &View) {
-        let routes = self.judge_interval(hub, own, view);
+    fn announce(&self, database: &Database, hub: Hub, own: Report, view: &View) {
+        let routes = self.judge_interval(database, hub, own, view);
         let durable = self.forest.pages().durable_position();
         let message = codec::encode(&Message::Announcement { durable, routes });
         view.members.iter().for_each(|&member| self.send(member, &message));
     }
 
-    fn judge_interval(&self, hub: Hub, own: Report, view: &View) -> Routes {
+    fn judge_interval(&self, database: &Database, hub: Hub, own: Report, view: &View) -> Routes {
         let (interval, own_load) = (self.settings.placement_interval, own.load);
         let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
         let judge = &mut *self.judge.lock();
@@ -359,7 +334,7 @@ impl Placement {
         judge.loads.retain(|&member, _| view.contains(member));
         let ranges = judge.census.close_interval(threshold);
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
-        if let Some(member) = self.queues.leave_to(heir.filter(|&heir| view.is_on_duty(heir))) {
+        if let Some(member) = database.leave_queues_to(heir.filter(|&heir| view.is_on_duty(heir))) {
             self.runtime.probe("placement: the hub handed its role on");
             *judge = Judge::default();
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
@@ -386,6 +361,22 @@ impl Placement {
 
     fn send(&self, to: Member, message: &[u8]) {
         self.membership.mesh().send(to, Channel::Placement, |buffer| buffer.extend(message));
+    }
+}
+
+impl Hooks for Placement {
+    fn sample(&self, lot: u64, origin: NodeId, wants: &[Want], latched: &Latched) {
+        if self.settings.forwarding {
+            self.sampler.sample(lot, origin, wants, latched);
+        }
+    }
+
+    /// The hub, or else the member that is about to be.
+    fn queue_master(&self) -> Member {
+        let view = self.membership.view();
+        let Routes { hub, standby, .. } = *self.routes.read();
+        let hub = hub.filter(|hub| view.is_on_duty(hub.member));
+        hub.unwrap_or_else(|| successor(&view, standby)).member
     }
 }
 

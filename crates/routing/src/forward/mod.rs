@@ -1,11 +1,11 @@
 //! Sending a whole transaction to the hub, and learning its outcome even if the hub dies.
 //!
-//! The hub writes the request's ticket and its reply into the commit's own redo record. If the hub
-//! is evicted before it answers, the origin looks in its sealed log: the ticket is there exactly if
+//! The hub writes the request's id and its reply into the commit's own redo record. If the hub
+//! is evicted before it answers, the origin looks in its sealed log: the id is there exactly if
 //! the transaction committed. Only if that part of the log is gone, or no verdict comes in time, is
 //! the outcome unknown.
 
-pub(crate) mod errands;
+pub(crate) mod inbox;
 pub(crate) mod replies;
 
 use std::sync::Arc;
@@ -15,7 +15,9 @@ use bytes::Bytes;
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_pages::{Age, Lsn, Pages};
+use conclave_profile::{Profiler, Stopwatch};
 use conclave_runtime::{Instant, Runtime};
+use conclave_transaction::{Error, Result};
 use conclave_types::{HashMap, Member, codec};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -24,19 +26,17 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use crate::forward::errands::Errands;
-use crate::profile::Profiler;
-use crate::{Error, Result, Stopwatch};
+use self::inbox::Inbox;
 
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
-pub struct Ticket {
+pub struct RequestId {
     pub(crate) origin: Member,
     number: u64,
     pub(crate) age: Age,
 }
 
-impl Ticket {
+impl RequestId {
     /// What the commit's redo record says of it.
     pub(crate) fn note(self, reply: &[u8]) -> SmallVec<[u8; 64]> {
         let mut name = [0; 32];
@@ -50,9 +50,9 @@ impl Ticket {
 /// A transaction that another instance has sent here.
 pub struct Forwarded {
     pub origin: Member,
-    pub ticket: Ticket,
+    pub id: RequestId,
     pub request: Bytes,
-    /// For [`crate::Transaction::time_with`].
+    /// For [`conclave_transaction::Transaction::time_with`].
     pub stopwatch: Stopwatch,
 }
 
@@ -82,7 +82,7 @@ pub(crate) struct Forwarder {
     profiler: Arc<Profiler>,
     blocked_limit: Duration,
     state: Mutex<State>,
-    pub errands: Arc<Errands<Forwarded>>,
+    pub inbox: Arc<Inbox<Forwarded>>,
 }
 
 #[derive(Default)]
@@ -105,13 +105,8 @@ struct Unanswered {
 }
 
 impl Forwarder {
-    pub fn start(
-        runtime: &Runtime,
-        membership: &Membership,
-        pages: &Pages,
-        profiler: &Arc<Profiler>,
-        blocked_limit: Duration,
-    ) -> Arc<Self> {
+    pub fn start(pages: &Pages, profiler: &Arc<Profiler>, blocked_limit: Duration) -> Arc<Self> {
+        let (runtime, membership) = (pages.runtime(), pages.membership());
         let forwarder = Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
@@ -119,7 +114,7 @@ impl Forwarder {
             profiler: profiler.clone(),
             blocked_limit,
             state: Mutex::default(),
-            errands: Errands::new(runtime),
+            inbox: Inbox::new(runtime),
         });
         runtime.spawn(forwarder.clone().watch_hubs());
         forwarder
@@ -157,6 +152,11 @@ impl Forwarder {
         Ok(answered)
     }
 
+    /// How many requests this incarnation has sent.
+    pub fn sent(&self) -> u64 {
+        self.state.lock().last_number
+    }
+
     fn receive_reply(&self, hub: Member, number: u64, durable: Lsn, reply: &[u8]) {
         let entry = {
             let mut state = self.state.lock();
@@ -179,14 +179,14 @@ impl Forwarder {
         handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
     ) {
         let (handler, replier) = (Arc::new(handler), self.clone());
-        self.errands.start(
+        self.inbox.start(
             move |forwarded: Forwarded| {
-                let (ticket, stopwatch) = (forwarded.ticket, forwarded.stopwatch.clone());
-                stopwatch.time(handler(forwarded)).map(move |reply| (ticket, reply))
+                let (id, stopwatch) = (forwarded.id, forwarded.stopwatch.clone());
+                stopwatch.time(handler(forwarded)).map(move |reply| (id, reply))
             },
-            move |(ticket, reply)| {
+            move |(id, reply)| {
                 if let Some(reply) = reply {
-                    replier.send_reply(ticket, &reply);
+                    replier.send_reply(id, &reply);
                 }
             },
         );
@@ -202,31 +202,30 @@ impl Forwarder {
                     drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
                 }
                 (Header::Request { number, weight }, request) => {
-                    let ticket = Ticket { origin: from, number, age: forwarder.pages.age_now() };
+                    let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
-                    let stopwatch = forwarder.profiler.time_errand(weight);
-                    forwarder.errands.push(Forwarded { origin: from, ticket, request, stopwatch });
+                    let stopwatch = forwarder.profiler.time_forwarded(weight);
+                    forwarder.inbox.push(Forwarded { origin: from, id, request, stopwatch });
                 }
             }
         });
     }
 
-    pub fn send_reply(&self, ticket: Ticket, reply: &[u8]) {
-        let header =
-            Header::Reply { number: ticket.number, durable: self.pages.durable_position() };
-        self.answer(ticket, &header, reply);
+    pub fn send_reply(&self, id: RequestId, reply: &[u8]) {
+        let header = Header::Reply { number: id.number, durable: self.pages.durable_position() };
+        self.answer(id, &header, reply);
     }
 
-    pub fn send_blocked(&self, ticket: Ticket) {
-        self.answer(ticket, &Header::Blocked { number: ticket.number }, &[]);
+    pub fn send_blocked(&self, id: RequestId) {
+        self.answer(id, &Header::Blocked { number: id.number }, &[]);
     }
 
-    fn answer(&self, ticket: Ticket, header: &Header, reply: &[u8]) {
+    fn answer(&self, id: RequestId, header: &Header, reply: &[u8]) {
         // An evicted hub could only say "unknown". Its log will say more.
         if self.membership.is_evicted() {
             return;
         }
-        self.membership.mesh().send(ticket.origin, Channel::Forward, |buffer| {
+        self.membership.mesh().send(id.origin, Channel::Forward, |buffer| {
             codec::encode_into(header, buffer);
             buffer.extend_from_slice(reply);
         });
@@ -279,7 +278,7 @@ impl Forwarder {
         };
         for note in notes {
             let ((origin, number), reply): ((Member, u64), _) =
-                codec::decode_prefix(&note).expect("every note is a ticket and a reply");
+                codec::decode_prefix(&note).expect("every note is an id and a reply");
             if origin == self.membership.me()
                 && let Some(entry) = orphans.remove(&number)
             {

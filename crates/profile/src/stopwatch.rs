@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use conclave_pages::Mode;
 use conclave_runtime::{Instant, Runtime};
 use conclave_tree::TreeId;
 use parking_lot::Mutex;
 
-use super::{PerWait, Profiler, Source, Wait};
-use crate::Intent;
+use crate::{PerWait, Profiler, Source, Wait};
 
 /// Times one request, until its last clone is dropped. The default does nothing.
 #[derive(Clone, Default)]
@@ -40,7 +40,7 @@ impl Stopwatch {
 
     /// How many requests this one stands for, or zero if it is not timed.
     #[inline]
-    pub(crate) fn weight(&self) -> u32 {
+    pub fn weight(&self) -> u32 {
         self.0.as_ref().map_or(0, |sample| sample.dial.weight)
     }
 
@@ -64,14 +64,15 @@ impl Stopwatch {
 
     /// Says what the request will be waiting for from the end of its future to its own.
     #[inline]
-    pub(crate) fn leave_waiting(&self, wait: Wait) {
+    pub fn leave_waiting(&self, wait: Wait) {
         if let Some(sample) = &self.0 {
             sample.dial.state.lock().reason = wait;
         }
     }
 
+    /// Counts the rows that the transaction has touched, if it is timed.
     #[inline]
-    pub(crate) fn note_rows<'a, Rows: Iterator<Item = (TreeId, &'a [u8], Intent)>>(
+    pub fn note_rows<'a, Rows: Iterator<Item = (TreeId, &'a [u8], Mode)>>(
         &self,
         rows: impl FnOnce() -> Rows,
     ) {

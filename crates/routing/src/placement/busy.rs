@@ -1,12 +1,12 @@
 //! The hub's judgement of which leaves are busy.
 
 use conclave_pages::PageId;
+use conclave_transaction::KeyRange;
 use conclave_tree::{Side, TreeId, Want};
 use conclave_types::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::traffic::LeafTraffic;
-use crate::rows::KeyRange;
 
 const BUSY_LEAVES_MAX: usize = 8192;
 

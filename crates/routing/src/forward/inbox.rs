@@ -30,19 +30,19 @@ const SHORT_QUEUE: usize = 64;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// The queue needs no limit of its own: each entry stands for a client connection that is waiting.
-pub(crate) struct Errands<T> {
+pub(crate) struct Inbox<T> {
     runtime: Runtime,
     waiting: Mutex<VecDeque<Entry<T>>>,
     arrival: Notify,
 }
 
 enum Entry<T> {
-    Errand(T),
+    Request(T),
     /// Keeps a place for local work, which goes ahead when this is dropped.
     Place(#[expect(dead_code, reason = "it is only dropped")] oneshot::Sender<()>),
 }
 
-impl<T: Send + 'static> Errands<T> {
+impl<T: Send + 'static> Inbox<T> {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
         Arc::new(Self {
             runtime: runtime.clone(),
@@ -51,7 +51,7 @@ impl<T: Send + 'static> Errands<T> {
         })
     }
 
-    /// Starts the workers, which `run` each errand and pass what comes of it to `finish`.
+    /// Starts the workers, which `run` each request and pass what comes of it to `finish`.
     pub fn start<F: Future<Output: Send> + Send + 'static>(
         self: &Arc<Self>,
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
@@ -62,9 +62,9 @@ impl<T: Send + 'static> Errands<T> {
         }
     }
 
-    pub fn push(&self, errand: T) {
+    pub fn push(&self, request: T) {
         let mut waiting = self.waiting.lock();
-        waiting.push_back(Entry::Errand(errand));
+        waiting.push_back(Entry::Request(request));
         let is_first = waiting.len() == 1;
         drop(waiting);
         if is_first {
@@ -72,7 +72,7 @@ impl<T: Send + 'static> Errands<T> {
         }
     }
 
-    /// Lets the errands that are waiting go first, if there are many.
+    /// Lets the requests that are waiting go first, if there are many.
     pub async fn give_way(&self) {
         let reached = {
             let mut waiting = self.waiting.lock();
@@ -111,8 +111,8 @@ impl<T: Send + 'static> Errands<T> {
             }
             // One at a time, so that each is given the memory that the last has just warmed.
             for entry in batch.drain(..) {
-                if let Entry::Errand(errand) = entry {
-                    running.push(run(errand));
+                if let Entry::Request(request) = entry {
+                    running.push(run(request));
                 }
                 while let Some(Some(outcome)) = running.next().now_or_never() {
                     finish(outcome);

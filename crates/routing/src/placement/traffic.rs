@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use conclave_pages::{Mode, PageId};
+use conclave_transaction::KeyRange;
 use conclave_tree::{Latched, TreeId, Want};
 use conclave_types::{HashMap, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::rows::KeyRange;
-use crate::snapshot::Stamp;
 
 /// How many transactions to sample in an interval, however many there are.
 const SAMPLES_PER_INTERVAL: u64 = 3000;
@@ -63,9 +61,9 @@ struct Tally {
 }
 
 impl Sampler {
-    pub fn sample(&self, stamp: Stamp, origin: NodeId, wants: &[Want], latched: &Latched) {
-        // Stamps come in runs and jumps; the golden ratio spreads them evenly.
-        let scattered = stamp.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+    pub fn sample(&self, lot: u64, origin: NodeId, wants: &[Want], latched: &Latched) {
+        // Lots come in runs and jumps; the golden ratio spreads them evenly.
+        let scattered = lot.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         if !scattered.is_multiple_of(self.skipped.load(Ordering::Relaxed) + 1) {
             return;
         }

@@ -8,20 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_profile::Profiler;
+use conclave_routing::{RequestId, Router};
 use conclave_runtime::Runtime;
 use conclave_simulator::{Fault, Mayhem, World, simulate};
-use conclave_transaction::testing::{self, Cluster};
+use conclave_transaction::testing::{self, Cluster, create_tree, drain};
 use conclave_transaction::{
-    Cursor, Database, Direction, Error, Footprint, Intent, Result, Settings, Ticket, Transaction,
-    TreeId,
+    Cursor, Database, Direction, Error, Footprint, Intent, Result, Settings, Transaction, TreeId,
+    committed,
 };
 use conclave_types::codec;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::{committed, create_tree, drain};
 
 const NODES: u16 = 4;
 const ACCOUNTS: u64 = 150;
@@ -65,13 +65,15 @@ impl Payment {
         Ok(is_new)
     }
 
-    async fn run(self, mut transaction: Transaction, ticket: Option<Ticket>) -> Outcome {
+    async fn run(self, router: Router, id: Option<RequestId>) -> Outcome {
+        let mut transaction =
+            id.map_or_else(|| router.database().begin(), |id| router.begin_forwarded(id));
         loop {
             let attempt = async {
                 let is_new = self.execute(&mut transaction).await?;
                 let reply = codec::encode(&Outcome::Committed);
-                match ticket {
-                    Some(ticket) => transaction.commit_forwarded(ticket, &reply).await?,
+                match id {
+                    Some(id) => router.commit_forwarded(&mut transaction, id, &reply).await?,
                     None => transaction.commit().await?,
                 }
                 assert!(is_new, "payment {} was made twice", self.number);
@@ -85,15 +87,15 @@ impl Payment {
         }
     }
 
-    async fn send(self, database: Database) -> Outcome {
-        while let Some(hub) = database.route(&self.footprint()) {
-            match database.begin().forward(hub, &codec::encode(&self)).await {
+    async fn send(self, router: Router) -> Outcome {
+        while let Some(hub) = router.route(&self.footprint()) {
+            match router.forward(&mut router.database().begin(), hub, &codec::encode(&self)).await {
                 Ok(reply) => return codec::decode(&reply).unwrap(),
                 Err(Error::Conflict) => {}
                 Err(error) => return Outcome::of(&error),
             }
         }
-        self.run(database.begin(), None).await
+        self.run(router, None).await
     }
 }
 
@@ -133,7 +135,7 @@ struct History {
 #[derive(Clone)]
 struct Ledger {
     world: World,
-    cluster: Cluster<Database>,
+    cluster: Cluster<Router>,
     accounts: TreeId,
     payments: TreeId,
     history: Arc<Mutex<History>>,
@@ -143,9 +145,12 @@ impl Ledger {
     async fn start(world: &World) -> Self {
         let forwarding = !world.seed().is_multiple_of(4);
         let snapshot_memory_bytes = *world.choose(&[8 << 10, 1 << 20, 1 << 20]);
-        let settings = Settings { forwarding, snapshot_memory_bytes, ..Settings::small() };
-        let cluster = testing::start(world, NODES, settings, serve).await;
-        let database = cluster.next_life(1).await.layers;
+        let settings = Settings { snapshot_memory_bytes, ..Settings::small() };
+        let routing =
+            conclave_routing::Settings { forwarding, ..conclave_routing::Settings::small() };
+        let open = move |runtime, database| serve(runtime, database, routing.clone());
+        let cluster = testing::start(world, NODES, settings, open).await;
+        let database = cluster.next_life(1).await.layers.database().clone();
         let (accounts, payments) = (create_tree(&database).await, create_tree(&database).await);
         Self { world: world.clone(), cluster, accounts, payments, history: Arc::default() }
     }
@@ -179,7 +184,7 @@ impl Ledger {
             let history = self.history.lock();
             (history.acknowledged.len(), history.reported.clone())
         };
-        let (database, trees) = (life.layers.clone(), [self.accounts, self.payments]);
+        let (database, trees) = (life.layers.database().clone(), [self.accounts, self.payments]);
         let direction = *self.world.choose(&[Direction::Forward, Direction::Backward]);
         let report = life.run(async move {
             let mut transaction = database.begin();
@@ -230,14 +235,19 @@ impl Ledger {
     }
 }
 
-async fn serve(_: Runtime, database: Database) -> Database {
-    let handle = database.clone();
-    database.serve_forwarded(move |work| {
+async fn serve(
+    runtime: Runtime,
+    database: Database,
+    settings: conclave_routing::Settings,
+) -> Router {
+    let router = Router::start(&database, &Profiler::new(&runtime), settings);
+    let handle = router.clone();
+    router.serve_forwarded(move |work| {
         let payment: Payment = codec::decode(&work.request).unwrap();
-        let outcome = payment.run(handle.begin_forwarded(work.ticket), Some(work.ticket));
+        let outcome = payment.run(handle.clone(), Some(work.id));
         outcome.map(|it| (it != Outcome::Committed).then(|| codec::encode(&it))).boxed()
     });
-    database
+    router
 }
 
 #[test]

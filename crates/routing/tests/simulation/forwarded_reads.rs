@@ -2,35 +2,39 @@
 
 use std::time::Duration;
 
-use conclave_simulator::simulate;
-use conclave_transaction::{Database, Error, Intent, Result, TreeId, testing};
+use conclave_routing::Router;
+use conclave_simulator::{World, simulate};
+use conclave_transaction::{Error, Intent, Result, Settings, TreeId, testing};
 use conclave_types::Member;
 use futures::FutureExt;
 
-use crate::start;
+async fn start(world: &World, nodes: u16) -> testing::Cluster<Router> {
+    testing::start(world, nodes, Settings::small(), async |_, database| Router::small(&database))
+        .await
+}
 
-fn serve_reads(database: &Database) {
-    let handle = database.clone();
-    database.serve_forwarded(move |work| {
-        let mut transaction = handle.begin_forwarded(work.ticket);
+fn serve_reads(router: &Router) {
+    let handle = router.clone();
+    router.serve_forwarded(move |work| {
+        let (router, mut transaction) = (handle.clone(), handle.begin_forwarded(work.id));
         let reading = async move {
             transaction.get(TreeId::ROOT, b"key", Intent::Read).await?;
-            transaction.commit_forwarded(work.ticket, b"seen").await
+            router.commit_forwarded(&mut transaction, work.id, b"seen").await
         };
         reading.map(|outcome| outcome.err().map(|_| b"failed".to_vec())).boxed()
     });
 }
 
-async fn read(origin: &Database, hub: Member) -> Result<Vec<u8>> {
-    Ok(origin.begin().forward(hub, &[]).await?.to_vec())
+async fn read(origin: &Router, hub: Member) -> Result<Vec<u8>> {
+    Ok(origin.forward(&mut origin.database().begin(), hub, &[]).await?.to_vec())
 }
 
-async fn origin_and_hub(cluster: &testing::Cluster<Database>) -> (Database, Member) {
+async fn origin_and_hub(cluster: &testing::Cluster<Router>) -> (Router, Member) {
     cluster.whole().await;
     let (origin, hub) = (cluster.next_life(1).await.layers, cluster.next_life(2).await.layers);
     [&origin, &hub].into_iter().for_each(serve_reads);
-    assert_eq!(read(&origin, hub.me()).await, Ok(b"seen".to_vec()));
-    (origin, hub.me())
+    assert_eq!(read(&origin, hub.database().me()).await, Ok(b"seen".to_vec()));
+    (origin, hub.database().me())
 }
 
 #[test]

@@ -1,0 +1,36 @@
+//! Where a transaction runs, and forwarding it there.
+//!
+//! Moving a leaf between instances costs a log flush and a hop, which is more than it costs to send
+//! a whole transaction to the leaf. So work on rows that several instances write is sent from its
+//! *origin* to one instance, the *hub*. A transaction that arrives whole is run like this:
+//!
+//! ```text
+//! origin: if Router::route_or_prefetch names a hub, Router::forward; else run it here
+//! hub:    Router::begin_forwarded, run it, Router::commit_forwarded
+//! ```
+//!
+//! | module | idea |
+//! |---|---|
+//! | `placement` | who is the hub, who is next, and which transactions go there |
+//! | `forward` | sending a transaction, running it in its turn, and learning its outcome |
+//!
+//! # Invariants
+//!
+//! 1. **Forwarded work is run at most once**, and is called "no effect" only on the word of the hub
+//!    or of its sealed log. The commit's own redo record names the request, so the log has that name
+//!    exactly if it committed. (`forward`)
+//! 2. **No reply leaves early.** It waits for all that a local answer would: see invariant 2 of
+//!    `conclave_transaction`. (`forward::replies`)
+//! 3. **No answer rests on placement.** The hub takes page locks like any instance, so instances
+//!    that disagree about it only move some pages.
+
+mod forward;
+mod placement;
+mod router;
+mod settings;
+#[cfg(feature = "testing")]
+mod testing;
+
+pub use forward::{Forwarded, RequestId};
+pub use router::{Router, Statistics};
+pub use settings::Settings;

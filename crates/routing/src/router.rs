@@ -1,0 +1,192 @@
+//! One incarnation's handle on this layer.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_profile::{Profiler, Wait};
+use conclave_transaction::{Counts, Database, Error, Footprint, Result, Transaction};
+use conclave_types::Member;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::forward::Forwarder;
+use crate::forward::replies::Replies;
+use crate::placement::Placement;
+use crate::{Forwarded, RequestId, Settings};
+
+/// A reader with a longer reply waits with it, and so stays within the limits on its memory.
+const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
+
+/// A cheap handle.
+#[derive(Clone)]
+pub struct Router {
+    database: Database,
+    profiler: Arc<Profiler>,
+    placement: Arc<Placement>,
+    forwarder: Arc<Forwarder>,
+    replies: Arc<Replies>,
+}
+
+/// Counts since this incarnation began, and the present placement.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    /// Transactions that wrote here, for this instance's clients or for another's.
+    pub commits: u64,
+    /// Transactions that answered without, or before, a commit of writes.
+    pub checks: u64,
+    /// Runs that were thrown away.
+    pub conflicts: u64,
+    /// Transactions sent to the hub.
+    pub forwarded: u64,
+    pub hub: Option<Member>,
+    /// The instance that is ready to take the hub's place at once.
+    pub standby: Option<Member>,
+    pub busy_ranges: usize,
+    /// The part of the quiet transactions that goes to the hub too.
+    pub gathered_share: f64,
+}
+
+impl Router {
+    /// Once for each database. Its tasks run in the database's scope.
+    pub fn start(database: &Database, profiler: &Arc<Profiler>, settings: Settings) -> Self {
+        let forwarder = Forwarder::start(
+            database.forest().pages(),
+            profiler,
+            database.settings().blocked_limit,
+        );
+        Self {
+            database: database.clone(),
+            profiler: profiler.clone(),
+            placement: Placement::start(database, &forwarder, settings),
+            replies: Replies::start(database, &forwarder),
+            forwarder,
+        }
+    }
+
+    pub fn database(&self) -> &Database {
+        &self.database
+    }
+
+    pub fn profiler(&self) -> &Arc<Profiler> {
+        &self.profiler
+    }
+
+    /// Another instance that had better run a whole transaction with this footprint.
+    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
+        self.placement.route(footprint)
+    }
+
+    /// The hub, if it is another instance.
+    pub fn other_hub(&self) -> Option<Member> {
+        self.placement.hub().filter(|&hub| hub != self.database.me())
+    }
+
+    /// Like [`Self::route`], for a transaction whose quiet leaves have been fetched here already.
+    pub fn hub_of_busy_rows(&self, footprint: &Footprint) -> Option<Member> {
+        self.placement.hub_of_busy_rows(footprint)
+    }
+
+    /// Returns the instance that had better run this whole transaction, or else prefetches for it.
+    pub async fn route_or_prefetch(
+        &self,
+        transaction: &mut Transaction,
+        footprint: &Footprint,
+    ) -> Result<Option<Member>> {
+        if let Some(hub) = self.route(footprint) {
+            return Ok(Some(hub));
+        }
+        self.give_way(transaction).await;
+        let hub = tokio::select! {
+            biased;
+            fetched = transaction.prefetch(footprint) => return fetched.map(|()| None),
+            hub = self.placement.route_while_waiting(footprint) => hub,
+        };
+        transaction.abandon_prefetch();
+        Ok(Some(hub))
+    }
+
+    /// On a hub that is behind with forwarded work, waits in line with that. A transaction that
+    /// others are waiting for does not.
+    pub async fn give_way(&self, transaction: &mut Transaction) {
+        if !transaction.is_awaited() {
+            let _waiting = transaction.stopwatch().wait(Wait::HubQueue);
+            self.forwarder.inbox.give_way().await;
+        }
+    }
+
+    /// Has `hub` run `request` in the transaction's place, and returns its handler's reply.
+    /// `Conflict` means that the hub died and the request surely had no effect: route it again.
+    pub async fn forward(
+        &self,
+        transaction: &mut Transaction,
+        hub: Member,
+        request: &[u8],
+    ) -> Result<Bytes> {
+        let weight = transaction.stopwatch().weight();
+        let waiting = transaction.stopwatch().wait(Wait::Forwarding);
+        let answer = self.forwarder.send(hub, request, weight);
+        transaction.abandon_prefetch();
+        let reply = answer?.await.unwrap_or(Err(Error::Unknown));
+        if weight > 0 && self.database.has_evicted(hub) {
+            waiting.blame(Wait::Recovery);
+        }
+        reply
+    }
+
+    /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
+    /// commits at most once and by [`Self::commit_forwarded`], and does not route again.
+    /// It returns the reply, unless that commit has taken charge of it.
+    /// Until it is set, this instance gets no replies to its own requests either.
+    pub fn serve_forwarded(
+        &self,
+        handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
+    ) {
+        self.forwarder.serve(handler);
+    }
+
+    pub fn begin_forwarded(&self, id: RequestId) -> Transaction {
+        self.database.begin_for(id.origin.node, id.age)
+    }
+
+    /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns
+    /// before then, so the caller must tell nobody. `reply` also goes into the redo record, so that
+    /// the origin gets it even if this instance dies. Keep it short.
+    pub async fn commit_forwarded(
+        &self,
+        transaction: &mut Transaction,
+        id: RequestId,
+        reply: &[u8],
+    ) -> Result<()> {
+        if reply.len() <= LEFT_REPLY_BYTES_MAX
+            && let Some(reads) = transaction.end_reading().await?
+        {
+            transaction.stopwatch().leave_waiting(Wait::Membership);
+            self.replies.of_reads.owe(reads, id, reply, transaction.stopwatch().clone());
+        } else if let Some(commit) = transaction.commit_noting(&id.note(reply)).await? {
+            transaction.stopwatch().leave_waiting(Wait::Redo);
+            self.replies.of_commits.owe(commit, id, reply, transaction.stopwatch().clone());
+        } else {
+            self.forwarder.send_reply(id, reply);
+        }
+        Ok(())
+    }
+
+    /// For an instance that is about to drain: waits until another is ready to be the hub.
+    pub async fn await_standby(&self) {
+        self.placement.await_standby().await;
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let Counts { commits, checks, conflicts } = self.database.counts();
+        Statistics {
+            commits,
+            checks,
+            conflicts,
+            forwarded: self.forwarder.sent(),
+            gathered_share: self.placement.gathered_share(),
+            hub: self.placement.hub(),
+            standby: self.placement.standby(),
+            busy_ranges: self.placement.busy_range_count(),
+        }
+    }
+}

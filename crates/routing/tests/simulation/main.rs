@@ -1,0 +1,4 @@
+//! Forwarded transactions on simulated clusters.
+
+mod forwarded_reads;
+mod ledger;
