@@ -208,7 +208,7 @@ impl Bench {
         send(&mut waiting).await
     }
 
-    /// For each slice, the entries that its first account has in the slices before. A busy account
+    /// For each slice, the entries that its first account has in the slices before. A hot account
     /// fills many.
     async fn openings(&self, pass: &Arc<Pass>) -> Result<Vec<Sum>> {
         let (count, threads) = (pass.cuts.len() - 1, pass.runs.len());

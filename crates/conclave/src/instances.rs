@@ -266,7 +266,7 @@ impl Cluster<'_> {
     }
 
     async fn status(&self) -> Result<Status> {
-        status::gather(self.runtime, self.directory, &self.deployment).await
+        status::collect(self.runtime, self.directory, &self.deployment).await
     }
 
     async fn status_of(&self, id: NodeId) -> Result<InstanceStatus> {

@@ -130,7 +130,7 @@ pub struct EpochStatus {
 
 impl Status {
     /// Asks every disk and every instance. Those that are silent cost one timeout between them.
-    pub async fn gather(
+    pub async fn collect(
         runtime: &Runtime,
         deployment: &Deployment,
         settings: &conclave_cluster::Settings,
@@ -169,7 +169,7 @@ impl Status {
         patience: Duration,
     ) -> Result<Self, conclave_cluster::Error> {
         let settings = conclave_cluster::Settings { suspicion: patience, ..Default::default() };
-        Self::gather(runtime, deployment, &settings).await
+        Self::collect(runtime, deployment, &settings).await
     }
 
     pub fn all_serve(&self) -> bool {

@@ -189,7 +189,7 @@ impl SimulatedCluster {
     /// What `conclave status` would say.
     pub async fn status(&self) -> Status {
         let runtime = self.world.runtime();
-        Status::gather(&runtime, &self.deployment, &self.settings.cluster)
+        Status::collect(&runtime, &self.deployment, &self.settings.cluster)
             .await
             .expect("a sound record")
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_profile::{Profiler, Wait};
-use conclave_transaction::{Counts, Database, Error, Footprint, Result, Transaction};
+use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction};
 use conclave_types::Member;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -41,8 +41,8 @@ pub struct Statistics {
     pub hub: Option<Member>,
     /// The instance that is ready to take the hub's place at once.
     pub standby: Option<Member>,
-    pub busy_ranges: usize,
-    /// The part of the quiet transactions that goes to the hub too.
+    pub hot_ranges: usize,
+    /// The part of the cold transactions that goes to the hub too.
     pub gathered_share: f64,
 }
 
@@ -71,9 +71,9 @@ impl Router {
         &self.profiler
     }
 
-    /// Another instance that had better run a whole transaction with this footprint.
-    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
-        self.placement.route(footprint)
+    /// Another instance that had better run a whole transaction with this access set.
+    pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
+        self.placement.route(access_set)
     }
 
     /// The hub, if it is another instance.
@@ -81,25 +81,25 @@ impl Router {
         self.placement.hub().filter(|&hub| hub != self.database.me())
     }
 
-    /// Like [`Self::route`], for a transaction whose quiet leaves have been fetched here already.
-    pub fn hub_of_busy_rows(&self, footprint: &Footprint) -> Option<Member> {
-        self.placement.hub_of_busy_rows(footprint)
+    /// Like [`Self::route`], for a transaction whose cold leaves have been fetched here already.
+    pub fn hub_of_hot_rows(&self, access_set: &AccessSet) -> Option<Member> {
+        self.placement.hub_of_hot_rows(access_set)
     }
 
     /// Returns the instance that had better run this whole transaction, or else prefetches for it.
     pub async fn route_or_prefetch(
         &self,
         transaction: &mut Transaction,
-        footprint: &Footprint,
+        access_set: &AccessSet,
     ) -> Result<Option<Member>> {
-        if let Some(hub) = self.route(footprint) {
+        if let Some(hub) = self.route(access_set) {
             return Ok(Some(hub));
         }
         self.give_way(transaction).await;
         let hub = tokio::select! {
             biased;
-            fetched = transaction.prefetch(footprint) => return fetched.map(|()| None),
-            hub = self.placement.route_while_waiting(footprint) => hub,
+            fetched = transaction.prefetch(access_set) => return fetched.map(|()| None),
+            hub = self.placement.route_while_waiting(access_set) => hub,
         };
         transaction.abandon_prefetch();
         Ok(Some(hub))
@@ -186,7 +186,7 @@ impl Router {
             gathered_share: self.placement.gathered_share(),
             hub: self.placement.hub(),
             standby: self.placement.standby(),
-            busy_ranges: self.placement.busy_range_count(),
+            hot_ranges: self.placement.hot_range_count(),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::catalog::{Catalog, SchemaVersion, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::Stocks;
 use crate::memory::Budget;
-use crate::session::Guests;
+use crate::session::HostedSessions;
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
 
@@ -42,7 +42,7 @@ pub struct Settings {
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
     /// How long a hub keeps another instance's idle transaction, and its places in queues.
-    pub guest_idle_limit: Duration,
+    pub remote_idle_limit: Duration,
     /// How often a hub tells an origin that its transaction is still waiting for a row.
     pub queued_report_interval: Duration,
     /// How long a short request may take. It must outlast the limits of the waits below, which can
@@ -63,7 +63,7 @@ impl Default for Settings {
             hold_wait_limit: Duration::from_secs(3600),
             deadlock_timeout: Duration::from_secs(30),
             holder_silence_limit: Duration::from_secs(120),
-            guest_idle_limit: Duration::from_secs(600),
+            remote_idle_limit: Duration::from_secs(600),
             queued_report_interval: Duration::from_secs(2),
             request_limit: Duration::from_secs(9),
         }
@@ -83,7 +83,7 @@ pub struct Login {
 #[derive(Clone)]
 pub struct Engine(Arc<Shared>, Option<Arc<str>>);
 
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 struct Shared {
     runtime: Runtime,
     router: Router,
@@ -92,7 +92,7 @@ struct Shared {
     catalog: RwLock<Arc<Catalog>>,
     statements: StatementCache,
     stocks: Stocks,
-    guests: Guests,
+    hosted_sessions: HostedSessions,
     pulse: Pulse,
     budget: Arc<Budget>,
 }
@@ -100,7 +100,7 @@ struct Shared {
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Self {
-        let (catalog, statements, stocks, guests) = Default::default();
+        let (catalog, statements, stocks, hosted_sessions) = Default::default();
         let engine = Self(
             Arc::new(Shared {
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
@@ -111,25 +111,31 @@ impl Engine {
                 catalog,
                 statements,
                 stocks,
-                guests,
+                hosted_sessions,
             }),
             None,
         );
         // The router keeps the handler, so a strong reference would keep both for ever.
         let shared = Arc::downgrade(&engine.0);
-        engine.runtime().spawn(Self::expire_guests(engine.runtime().clone(), shared.clone()));
+        engine
+            .runtime()
+            .spawn(Self::expire_hosted_sessions(engine.runtime().clone(), shared.clone()));
         engine.router().serve_forwarded(move |work| {
             Box::pin(crate::session::serve(shared.upgrade().map(|shared| Self(shared, None)), work))
         });
         engine
     }
 
-    async fn expire_guests(runtime: Runtime, shared: Weak<Shared>) {
+    async fn expire_hosted_sessions(runtime: Runtime, shared: Weak<Shared>) {
         loop {
             runtime.sleep(Duration::from_secs(1)).await;
             let Some(shared) = shared.upgrade() else { return };
             let is_alive = |origin| !shared.router.database().has_evicted(origin);
-            shared.guests.expire(runtime.now(), shared.settings.guest_idle_limit, is_alive);
+            shared.hosted_sessions.expire(
+                runtime.now(),
+                shared.settings.remote_idle_limit,
+                is_alive,
+            );
         }
     }
 
@@ -173,8 +179,8 @@ impl Engine {
         &self.0.statements
     }
 
-    pub(crate) fn guests(&self) -> &Guests {
-        &self.0.guests
+    pub(crate) fn hosted_sessions(&self) -> &HostedSessions {
+        &self.0.hosted_sessions
     }
 
     pub(crate) fn stocks(&self) -> &Stocks {

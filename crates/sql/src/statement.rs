@@ -35,7 +35,7 @@ pub(crate) struct Template {
     pub types: Vec<Type>,
 }
 
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Statement {
     pub template: Template,
     /// Names the template to other instances. It is a cryptographic hash, so that no client can

@@ -10,7 +10,7 @@ use std::collections::BinaryHeap;
 use conclave_runtime::Task;
 use conclave_tree::Builder;
 
-use crate::long_value::{self, Header};
+use crate::overflow::{self, Header};
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::transaction::check_key;
 use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result};
@@ -72,8 +72,7 @@ impl BulkLoad {
             None => self.unsorted.push(key, value),
             Some(header) => {
                 self.unsorted.push(key, &header.to_bytes());
-                long_value::cut(key, value)
-                    .for_each(|(key, piece)| self.unsorted.push(&key, piece));
+                overflow::cut(key, value).for_each(|(key, piece)| self.unsorted.push(&key, piece));
             }
         }
         if self.unsorted.memory_bytes() >= self.database.0.settings.sort_memory_bytes {

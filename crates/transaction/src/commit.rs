@@ -1,4 +1,4 @@
-//! The instant at which a transaction happens, and the wait before anyone is told of it.
+//! The instant at which a transaction is validated and applied, and the wait before anyone is told of it.
 
 use std::time::Duration;
 
@@ -62,7 +62,7 @@ impl MembershipProof {
     }
 }
 
-/// Why a transaction could not happen just now. None of these has changed anything.
+/// Why a transaction could not be validated and applied just now. None of these has changed anything.
 enum Obstacle {
     Changed,
     MissingLeaves,
@@ -74,14 +74,14 @@ enum Obstacle {
 /// Writes that have been applied, and of which nobody may be told yet.
 #[must_use]
 pub struct Commit {
-    happened: Validated,
+    validated: Validated,
     /// Their handles stay alive until the outcome is known.
     _attached: Vec<FreshTree>,
     dropped_a_tree: bool,
 }
 
 impl Database {
-    /// Waits until a client may hear of what happened.
+    /// Waits until a client may hear of the transaction.
     async fn await_release(&self, &Validated { logged_at, stamp }: &Validated) -> Result<()> {
         self.0.pages.durable(logged_at).await?;
         self.0.snapshots.may_answer(stamp).await;
@@ -110,7 +110,7 @@ impl Database {
 
     /// Waits until a client may hear of `commit`. After an error its outcome is unknown.
     pub async fn release(&self, commit: Commit) -> Result<()> {
-        self.await_release(&commit.happened).await?;
+        self.await_release(&commit.validated).await?;
         self.0.counters.commits.increment();
         if commit.dropped_a_tree {
             self.0.fresh.reclaim_soon();
@@ -129,32 +129,34 @@ impl Transaction {
             return Ok(());
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
-        let happened = match self.is_on_snapshot() {
+        let validated = match self.is_on_snapshot() {
             true => None,
-            false => Some(self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?),
+            false => Some(
+                self.validate_and_apply(Goal::Check).await.map_err(|error| self.outgrow(error))?,
+            ),
         };
-        self.await_confirmation(happened).await?;
+        self.await_confirmation(validated).await?;
         self.attempt.unconfirmed = false;
         self.forget_conflicts();
         Ok(())
     }
 
-    async fn await_confirmation(&mut self, happened: Option<Validated>) -> Result<()> {
+    async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
         let wanted =
             MembershipProof { at: shared.runtime.now(), arrivals: shared.pages.arrivals() };
         let is_proved =
-            happened.is_some() && self.membership_proof.is_some_and(|it| it.covers(wanted));
+            validated.is_some() && self.membership_proof.is_some_and(|it| it.covers(wanted));
         // The question leaves now, so the two waits overlap.
         let asked = (!is_proved && !shared.runtime.planted(Bug::NoMembershipCheckOnReads))
             .then(|| shared.membership.confirm());
-        if let Some(happened) = &happened {
-            // A busy row changes hands once for each write of the log, so it sets the pace.
+        if let Some(validated) = &validated {
+            // A hot row changes hands once for each write of the log, so it sets the pace.
             if self.is_awaited() {
-                shared.pages.hurry(happened.logged_at);
+                shared.pages.hurry(validated.logged_at);
             }
             let _waiting = self.stopwatch.wait(Wait::Redo);
-            database.unless_blocked(database.await_release(happened)).await?;
+            database.unless_blocked(database.await_release(validated)).await?;
         }
         if let Some(answer) = asked {
             let _waiting = self.stopwatch.wait(Wait::Membership);
@@ -182,10 +184,11 @@ impl Transaction {
         if self.has_writes() || !self.attempt.unconfirmed || self.is_on_snapshot() {
             return Ok(None);
         }
-        let happened = self.happen(Goal::Check).await.map_err(|error| self.outgrow(error))?;
+        let validated =
+            self.validate_and_apply(Goal::Check).await.map_err(|error| self.outgrow(error))?;
         self.note_rows();
         self.places = None;
-        Ok(Some(happened))
+        Ok(Some(validated))
     }
 
     /// Commits with `note` in the redo record, and leaves the wait to [`Database::release`]. Returns
@@ -197,12 +200,12 @@ impl Transaction {
             self.places = None;
             return Ok(None);
         }
-        let happened = self.happen(Goal::Apply { note }).await?;
+        let validated = self.validate_and_apply(Goal::Apply { note }).await?;
         self.note_rows();
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places = None;
         let Attempt { attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
-        Ok(Some(Commit { happened, _attached: attached, dropped_a_tree }))
+        Ok(Some(Commit { validated, _attached: attached, dropped_a_tree }))
     }
 
     fn note_rows(&self) {
@@ -220,15 +223,15 @@ impl Transaction {
         self.turn = None;
     }
 
-    async fn happen(&mut self, goal: Goal<'_>) -> Result<Validated> {
+    async fn validate_and_apply(&mut self, goal: Goal<'_>) -> Result<Validated> {
         let mut supplies = Supplies::default();
         let mut patience = self.database.patience();
         let mut located = Located::new();
         loop {
-            match self.try_to_happen(goal, &located, &mut supplies) {
-                Ok(happened) => {
+            match self.try_validate_and_apply(goal, &located, &mut supplies) {
+                Ok(validated) => {
                     self.let_go();
-                    return Ok(happened);
+                    return Ok(validated);
                 }
                 Err(Obstacle::Changed) => return Err(Error::Conflict),
                 Err(obstacle) => {
@@ -282,7 +285,7 @@ impl Transaction {
     }
 
     /// Everything that is done under latches.
-    fn try_to_happen(
+    fn try_validate_and_apply(
         &self,
         goal: Goal,
         located: &Located,
@@ -322,9 +325,9 @@ impl Transaction {
             return Err(Obstacle::Turn(blocker));
         }
         // If `apply` then lacks supplies, these rows are still what they were at the cut.
-        if let Some(mut keeper) = shared.snapshots.keeper(stamp) {
+        if let Some(mut before_images) = shared.snapshots.before_image_writer(stamp) {
             for (index, write) in indexed() {
-                keeper.keep(write.tree, write.key, &latched.leaf(index));
+                before_images.keep(write.tree, write.key, &latched.leaf(index));
             }
         }
         let writes: SmallVec<[Write; 8]> = indexed()

@@ -22,7 +22,7 @@ use crate::{BulkLoad, Error, Hooks, KeyBuffer, Result, Settings, Transaction};
 #[derive(Clone)]
 pub struct Database(pub(crate) Arc<Shared>);
 
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Shared {
     pub runtime: Runtime,
     pub membership: Membership,
@@ -106,7 +106,7 @@ impl Database {
             settings,
         }));
         runtime.spawn(database.clone().reclaim_trees());
-        runtime.spawn(database.clone().spill_old_rows());
+        runtime.spawn(database.clone().spill_before_images());
         runtime.spawn(database.clone().stop_keeping_last_writes());
         database
     }

@@ -52,7 +52,7 @@ impl FreshTrees {
 }
 
 /// The row of the root tree that keeps `tree`.
-pub(crate) fn keeper_key(tree: TreeId) -> KeyBuffer {
+pub(crate) fn reference_key(tree: TreeId) -> KeyBuffer {
     let mut key = KeyBuffer::from_slice(&[RESERVED, b't']);
     key.extend_from_slice(&codec::encode(&tree));
     key
@@ -115,7 +115,7 @@ impl Database {
 
     async fn is_kept(&self, tree: TreeId) -> Result<bool> {
         let mut transaction = self.begin();
-        if transaction.get(TreeId::ROOT, &keeper_key(tree), Intent::Read).await?.is_some() {
+        if transaction.get(TreeId::ROOT, &reference_key(tree), Intent::Read).await?.is_some() {
             return Ok(true);
         }
         // The delete must be durable before the tree is touched.

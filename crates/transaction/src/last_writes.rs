@@ -1,6 +1,6 @@
 //! Where in the log each row was last written, so that an answer need not wait for its neighbours.
 //!
-//! A leaf knows only its own last change. A transaction that holds a busy row, and answers its
+//! A leaf knows only its own last change. A transaction that holds a hot row, and answers its
 //! client several times, would each time wait for the commits of all the other rows on its leaves,
 //! and so would everyone behind it. This costs every commit a little, so it is kept only while
 //! transactions queue for rows here.

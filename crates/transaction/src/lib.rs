@@ -12,15 +12,15 @@
 //! |---|---|
 //! | `transaction`, `reads`, `writes`, `commit` | one transaction, from its first read to its answer |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
-//! | `footprint` | the rows that it is expected to touch, so that they are fetched in one wave |
+//! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
-//! | `fresh`, `bulk`, `long_value` | making, filling and dropping trees; values larger than a leaf |
+//! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `memory` | what transactions may hold |
 //! | `hooks` | all that it knows of the layer that decides where it runs |
 //!
 //! # Invariants
 //!
-//! 1. **A transaction happens at one instant**: when it holds the latches, and so the global locks,
+//! 1. **A transaction takes effect at one instant**: when it holds the latches, and so the global locks,
 //!    of all its leaves, and finds its reads unchanged. That instant lies between its start and its
 //!    answer, which makes the history strictly serializable. Reads are compared by value, so a
 //!    change to a neighbouring row, or a split, is no conflict. (`commit`, `reads`)
@@ -34,18 +34,18 @@
 //! 4. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
 //!    commit one. (`fresh`)
 //!
-//! Footprints, hooks, turns and row queues make things quick or fair. No invariant rests on them.
+//! Access sets, hooks, turns and row queues make things quick or fair. No invariant rests on them.
 
+mod access_set;
 mod bulk;
 mod commit;
 mod database;
 mod error;
-mod footprint;
 mod fresh;
 mod hooks;
 mod last_writes;
-mod long_value;
 mod memory;
+mod overflow;
 mod queue;
 mod reads;
 mod rows;
@@ -58,12 +58,12 @@ mod transaction;
 mod turns;
 mod writes;
 
+pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
 pub use commit::{Commit, Confirmation, Validated};
 pub use conclave_tree::TreeId;
 pub use database::{Counts, Database};
 pub use error::{Error, Result};
-pub use footprint::{Footprint, Intent};
 pub use fresh::FreshTree;
 pub use hooks::Hooks;
 pub use rows::{Cursor, Direction, KeyRange, Rows, prefix_end};
@@ -71,8 +71,8 @@ pub use settings::Settings;
 pub use transaction::Transaction;
 pub use writes::Savepoint;
 
-/// The longest key. It leaves room for the marks that a long value's pieces add to it.
-pub const KEY_LENGTH_MAX: usize = conclave_tree::KEY_SIZE_MAX - long_value::PIECE_KEY_OVERHEAD;
+/// The longest key. It leaves room for the marks that an overflow value's pieces add to it.
+pub const KEY_LENGTH_MAX: usize = conclave_tree::KEY_SIZE_MAX - overflow::PIECE_KEY_OVERHEAD;
 
 /// Keys that begin with this byte belong to this crate. Callers neither write nor see them.
 const RESERVED: u8 = 0xFF;

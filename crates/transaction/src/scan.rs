@@ -5,7 +5,7 @@ use conclave_profile::Wait;
 use conclave_tree::{Forest, Leaf, TreeId};
 
 use crate::database::Shared;
-use crate::long_value::Header;
+use crate::overflow::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::snapshot::Coverage;
@@ -18,7 +18,7 @@ pub(crate) const READ_AHEAD_MAX: usize = 256;
 /// need them. Beyond that, waiting for one after another would take too long.
 const LEAVES_FETCHED_SINGLY: usize = 4;
 
-/// Long values make a batch end early, at about this size.
+/// Overflow values make a batch end early, at about this size.
 const BATCH_BYTES: usize = 1 << 20;
 
 impl Transaction {
@@ -71,7 +71,7 @@ impl Transaction {
         header.verify(&value).map(|()| value)
     }
 
-    /// Like `scan`, but long values come as their headers.
+    /// Like `scan`, but overflow values come as their headers.
     pub(crate) async fn scan_stored(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
         assert!(limit > 0, "a scan for no rows could not be told from its end");
         while !cursor.has_ready() && !cursor.rest.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Settings {
     /// For the reads and writes of all large transactions together.
     pub transaction_memory_bytes: usize,
-    /// For the old rows that open snapshots need. From half of it on they are spilled to the disks,
+    /// For the before-images that open snapshots need. From half of it on they are spilled to the disks,
     /// and beyond it the oldest snapshot is given up.
     pub snapshot_memory_bytes: usize,
     /// The most that one instance spills.

@@ -68,7 +68,7 @@ impl Connection {
     }
 
     async fn answer_batches(&mut self) -> Result<(), End> {
-        let mut next = Next::Gather;
+        let mut next = Next::ReadMore;
         // Of requests that have waited behind one that a failure blocked.
         let mut overdue_bytes = 0_usize;
         while next != Next::RunAndClose {
@@ -76,7 +76,7 @@ impl Connection {
             self.socket.release(self.session.keeps_messages());
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
             let bytes;
-            (next, bytes) = self.gather().await?;
+            (next, bytes) = self.read_batch().await?;
             let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
             overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {
@@ -108,13 +108,13 @@ impl Connection {
     }
 
     /// Reads messages until the client waits for answers, or the batch is full, and counts their bytes.
-    async fn gather(&mut self) -> Result<(Next, usize), End> {
+    async fn read_batch(&mut self) -> Result<(Next, usize), End> {
         let mut bytes = 0;
         loop {
             let Message { tag, body } = self.next_message().await?;
             bytes += HEADER_BYTES + body.len();
             let next = decode::add_to_batch(tag, body, &mut self.batch)?;
-            if next != Next::Gather
+            if next != Next::ReadMore
                 || bytes > self.registration.shared.settings.batch_bytes_max
                 || self.batch.len() >= BATCH_REQUESTS_MAX
             {

@@ -97,7 +97,7 @@ fn too_short() -> SqlError {
 /// What to do after a message has been added to a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Next {
-    Gather,
+    ReadMore,
     Run,
     RunAndClose,
 }
@@ -128,7 +128,7 @@ pub(crate) fn add_to_batch(tag: u8, body: Bytes, batch: &mut Vec<Request>) -> Re
         b'H' => return Ok(Next::Run),
         b'X' => return Ok(Next::RunAndClose),
         // The rest of a copy that has already failed.
-        b'd' | b'c' | b'f' => return Ok(Next::Gather),
+        b'd' | b'c' | b'f' => return Ok(Next::ReadMore),
         _ => return Err(violation(format!("invalid frontend message type {tag}"))),
     };
     let (awaits_ready, is_invalid) =
@@ -137,7 +137,7 @@ pub(crate) fn add_to_batch(tag: u8, body: Bytes, batch: &mut Vec<Request>) -> Re
     if awaits_ready && is_invalid {
         batch.push(Request::Sync);
     }
-    Ok(if awaits_ready { Next::Run } else { Next::Gather })
+    Ok(if awaits_ready { Next::Run } else { Next::ReadMore })
 }
 
 /// `None` for the messages that a copy passes over.

@@ -58,7 +58,7 @@ use self::record::Record;
 
 const MIB: u64 = 1 << 20;
 
-/// Where the quiet rows are worked on when the faults come. Busy ones are always on the hub.
+/// Where the cold rows are worked on when the faults come. Hot ones are always on the hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Placement {
     /// Caches are small, and pages move between them
@@ -109,7 +109,7 @@ impl Round {
     }
 
     /// Small caches and frequent checkpoints mean that faults find pages on
-    /// their way to and from the disks, and logs being cut. Old rows spill early.
+    /// their way to and from the disks, and logs being cut. Before-images spill early.
     fn cluster(&self) -> Options {
         let has = |fault| self.faults.contains(&fault);
         Options {

@@ -21,7 +21,7 @@ use crate::judge::Faults;
 use crate::record::{Episode, Moment, Outcome};
 use crate::{Claim, Placement, Verdict};
 
-/// Between two faults: long enough for the busy rows to be found again, and for anything left over
+/// Between two faults: long enough for the hot rows to be found again, and for anything left over
 /// from the last fault to have ended.
 const CALM: Duration = Duration::from_secs(2);
 

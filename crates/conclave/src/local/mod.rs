@@ -96,7 +96,7 @@ pub async fn borrow_disks(
     let disks = Process::disks(directory, &deployment.config);
     let mut borrowed = BorrowedDisks(Vec::new());
     if disks.iter().all(is_local) {
-        let status = status::gather(runtime, directory, deployment).await?;
+        let status = status::collect(runtime, directory, deployment).await?;
         let answers = |disk: &Process| {
             status.disks.iter().any(|it| it.address == disk.address && it.unreachable.is_none())
         };
@@ -188,7 +188,7 @@ impl Launcher<'_> {
     }
 
     async fn status(&self) -> Result<Status> {
-        status::gather(self.runtime, self.directory, self.deployment).await
+        status::collect(self.runtime, self.directory, self.deployment).await
     }
 
     fn ensure_started(&mut self, process: &Process) -> Result<()> {

@@ -20,7 +20,7 @@ const EPOCHS_SHOWN: usize = 6;
 const EVICTIONS_SHOWN: usize = 4;
 
 pub async fn run(runtime: &Runtime, directory: &Directory, json: bool) -> Result<()> {
-    let status = gather(runtime, directory, &directory.load()?).await?;
+    let status = collect(runtime, directory, &directory.load()?).await?;
     if json {
         print_json(&status)
     } else {
@@ -30,12 +30,12 @@ pub async fn run(runtime: &Runtime, directory: &Directory, json: bool) -> Result
 }
 
 /// The cluster's status, with what only this machine knows.
-pub async fn gather(
+pub async fn collect(
     runtime: &Runtime,
     directory: &Directory,
     deployment: &Deployment,
 ) -> Result<Status> {
-    let mut status = Status::gather(runtime, deployment, &Default::default()).await?;
+    let mut status = Status::collect(runtime, deployment, &Default::default()).await?;
     for (status, instance) in status.instances.iter_mut().zip(&deployment.config.instances) {
         status.pid = Process::instance(directory, instance).pid();
     }

@@ -93,7 +93,7 @@ impl Layout {
         }
     }
 
-    /// The instance that holds the busy rows writes nearly all the redo, and each time that its log
+    /// The instance that holds the hot rows writes nearly all the redo, and each time that its log
     /// fills, every dirty page must be written. So logs are large: with their three copies, up to
     /// three eighths of the space.
     fn default_redo(&self) -> ByteSize {

@@ -62,13 +62,13 @@ pub struct Tuning {
     pub redo_target: Option<ByteSize>,
     /// The longest that redo waits for a checkpoint.
     pub checkpoint_interval_seconds: Option<u32>,
-    /// Whether transactions on busy rows are sent to one instance, rather than their pages fetched.
+    /// Whether transactions on hot rows are sent to one instance, rather than their pages fetched.
     pub forwarding: Option<bool>,
     /// Whether the other transactions are sent there too, while it has room for all their pages.
     pub gathering: Option<bool>,
     /// Whether another instance then keeps copies of those pages, to take over at once.
     pub standby: Option<bool>,
-    /// Each instance's memory for the old rows that long reports need. From half of it on they spill.
+    /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.
     pub scrub_interval_hours: Option<u16>,
@@ -137,7 +137,7 @@ impl Config {
     }
 
     /// How many worker threads `instance` gets on a machine of `cores`. Instances that share a
-    /// machine get three times their share each, since the one that holds the busy rows does most of the
+    /// machine get three times their share each, since the one that holds the hot rows does most of the
     /// work.
     pub fn threads_for(&self, instance: &InstanceConfig, cores: usize) -> usize {
         let neighbours =

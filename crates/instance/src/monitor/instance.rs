@@ -92,7 +92,7 @@ fn transactions(page: &mut Exposition, Stack { router, membership, .. }: &Stack)
     page.one("conclave_read_checks_total", "Transactions that answered without, or before, a commit of writes.", counts.checks);
     page.one("conclave_conflicts_total", "Runs of transactions that were thrown away.", counts.conflicts);
     page.one("conclave_forwarded_total", "Transactions sent to the hub.", counts.forwarded);
-    page.one("conclave_instance_is_hub", "Whether the busy rows are kept here.", u8::from(counts.hub == Some(membership.me())));
+    page.one("conclave_instance_is_hub", "Whether the hot rows are kept here.", u8::from(counts.hub == Some(membership.me())));
 }
 
 #[rustfmt::skip]

@@ -56,7 +56,7 @@ const MOMENTS_OF_A_HUB: &[&str] = &[
     "sql: forwarded",
     "sql: forwarded",
     "pages: a section",
-    "snapshot: old rows",
+    "snapshot: before-images",
     "sql: an interactive",
 ];
 

@@ -13,7 +13,7 @@ use crate::shape::Shape;
 async fn hubs_are_struck(world: World) {
     let mut shape = Shape::draw(&world);
     shape.layout.instances = shape.layout.instances.clamp(3, 5);
-    (shape.accounts, shape.busy_share) = (500, *world.choose(&[0.3, 0.5]));
+    (shape.accounts, shape.hot_share) = (500, *world.choose(&[0.3, 0.5]));
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
     let routing = &mut shape.settings.routing;
     routing.forwarding = true;

@@ -52,13 +52,13 @@ impl Ledger {
         Self { run: run.clone(), history: Arc::default() }
     }
 
-    /// The busy accounts are spread over the pages. The last is read often, and seldom written.
+    /// The hot accounts are spread over the pages. The last is read often, and seldom written.
     fn any_account(&self) -> i64 {
         let (run, shape) = (&self.run, &self.run.shape);
         if run.world.chance(0.03) {
             shape.accounts
-        } else if run.world.chance(shape.busy_share) {
-            1 + run.below(shape.busy_accounts) * (shape.accounts / shape.busy_accounts)
+        } else if run.world.chance(shape.hot_share) {
+            1 + run.below(shape.hot_accounts) * (shape.accounts / shape.hot_accounts)
         } else {
             1 + run.below(shape.accounts)
         }

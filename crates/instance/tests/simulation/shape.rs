@@ -16,8 +16,8 @@ pub struct Shape {
     /// Decides how many accounts share a page.
     pub holder_bytes: i64,
     /// How many accounts are busy, and the share of postings that they get.
-    pub busy_accounts: i64,
-    pub busy_share: f64,
+    pub hot_accounts: i64,
+    pub hot_share: f64,
     /// The clients that pay.
     pub banks: i64,
     pub shelves: i64,
@@ -51,8 +51,8 @@ impl Shape {
             settings,
             accounts: *world.choose(&[12, 100, 500]),
             holder_bytes: *world.choose(&[8, 150, 600]),
-            busy_accounts: *world.choose(&[1, 2, 6]),
-            busy_share: *world.choose(&[0.0, 0.3, 0.8]),
+            hot_accounts: *world.choose(&[1, 2, 6]),
+            hot_share: *world.choose(&[0.0, 0.3, 0.8]),
             banks: *world.choose(&[3, 6, 10]),
             shelves: *world.choose(&[0, 1, 1, 2]),
             report_pause: millis(world, &[1000, 4000, 4000]),
@@ -123,7 +123,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     routing.forwarding = world.chance(0.8);
     routing.gathering = world.chance(0.5);
     routing.standby_from_share = Some(*world.choose(&[0.0, 0.0, 1.0]));
-    routing.busy_touches_per_second = *world.choose(&[3, 10, 25]);
+    routing.hot_touches_per_second = *world.choose(&[3, 10, 25]);
     routing.placement_interval = millis(world, &[50, 250]);
     let transaction = &mut settings.transaction;
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);
@@ -134,7 +134,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     transaction.queue_lease = millis(world, &[100, 10_000]);
     transaction.queue_check_interval = millis(world, &[4, 200]);
     let sql = &mut settings.sql;
-    sql.guest_idle_limit = transaction.queue_lease;
+    sql.remote_idle_limit = transaction.queue_lease;
     sql.queued_report_interval = transaction.queue_lease / 5;
     sql.load_threshold_bytes = *world.choose(&[4, 8192]) * KIB;
     sql.small_table_rows = *world.choose(&[5, 2000]);

@@ -20,7 +20,7 @@ use tokio::sync::{Notify, oneshot};
 /// How many a worker starts before it looks at its other work, and lets other tasks run.
 const BATCH_MAX: usize = 8;
 
-/// More would commit more on quiet rows, but only get in each other's way on busy ones.
+/// More would commit more on cold rows, but only get in each other's way on hot ones.
 const WORKERS_MAX: usize = 12;
 
 /// A queue that is no longer than this may be passed.

@@ -74,7 +74,7 @@ enum Header {
     },
 }
 
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Forwarder {
     runtime: Runtime,
     membership: Membership,
@@ -241,7 +241,7 @@ impl Forwarder {
             match self.runtime.timeout(self.blocked_limit / 20, next).await {
                 Ok(Ok(next)) => view = next,
                 Ok(Err(_evicted)) => return,
-                Err(_quiet) => {}
+                Err(_no_change) => {}
             }
             self.sweep();
         }

@@ -1,9 +1,9 @@
-//! Noticing a busy leaf at once, by the transactions that are waiting for it.
+//! Noticing a hot leaf at once, by the transactions that are waiting for it.
 //!
-//! The hub's census counts transactions that got their leaves. When thousands want the same leaf
-//! from one moment to the next, hardly any do, and the census would see nothing.
+//! The hub's heat map counts transactions that got their leaves. When thousands want the same leaf
+//! from one moment to the next, hardly any do, and the heat map would see nothing.
 //!
-//! A crowd in a small tree stands for the whole tree, until the census has had time to judge. Its
+//! A crowd in a small tree stands for the whole tree, until the heat map has had time to judge. Its
 //! leaves are splitting fast, and each instance would otherwise send a few after every new one.
 
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 /// So many waiting for one leaf on one instance are a crowd.
 const CROWD: u32 = 4;
 
-/// For how many of the census's intervals a small tree counts as crowded.
+/// For how many of the heat map's intervals a small tree counts as crowded.
 const CROWDED_INTERVALS: u32 = 4;
 
 /// Pages share counters. There are enough that chance seldom makes a crowd.

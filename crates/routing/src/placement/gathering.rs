@@ -1,4 +1,4 @@
-//! Whether the hub should run the quiet transactions too.
+//! Whether the hub should run the cold transactions too.
 //!
 //! Sending a transaction costs far less than fetching its leaves from other caches. So while all
 //! that is in use fits in the hub's cache, it pays to *gather* everything there, and leave the other
@@ -37,7 +37,7 @@ const PAGES_MOVED_PER_SECOND: f64 = 30_000.0;
 const LONGEST_MOVE: Duration = Duration::from_secs(10);
 
 /// In one interval, on one instance.
-const QUIET_TRANSACTIONS: u64 = 20;
+const IDLE_TRANSACTIONS: u64 = 20;
 
 /// Fewer pages than this are moved in a moment.
 const PAGES_WORTH_FOLLOWING: u64 = 3_000;
@@ -71,7 +71,7 @@ impl Load {
     }
 }
 
-/// Which quiet transactions go to the hub.
+/// Which cold transactions go to the hub.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Gathered {
     /// This part of them,
@@ -147,7 +147,7 @@ impl Gathering {
 }
 
 /// Whether the hub runs nearly all the work, and from its cache, as it does without gathering when
-/// every transaction has a busy row. Nothing, if there is too little work to tell.
+/// every transaction has a hot row. Nothing, if there is too little work to tell.
 pub(super) fn has_all_work(own: Load, all: &[Load], interval: Duration) -> Option<bool> {
     let commits = all.iter().map(|load| load.commits).sum::<u64>() as f64;
     let is_cached = own.pages_read as f64 <= MOST_PAGES_READ_PER_COMMIT * commits;
@@ -156,14 +156,14 @@ pub(super) fn has_all_work(own: Load, all: &[Load], interval: Duration) -> Optio
     can_tell.then_some(is_cached && is_all_here)
 }
 
-/// The member that had better be the hub, if all is quiet and it is not: the one that has most of
+/// The member that had better be the hub, if all is idle and it is not: the one that has most of
 /// the cached pages, as after a bulk load. The traffic that follows will find them in place.
 pub(super) fn better_hub(hub: Member, loads: &BTreeMap<Member, Load>) -> Option<Member> {
     let cached: u64 = loads.values().map(|load| load.pages_cached).sum();
-    let is_quiet = loads.values().all(|load| load.commits + load.readers <= QUIET_TRANSACTIONS);
+    let is_idle = loads.values().all(|load| load.commits + load.readers <= IDLE_TRANSACTIONS);
     let (&fullest, load) = loads.iter().max_by_key(|(_, load)| load.pages_cached)?;
     let has_most = load.pages_cached > cached * 3 / 4 && cached > PAGES_WORTH_FOLLOWING;
-    (is_quiet && has_most && fullest != hub).then_some(fullest)
+    (is_idle && has_most && fullest != hub).then_some(fullest)
 }
 
 #[cfg(test)]

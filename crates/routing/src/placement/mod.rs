@@ -1,22 +1,22 @@
-//! Finding the busy rows, and the hub on which they are kept.
+//! Finding the hot rows, and the hub on which they are kept.
 //!
 //! Moving a leaf between instances costs a log flush and a hop, so a leaf that all instances write
 //! can serve only a few hundred transactions a second. Transactions that touch one are sent to a
 //! single instance instead, the hub, and the leaf stays there because nobody else asks for it.
 //!
 //! Every instance samples the leaves of the transactions that it runs, and reports them to the hub.
-//! The hub announces the key ranges of those that are busy. Ranges outlive splits; and each is
-//! judged afresh by its present leaf, so one that has grown large and quiet is let go.
+//! The hub announces the key ranges of those that are hot. Ranges outlive splits; and each is
+//! judged afresh by its present leaf, so one that has grown large and cold is let go.
 //!
 //! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
 //! leaves (`crowds`), and the hub having room for everything (`gathering`).
 //!
-//! The hub keeps its role until it dies or drains, or hands it on while all is quiet. Instances that
+//! The hub keeps its role until it dies or drains, or hands it on while all is idle. Instances that
 //! disagree for a moment about it, or about the ranges, only move some pages.
 
-mod busy;
 mod crowds;
 mod gathering;
+mod hot;
 mod succession;
 mod traffic;
 
@@ -29,15 +29,15 @@ use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::Runtime;
-use conclave_transaction::{Counts, Database, Footprint, Hooks};
+use conclave_transaction::{AccessSet, Counts, Database, Hooks};
 use conclave_tree::{Forest, Latched, TreeId, Want};
 use conclave_types::{Epoch, Member, NodeId, codec};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use self::busy::{BusyRanges, Census};
 use self::crowds::Crowds;
 use self::gathering::{Gathered, Gathering, Load, better_hub};
+use self::hot::{HeatMap, HotRanges};
 use self::succession::{Standby, Succession, successor};
 use self::traffic::{LeafTraffic, Sampler, Writers};
 use crate::Settings;
@@ -76,7 +76,7 @@ struct Hub {
 #[derive(Default, Serialize, Deserialize)]
 struct Routes {
     hub: Option<Hub>,
-    ranges: BusyRanges,
+    ranges: HotRanges,
     gathered: Gathered,
     standby: Option<Standby>,
 }
@@ -84,7 +84,7 @@ struct Routes {
 /// What only the hub knows.
 #[derive(Default)]
 struct Judge {
-    census: Census,
+    heat_map: HeatMap,
     loads: BTreeMap<Member, Load>,
     gathering: Gathering,
     succession: Succession,
@@ -92,7 +92,7 @@ struct Judge {
 
 impl Judge {
     fn hear(&mut self, from: Member, report: Report) {
-        self.census.count(report.leaves);
+        self.heat_map.count(report.leaves);
         self.loads.insert(from, report.load);
         self.succession.hear(from, report.is_ready_to_stand_in);
         self.gathering.note_writers(report.writers);
@@ -151,39 +151,39 @@ impl Placement {
         self.routes.read().gathered.share
     }
 
-    pub fn busy_range_count(&self) -> usize {
+    pub fn hot_range_count(&self) -> usize {
         self.routes.read().ranges.len()
     }
 
-    /// The hub, if it is another instance and the footprint has a row that is known to be busy.
-    pub fn hub_of_busy_rows(&self, footprint: &Footprint) -> Option<Member> {
+    /// The hub, if it is another instance and the access set has a row that is known to be hot.
+    pub fn hub_of_hot_rows(&self, access_set: &AccessSet) -> Option<Member> {
         let routes = self.routes.read();
-        let is_busy = || footprint.wants().any(|want| routes.ranges.contain(&want));
-        self.other_hub(&routes).filter(|_| is_busy())
+        let is_hot = || access_set.wants().any(|want| routes.ranges.contain(&want));
+        self.other_hub(&routes).filter(|_| is_hot())
     }
 
     /// The hub, if it is another instance and had better run a whole transaction.
-    pub fn route(&self, footprint: &Footprint) -> Option<Member> {
+    pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
         let (hub, share) = {
             let routes = self.routes.read();
             let Gathered { share, trees } = &routes.gathered;
-            let is_shared = footprint.wants().any(|want| trees.contains(&want.tree));
+            let is_shared = access_set.wants().any(|want| trees.contains(&want.tree));
             let hub =
                 if routes.hub.is_some() { self.other_hub(&routes) } else { self.likely_hub() };
             (hub?, if is_shared { *share } else { 0.0 })
         };
         let chance = || self.runtime.random() as f64 / u64::MAX as f64;
         let is_gathered = share >= 1.0 || (share > 0.0 && chance() < share);
-        let is_busy = || self.hub_of_busy_rows(footprint).is_some();
-        (is_gathered || is_busy() || self.meets_a_crowd(footprint)).then_some(hub)
+        let is_hot = || self.hub_of_hot_rows(access_set).is_some();
+        (is_gathered || is_hot() || self.meets_a_crowd(access_set)).then_some(hub)
     }
 
-    fn meets_a_crowd(&self, footprint: &Footprint) -> bool {
-        let written = footprint.wants().filter(|want| want.mode == Mode::Exclusive);
+    fn meets_a_crowd(&self, access_set: &AccessSet) -> bool {
+        let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
         if self.crowds.any_in(written.map(|want| want.tree)) {
             return true;
         }
-        let Some(tree) = self.crowds.find(self.pages_of(footprint)) else { return false };
+        let Some(tree) = self.crowds.find(self.pages_of(access_set)) else { return false };
         if self.forest.is_small(tree) {
             self.runtime.probe("placement: a small tree was crowded");
             self.crowds.note_tree(tree);
@@ -192,19 +192,19 @@ impl Placement {
         true
     }
 
-    /// Returns the hub once the footprint's leaves, which are being waited for, turn out to be busy.
-    pub async fn route_while_waiting(&self, footprint: &Footprint) -> Member {
+    /// Returns the hub once the access set's leaves, which are being waited for, turn out to be hot.
+    pub async fn route_while_waiting(&self, access_set: &AccessSet) -> Member {
         let mut pause = FIRST_SECOND_THOUGHT;
-        let mut waiting = self.crowds.join(self.pages_of(footprint));
+        let mut waiting = self.crowds.join(self.pages_of(access_set));
         loop {
             self.runtime.sleep(pause).await;
             pause = (pause * 2).min(self.settings.placement_interval);
             drop(waiting);
-            if let Some(hub) = self.route(footprint) {
+            if let Some(hub) = self.route(access_set) {
                 self.runtime.probe("placement: a waiting transaction went to the hub");
                 return hub;
             }
-            waiting = self.crowds.join(self.pages_of(footprint));
+            waiting = self.crowds.join(self.pages_of(access_set));
         }
     }
 
@@ -219,9 +219,9 @@ impl Placement {
         routes.hub.map(|hub| hub.member).filter(|&hub| hub != self.membership.me())
     }
 
-    /// The leaves that the footprint will probably write.
-    fn pages_of(&self, footprint: &Footprint) -> impl Iterator<Item = (TreeId, PageId)> {
-        let written = footprint.wants().filter(|want| want.mode == Mode::Exclusive);
+    /// The leaves that the access set will probably write.
+    fn pages_of(&self, access_set: &AccessSet) -> impl Iterator<Item = (TreeId, PageId)> {
+        let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
         written.filter_map(|want| Some((want.tree, self.forest.guess(want)?)))
     }
 
@@ -245,7 +245,7 @@ impl Placement {
     }
 
     /// Passes the role on the moment the hub dies or drains, with the ranges as they were: the
-    /// traffic that made them busy is about to come back all at once.
+    /// traffic that made them hot is about to come back all at once.
     async fn follow_membership(self: Arc<Self>) {
         let mut view = self.membership.view();
         while let Ok(next) = self.membership.view_after(view.epoch).await {
@@ -267,7 +267,7 @@ impl Placement {
                 drop(routes);
                 let mut judge = self.judge.lock();
                 *judge = Judge::default();
-                judge.census.inherit(ranges);
+                judge.heat_map.inherit(ranges);
                 judge.gathering.inherit(gathered);
             }
         }
@@ -328,11 +328,11 @@ impl Placement {
 
     fn judge_interval(&self, database: &Database, hub: Hub, own: Report, view: &View) -> Routes {
         let (interval, own_load) = (self.settings.placement_interval, own.load);
-        let threshold = f64::from(self.settings.busy_touches_per_second) * interval.as_secs_f64();
+        let threshold = f64::from(self.settings.hot_touches_per_second) * interval.as_secs_f64();
         let judge = &mut *self.judge.lock();
         judge.hear(hub.member, own);
         judge.loads.retain(|&member, _| view.contains(member));
-        let ranges = judge.census.close_interval(threshold);
+        let ranges = judge.heat_map.close_interval(threshold);
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
         if let Some(member) = database.leave_queues_to(heir.filter(|&heir| view.is_on_duty(heir))) {
             self.runtime.probe("placement: the hub handed its role on");
@@ -347,7 +347,7 @@ impl Placement {
         }
         let gathered = if self.settings.gathering { gathered } else { Gathered::default() };
         if gathered.share > 0.0 && !gathered.trees.is_empty() {
-            self.runtime.probe("placement: quiet transactions were gathered");
+            self.runtime.probe("placement: cold transactions were gathered");
         }
         let standby = self.name_standby(judge, (own_load, &loads), gathered.share, view);
         Routes { hub: Some(hub), ranges, gathered, standby }

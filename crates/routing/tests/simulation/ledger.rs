@@ -14,7 +14,7 @@ use conclave_runtime::Runtime;
 use conclave_simulator::{Fault, Mayhem, World, simulate};
 use conclave_transaction::testing::{self, Cluster, create_tree, drain};
 use conclave_transaction::{
-    Cursor, Database, Direction, Error, Footprint, Intent, Result, Settings, Transaction, TreeId,
+    AccessSet, Cursor, Database, Direction, Error, Intent, Result, Settings, Transaction, TreeId,
     committed,
 };
 use conclave_types::codec;
@@ -43,17 +43,17 @@ impl Payment {
         (self.number.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 1).to_be_bytes()
     }
 
-    fn footprint(self) -> Footprint {
-        let mut footprint = Footprint::default();
-        footprint.add_key(self.payments, &self.key(), Intent::Write);
+    fn access_set(self) -> AccessSet {
+        let mut access_set = AccessSet::default();
+        access_set.add_key(self.payments, &self.key(), Intent::Write);
         for (account, _) in self.sides {
-            footprint.add_key(self.accounts, &[account], Intent::Write);
+            access_set.add_key(self.accounts, &[account], Intent::Write);
         }
-        footprint
+        access_set
     }
 
     async fn execute(self, transaction: &mut Transaction) -> Result<bool> {
-        transaction.prefetch(&self.footprint()).await?;
+        transaction.prefetch(&self.access_set()).await?;
         let is_new = transaction.get(self.payments, &self.key(), Intent::Write).await?.is_none();
         transaction.put(self.payments, &self.key(), &self.number.to_le_bytes())?;
         for (account, amount) in self.sides {
@@ -88,7 +88,7 @@ impl Payment {
     }
 
     async fn send(self, router: Router) -> Outcome {
-        while let Some(hub) = router.route(&self.footprint()) {
+        while let Some(hub) = router.route(&self.access_set()) {
             match router.forward(&mut router.database().begin(), hub, &codec::encode(&self)).await {
                 Ok(reply) => return codec::decode(&reply).unwrap(),
                 Err(Error::Conflict) => {}
@@ -251,7 +251,7 @@ async fn serve(
 }
 
 #[test]
-fn without_faults_every_payment_commits_and_busy_ones_are_forwarded() {
+fn without_faults_every_payment_commits_and_hot_ones_are_forwarded() {
     let coverage = simulate(0..8, |world| async move {
         let ledger = Ledger::start(&world).await;
         ledger.drive(Duration::from_secs(5)).await;

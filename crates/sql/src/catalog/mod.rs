@@ -25,7 +25,7 @@ number_type! {
 
 /// Never changed once made: a change of schema makes a new one.
 #[derive(Default)]
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Catalog {
     pub version: SchemaVersion,
     /// Holds changes that are not committed. Its version may come to name another catalog, so

@@ -3,7 +3,7 @@
 //! A statement must not see its own changes, so they are all worked out before any is made. Only
 //! if a volatile function may be watching is each made at once, as in PostgreSQL.
 
-use conclave_transaction::{Footprint, Intent};
+use conclave_transaction::{AccessSet, Intent};
 use conclave_types::HashSet;
 use conclave_value::Value;
 
@@ -43,7 +43,7 @@ impl Modify {
         verb.strip_suffix(" 0").unwrap_or(verb)
     }
 
-    pub(super) fn old_row<'f>(&self, frame: &'f Frame) -> &'f [Value] {
+    pub(super) fn before_image<'f>(&self, frame: &'f Frame) -> &'f [Value] {
         &frame.slots[self.old..][..self.table.width()]
     }
 
@@ -171,7 +171,7 @@ impl Changer<'_, '_> {
         while changes.cursor.next(&modify.source, self.executor, frame).await? {
             if is_joined {
                 let mut key = Vec::new();
-                modify.table.encode_key(modify.old_row(frame), &mut key);
+                modify.table.encode_key(modify.before_image(frame), &mut key);
                 let bytes = 2 * size_of_val(&key) + key.capacity();
                 if !changes.found.insert(key) {
                     continue;
@@ -267,14 +267,14 @@ impl Changer<'_, '_> {
         staged: &RowStore,
         first: usize,
     ) -> Flow<()> {
-        let (table, mut footprint) = (&modify.table, Footprint::default());
+        let (table, mut access_set) = (&modify.table, AccessSet::default());
         for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
             for path in table.unique_paths() {
                 encode_columns(table.columns_of(path), row, &mut self.executor.work.key);
-                footprint.add_key(table.tree_of(path), &self.executor.work.key, Intent::Write);
+                access_set.add_key(table.tree_of(path), &self.executor.work.key, Intent::Write);
             }
         }
-        Ok(self.executor.work.transaction.prefetch(&footprint).await?)
+        Ok(self.executor.work.transaction.prefetch(&access_set).await?)
     }
 
     /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
@@ -291,7 +291,7 @@ impl Changer<'_, '_> {
             Action::Delete { .. } => (true, false),
         };
         let (old, new) =
-            (has_old.then(|| modify.old_row(frame)), has_new.then(|| modify.new_row(frame)));
+            (has_old.then(|| modify.before_image(frame)), has_new.then(|| modify.new_row(frame)));
         if let (Some(old), true) = (old, frame.verifies) {
             Box::pin(self.verify_unchanged(modify, old)).await?;
         }
@@ -338,7 +338,8 @@ impl Changer<'_, '_> {
         if !self.executor.all_hold(clause.filter.as_slice(), frame).await? {
             return Ok(None);
         }
-        let row = self.assigned_row(modify.old_row(frame).to_vec(), assignments, frame).await?;
+        let row =
+            self.assigned_row(modify.before_image(frame).to_vec(), assignments, frame).await?;
         frame.restore(modify.new.., &row);
         Ok(Some(true))
     }

@@ -36,7 +36,7 @@ impl Changer<'_, '_> {
             } else if !self.next_change(modify, changes, frame).await? {
                 break;
             }
-            table.encode_key(modify.old_row(frame), &mut key);
+            table.encode_key(modify.before_image(frame), &mut key);
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
                 check_row(table, modify.new_row(frame), &self.executor.work.context)?;

@@ -9,9 +9,9 @@ mod access;
 pub(crate) mod effort;
 mod explain;
 mod expression;
-mod foresight;
 mod node;
 mod optimize;
+mod prediction;
 
 use std::sync::{Arc, OnceLock};
 
@@ -20,9 +20,9 @@ use conclave_value::Type;
 use conclave_value::copy::CopyOptions;
 
 pub(crate) use expression::*;
-pub(crate) use foresight::Touch;
 pub(crate) use node::*;
 pub(crate) use optimize::optimize;
+pub(crate) use prediction::Touch;
 
 use crate::Field;
 use crate::catalog::{Catalog, Object, Path, RoutineId, SchemaVersion, Table};
@@ -31,7 +31,7 @@ use crate::routine::Source;
 /// A position in the frame.
 pub(crate) type Slot = usize;
 
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Plan {
     pub version: SchemaVersion,
     is_private: bool,

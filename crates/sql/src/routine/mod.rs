@@ -37,7 +37,7 @@ enum Body {
     Sql(Vec<ast::Statement>),
 }
 
-#[repr(align(64))] // Keeps the busy reference count off the fields' cache lines.
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Program {
     source: Arc<Source>,
     pub instructions: Vec<Instruction>,

@@ -8,9 +8,9 @@ mod cancel;
 mod command;
 mod forward;
 mod names;
+mod remote;
 mod script;
 mod step;
-mod visit;
 
 use std::mem::{replace, take};
 use std::pin::pin;
@@ -19,15 +19,15 @@ use std::time::Duration;
 
 use conclave_profile::Stopwatch;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
-use conclave_transaction::Footprint;
+use conclave_transaction::AccessSet;
 use conclave_value::{SqlError, timestamp_of};
 
 pub use self::cancel::Canceller;
 pub(crate) use self::forward::serve;
 use self::names::Names;
+pub(crate) use self::remote::HostedSessions;
 use self::script::{Ending, Script};
 use self::step::Step;
-pub(crate) use self::visit::Guests;
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
 use crate::execute::{Drawn, Origin, Work};
@@ -70,7 +70,7 @@ pub struct Session {
 
     // Kept only to be used again.
     steps: Vec<Step>,
-    footprint: Footprint,
+    access_set: AccessSet,
 }
 
 enum State {
@@ -115,7 +115,7 @@ impl Session {
             is_skipping: false,
             was_blocked: false,
             steps: Vec::new(),
-            footprint: Footprint::default(),
+            access_set: AccessSet::default(),
         })
     }
 
@@ -263,7 +263,7 @@ impl Session {
         let origin = Origin { client, identity: &self.identity };
         let result = {
             // Pinned here, so that it is not moved again with all that it holds.
-            let advance = pin!(script.advance(engine, origin, &mut self.footprint));
+            let advance = pin!(script.advance(engine, origin, &mut self.access_set));
             engine.unless_given_up(Some(&self.identity.deadline), stopwatch.time(advance)).await
         };
         script.work.transaction.time_with(Stopwatch::default());

@@ -5,19 +5,19 @@
 //! has seen (see [`crate::answers`]), and fails with 40001 if it does not.
 
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::{Error, Footprint};
+use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
 
 use super::command::Block;
-use super::forward::Errand;
+use super::forward::ForwardedRequest;
+use super::remote::{RemoteSession, Whereabouts};
 use super::step::Step;
-use super::visit::{Visit, Whereabouts};
 use crate::execute::{Executor, Origin, Work};
 use crate::stop::{Flow, Stop};
 use crate::{Client, Engine, Response, routine};
 
 /// A hub declines work that was planned for an older schema. It is planned and sent again, so many
-/// times at most: run here, all such work at once would pull the busy pages away from the hub.
+/// times at most: run here, all such work at once would pull the hot pages away from the hub.
 pub(super) const SCHEMAS_MAX: usize = 4;
 
 pub(super) struct Script {
@@ -33,8 +33,8 @@ pub(super) struct Script {
     /// It is being committed with writes, or is with a hub.
     pub is_in_doubt: bool,
     /// Set if this is another instance's transaction.
-    pub errand: Option<Errand>,
-    pub visit: Option<Visit>,
+    pub forwarded: Option<ForwardedRequest>,
+    pub remote: Option<RemoteSession>,
     pub whereabouts: Whereabouts,
     /// The answered steps have not been run here.
     is_behind: bool,
@@ -63,8 +63,8 @@ impl Script {
             closes: false,
             is_replayable: true,
             is_in_doubt: false,
-            errand: None,
-            visit: None,
+            forwarded: None,
+            remote: None,
             whereabouts: Whereabouts::Here,
             is_behind: false,
         }
@@ -103,22 +103,22 @@ impl Script {
         &mut self,
         engine: &Engine,
         origin: Origin<'_>,
-        footprint: &mut Footprint,
+        access_set: &mut AccessSet,
     ) -> Flow<Ended> {
-        footprint.clear();
+        access_set.clear();
         self.work.is_interactive = !self.will_end();
-        let may_visit = match self.whereabouts {
+        let may_go_remote = match self.whereabouts {
             Whereabouts::Here => self.work.is_interactive && engine.router().other_hub().is_some(),
             Whereabouts::Away => true,
             Whereabouts::HereForGood => false,
         };
-        if may_visit {
+        if may_go_remote {
             if let Some(ended) =
-                Box::pin(self.advance_on_hub(engine, origin.identity, footprint)).await?
+                Box::pin(self.advance_on_hub(engine, origin.identity, access_set)).await?
             {
                 return Ok(ended);
             }
-            footprint.clear();
+            access_set.clear();
         } else if self.first > 0 {
             engine.router().give_way(&mut self.work.transaction).await;
         }
@@ -129,33 +129,33 @@ impl Script {
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
         if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
             for _ in 0..SCHEMAS_MAX {
-                let is_forwardable = self.foresee(0, footprint);
-                let hub = if is_forwardable { self.route(engine, footprint).await? } else { None };
+                let is_forwardable = self.predict(0, access_set);
+                let hub = if is_forwardable { self.route(engine, access_set).await? } else { None };
                 let Some(hub) = hub else { break };
-                if let Some(ended) = self.forward(engine, origin.identity, hub, footprint).await? {
+                if let Some(ended) = self.forward(engine, origin.identity, hub, access_set).await? {
                     return Ok(ended);
                 }
                 if self.first > 0 || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
                     break;
                 }
                 engine.runtime().probe("sql: forwarded again after a change of schema");
-                footprint.clear();
+                access_set.clear();
             }
         }
         self.is_in_doubt = false;
-        self.run(engine, Some(origin), footprint).await
+        self.run(engine, Some(origin), access_set).await
     }
 
-    async fn route(&mut self, engine: &Engine, footprint: &Footprint) -> Flow<Option<Member>> {
+    async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
         if self.first > 0 {
-            return Ok(engine.router().hub_of_busy_rows(footprint));
+            return Ok(engine.router().hub_of_hot_rows(access_set));
         }
-        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, footprint).await?)
+        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, access_set).await?)
     }
 
     /// Notes the rows that the steps from `start` on will touch, and says whether another instance
     /// could run them.
-    pub fn foresee(&mut self, start: usize, footprint: &mut Footprint) -> bool {
+    pub fn predict(&mut self, start: usize, access_set: &mut AccessSet) -> bool {
         use TransactionControl::{Begin, Commit, SetModes, Start};
         let work = &mut self.work;
         let (mut is_forwardable, mut only_reads, mut scans) =
@@ -179,7 +179,13 @@ impl Script {
                     else {
                         return false;
                     };
-                    plan.foresee(&work.catalog, arguments, &work.context, &mut work.key, footprint);
+                    plan.predict(
+                        &work.catalog,
+                        arguments,
+                        &work.context,
+                        &mut work.key,
+                        access_set,
+                    );
                     is_forwardable &=
                         plan.is_forwardable() && (takes_all_rows || plan.fields.is_none());
                     (only_reads, scans) =
@@ -220,11 +226,11 @@ impl Script {
         &mut self,
         engine: &Engine,
         mut origin: Option<Origin<'_>>,
-        footprint: &Footprint,
+        access_set: &AccessSet,
     ) -> Flow<Ended> {
         let mut start = if std::mem::take(&mut self.is_behind) { 0 } else { self.first };
         loop {
-            match self.attempt(engine, origin.as_mut(), start, footprint).await {
+            match self.attempt(engine, origin.as_mut(), start, access_set).await {
                 Err(Stop::Conflict) if self.is_replayable => {}
                 Err(Stop::TooLarge)
                     if self.is_replayable
@@ -249,14 +255,14 @@ impl Script {
         engine: &Engine,
         origin: Option<&mut Origin<'_>>,
         start: usize,
-        footprint: &Footprint,
+        access_set: &AccessSet,
     ) -> Flow<Ended> {
         if start == 0 && !self.work.is_interactive && !self.work.wants_snapshot {
-            self.work.transaction.prefetch(footprint).await?;
+            self.work.transaction.prefetch(access_set).await?;
         }
-        if let Some(errand) = &self.errand {
+        if let Some(forwarded) = &self.forwarded {
             self.work.read_catalog(engine).await?;
-            errand.require_version(&self.work.catalog)?;
+            forwarded.require_version(&self.work.catalog)?;
         }
         let origin = origin.map(Origin::reborrow);
         let (mut executor, mut failed) =
@@ -299,8 +305,10 @@ impl Script {
             self.work.weigh(engine, 0)?;
         }
         self.is_in_doubt = ending == Ending::Committed && self.work.transaction.has_writes();
-        match (ending, &self.errand) {
-            (Ending::Committed, Some(errand)) => errand.commit(engine, &mut self.work).await?,
+        match (ending, &self.forwarded) {
+            (Ending::Committed, Some(forwarded)) => {
+                forwarded.commit(engine, &mut self.work).await?
+            }
             (Ending::Committed, None) => self.work.transaction.commit().await?,
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}

@@ -108,7 +108,7 @@ fn a_key_may_be_too_long_to_store_but_not_to_look_for() {
 }
 
 #[test]
-fn a_long_value_may_have_a_long_key() {
+fn an_overflow_value_may_have_a_long_key() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 1).await;
         let mut connection = connect(&cluster, 1).await;

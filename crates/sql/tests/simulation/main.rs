@@ -9,9 +9,9 @@ mod loads;
 mod mutations;
 mod plans;
 mod privileges;
+mod remote_sessions;
 mod schema;
 mod transactions;
-mod visits;
 
 use conclave_routing::Router;
 use conclave_simulator::World;

@@ -2,7 +2,7 @@
 //!
 //! An interactive transaction shows its client what it read, so it cannot quietly be run again.
 //! Those that say they will change a row therefore take it in turns. The hub keeps all the queues,
-//! since that is where the transactions on busy rows run: a row then passes from one to the next
+//! since that is where the transactions on hot rows run: a row then passes from one to the next
 //! without a message. This is for fairness only: the check at commit stands behind it, so a place
 //! may expire, and the queues of a hub that dies are simply forgotten.
 
@@ -29,7 +29,7 @@ use crate::{Error, Result, Settings};
 /// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
 const PLACES_MAX: usize = 256;
 
-/// A waiter goes on without its place after this many leases, however the queue moves. A keeper
+/// A waiter goes on without its place after this many leases, however the queue moves. A master
 /// that is another instance may be blocked, so that is not waited for as long.
 const LEASES_WAITED_MAX: u32 = 30;
 const LEASES_WAITED_AFAR_MAX: u32 = 3;
@@ -56,7 +56,7 @@ pub(crate) struct Queues {
     membership: Membership,
     lease: Duration,
     last_number: AtomicU64,
-    /// The waits of this instance's transactions, each with the keeper that it has asked.
+    /// The waits of this instance's transactions, each with the master that it has asked.
     waiting: Mutex<HashMap<u64, (Member, oneshot::Sender<Verdict>)>>,
     table: Mutex<Table>,
 }
@@ -65,7 +65,7 @@ pub(crate) struct Queues {
 pub(crate) struct Places {
     queues: Arc<Queues>,
     owner: Owner,
-    keepers: SmallVec<[Member; 1]>,
+    masters: SmallVec<[Member; 1]>,
     held: SmallVec<[RowHash; 4]>,
     /// Outlasts the future that waits, so that the next can go on from the same place.
     wait: Option<Wait>,
@@ -151,7 +151,7 @@ impl Queues {
             self.runtime.sleep(interval).await;
             let (view, now, mut verdicts) =
                 (self.membership.view(), self.runtime.now(), Verdicts::new());
-            self.waiting.lock().retain(|_, (keeper, _)| !view.has_evicted(*keeper));
+            self.waiting.lock().retain(|_, (master, _)| !view.has_evicted(*master));
             let cutoff = now.as_nanos().saturating_sub(self.lease.as_nanos() as u64);
             let mut table = self.table.lock();
             table.forget_the_dead(|member| !view.has_evicted(member), now, &mut verdicts);
@@ -167,11 +167,11 @@ impl Queues {
 impl Places {
     /// For the transaction to which `origin` gave this number.
     pub fn new(queues: &Arc<Queues>, origin: Member, number: u64) -> Box<Self> {
-        let (keepers, held) = Default::default();
+        let (masters, held) = Default::default();
         Box::new(Self {
             queues: queues.clone(),
             owner: Owner(origin, number),
-            keepers,
+            masters,
             held,
             wait: None,
             has_waited: false,
@@ -185,7 +185,7 @@ impl Places {
     /// Waits for the row. Returns false if it is taken, and the caller would not wait.
     pub async fn join(
         &mut self,
-        keeper: Member,
+        master: Member,
         tree: TreeId,
         key: &[u8],
         may_wait: bool,
@@ -195,7 +195,7 @@ impl Places {
             return Ok(true);
         }
         if self.wait.as_ref().is_none_or(|wait| wait.row != row) {
-            self.ask(keeper, row, may_wait);
+            self.ask(master, row, may_wait);
         }
         while !self.queues.membership.is_evicted() {
             let (runtime, wait) = (&self.queues.runtime, self.wait.as_mut().expect("it has asked"));
@@ -225,16 +225,16 @@ impl Places {
         Err(Error::Unavailable)
     }
 
-    fn ask(&mut self, keeper: Member, row: RowHash, may_wait: bool) {
+    fn ask(&mut self, master: Member, row: RowHash, may_wait: bool) {
         self.stop_waiting();
         let (queues, (sender, verdict)) = (&self.queues, oneshot::channel());
-        let is_here = keeper == queues.membership.me();
+        let is_here = master == queues.membership.me();
         let leases = if is_here { LEASES_WAITED_MAX } else { LEASES_WAITED_AFAR_MAX };
         let (number, deadline) =
             (queues.new_number(), queues.runtime.now() + queues.lease * leases);
-        queues.waiting.lock().insert(number, (keeper, sender));
-        queues.send(keeper, Message::Join { owner: self.owner, row, number, may_wait });
-        self.keepers.extend((!self.keepers.contains(&keeper)).then_some(keeper));
+        queues.waiting.lock().insert(number, (master, sender));
+        queues.send(master, Message::Join { owner: self.owner, row, number, may_wait });
+        self.masters.extend((!self.masters.contains(&master)).then_some(master));
         self.wait = Some(Wait { row, number, deadline, verdict });
     }
 
@@ -244,17 +244,17 @@ impl Places {
         }
     }
 
-    pub fn dismiss_waiters(&self, keeper: Member) {
-        self.queues.send(keeper, Message::Dismiss(self.owner));
+    pub fn dismiss_waiters(&self, master: Member) {
+        self.queues.send(master, Message::Dismiss(self.owner));
     }
 }
 
 impl Drop for Places {
     fn drop(&mut self) {
         self.stop_waiting();
-        self.keepers
+        self.masters
             .iter()
-            .for_each(|&keeper| self.queues.send(keeper, Message::Leave(self.owner)));
+            .for_each(|&master| self.queues.send(master, Message::Leave(self.owner)));
     }
 }
 

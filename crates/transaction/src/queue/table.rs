@@ -1,6 +1,6 @@
 //! Who holds each row, who waits for it, and who gets it next.
 //!
-//! Served in order of arrival, a transaction that holds a busy row may stand behind thousands for
+//! Served in order of arrival, a transaction that holds a hot row may stand behind thousands for
 //! its second row, while everyone who wants the first stands still. So a row goes to the waiter
 //! with the greatest *weight*: itself, and all who wait for it, directly or not. Keeping the weights
 //! means following each chain of waits, which also finds every deadlock as it forms.
@@ -45,7 +45,7 @@ pub(super) type Verdicts = SmallVec<[(Address, Verdict); 2]>;
 pub(super) struct Table {
     rows: HashMap<RowHash, Queue>,
     parties: HashMap<Owner, Party>,
-    /// Who has taken over from this keeper. Requests that were on their way are sent after it.
+    /// Who has taken over from this master. Requests that were on their way are sent after it.
     pub heir: Option<Member>,
 }
 

@@ -1,4 +1,4 @@
-//! What a member does for the snapshots of all members: it keeps old rows and holds back answers.
+//! What a member does for the snapshots of all members: it keeps before-images and holds back answers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use futures::future::{Either, Ready, ready};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::old_rows::OldRows;
+use super::before_images::BeforeImages;
 use super::spill::Spill;
 use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
 use crate::{Database, Settings};
@@ -37,13 +37,13 @@ pub(super) struct Keeping {
     memory_bytes: usize,
     spill_bytes: u64,
     spill_is_due: Notify,
-    /// Commits from this stamp on keep old rows. A copy of what `state` implies, read without a lock.
+    /// Commits from this stamp on keep before-images. A copy of what `state` implies, read without a lock.
     keep_from: AtomicU64,
     /// Answers from this stamp on are held back. Likewise.
     hold_from: AtomicU64,
     /// Wakes the held answers whenever `hold_from` may have risen.
     releases: Watched<()>,
-    /// Commits leave their old rows here, in order, so that none waits under its latches for `state`.
+    /// Commits leave their before-images here, in order, so that none waits under its latches for `state`.
     inbox: Mutex<Vec<u8>>,
     inbox_is_full: Notify,
     state: Mutex<State>,
@@ -52,7 +52,7 @@ pub(super) struct Keeping {
 #[derive(Default)]
 struct State {
     open: BTreeMap<SnapshotId, Open>,
-    old_rows: OldRows,
+    before_images: BeforeImages,
 }
 
 struct Open {
@@ -63,17 +63,17 @@ struct Open {
     released: bool,
 }
 
-/// An old row on its way to `State::old_rows`: its stamp, tree, key and value.
+/// A before-image on its way to `State::before_images`: its stamp, tree, key and value.
 type Arrival<'a> = (Stamp, TreeId, &'a [u8], Option<&'a [u8]>);
 
-/// Takes one commit's old rows. It must be dropped under that commit's latches.
-pub(crate) struct Keeper<'a> {
+/// Takes one commit's before-images. It must be dropped under that commit's latches.
+pub(crate) struct BeforeImageWriter<'a> {
     keeping: &'a Keeping,
     stamp: Stamp,
     encoded: Vec<u8>,
 }
 
-impl Keeper<'_> {
+impl BeforeImageWriter<'_> {
     /// Keeps the row `key` as it is in `leaf`, if a snapshot may need it.
     pub fn keep(&mut self, tree: TreeId, key: &[u8], leaf: &Leaf) {
         codec::encode_into::<Arrival>(&(self.stamp, tree, key, leaf.get(key)), &mut self.encoded);
@@ -95,7 +95,7 @@ impl Keeper<'_> {
     }
 }
 
-impl Drop for Keeper<'_> {
+impl Drop for BeforeImageWriter<'_> {
     fn drop(&mut self) {
         self.hand_in();
     }
@@ -136,9 +136,9 @@ impl Keeping {
         keeping
     }
 
-    pub fn keeper(&self, stamp: Stamp) -> Option<Keeper<'_>> {
+    pub fn before_image_writer(&self, stamp: Stamp) -> Option<BeforeImageWriter<'_>> {
         let needed = stamp.0 >= self.keep_from.load(Ordering::SeqCst);
-        needed.then(|| Keeper { keeping: self, stamp, encoded: Vec::with_capacity(512) })
+        needed.then(|| BeforeImageWriter { keeping: self, stamp, encoded: Vec::with_capacity(512) })
     }
 
     fn inbox_bytes(&self) -> usize {
@@ -162,13 +162,13 @@ impl Keeping {
             rest = after;
             let needs = |open: &Open| open.first_era <= stamp.era() && open.coverage.includes(tree);
             if state.open.values().any(needs) {
-                state.old_rows.keep(stamp, tree, key, || value);
+                state.before_images.keep(stamp, tree, key, || value);
             }
         }
-        if self.should_spill(&state.old_rows) {
+        if self.should_spill(&state.before_images) {
             self.spill_is_due.notify_one();
         }
-        while state.old_rows.memory_bytes() > self.memory_bytes {
+        while state.before_images.memory_bytes() > self.memory_bytes {
             self.runtime.probe("snapshot: given up for lack of memory");
             let oldest = state.open.values().map(|open| open.first_era).min();
             state.open.retain(|_, open| Some(open.first_era) != oldest);
@@ -200,7 +200,7 @@ impl Keeping {
     ) -> Either<Ready<Reply>, impl Future<Output = Reply> + use<>> {
         let mut state = self.state.lock();
         self.file_arrivals(&mut state);
-        // A new member keeps no old rows, and can change no page until this one has heard of it.
+        // A new member keeps no before-images, and can change no page until this one has heard of it.
         let members_since = self.membership.view().members_since;
         let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since)
             && !self.membership.is_evicted();
@@ -228,11 +228,11 @@ impl Keeping {
                 self.publish(&mut state);
                 Reply::Done
             }
-            Request::OldRows { cut, tree, range } => {
-                let (recent, settled) = state.old_rows.since(cut, tree, &range);
+            Request::BeforeImages { cut, tree, range } => {
+                let (recent, settled) = state.before_images.since(cut, tree, &range);
                 return Either::Right(async move {
                     let page = settled.complete(recent, (cut, tree, &range)).await;
-                    page.map_or(Reply::GivenUp, Reply::OldRows)
+                    page.map_or(Reply::GivenUp, Reply::BeforeImages)
                 });
             }
         };
@@ -240,17 +240,17 @@ impl Keeping {
     }
 
     /// The other half of the memory takes what comes while a spill is written.
-    fn should_spill(&self, old_rows: &OldRows) -> bool {
-        old_rows.recent_bytes() > self.memory_bytes / 2
+    fn should_spill(&self, before_images: &BeforeImages) -> bool {
+        before_images.recent_bytes() > self.memory_bytes / 2
     }
 
     pub async fn keep_spilling(&self, database: &Database) {
         let block_bytes = SPILL_BLOCK_BYTES.min(self.memory_bytes / 16);
         while !self.membership.is_evicted() {
             let frozen = {
-                let old_rows = &mut self.state.lock().old_rows;
-                let has_room = old_rows.spilled_bytes() < self.spill_bytes;
-                old_rows.freeze(has_room && self.should_spill(old_rows))
+                let before_images = &mut self.state.lock().before_images;
+                let has_room = before_images.spilled_bytes() < self.spill_bytes;
+                before_images.freeze(has_room && self.should_spill(before_images))
             };
             let Some(frozen) = frozen else {
                 self.spill_is_due.notified().await;
@@ -258,11 +258,11 @@ impl Keeping {
             };
             match Spill::write(database, &frozen, block_bytes).await {
                 Ok(spill) => {
-                    self.runtime.probe("snapshot: old rows were spilled");
-                    self.state.lock().old_rows.replace_frozen(spill);
+                    self.runtime.probe("snapshot: before-images were spilled");
+                    self.state.lock().before_images.replace_frozen(spill);
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "old rows cannot be spilled, so a long read may fail");
+                    tracing::warn!(%error, "before-images cannot be spilled, so a long read may fail");
                     self.runtime.sleep(SPILL_RETRY_PAUSE).await;
                 }
             }
@@ -318,7 +318,7 @@ impl Keeping {
         self.keep_from.store(keep_from.start().0, Ordering::SeqCst);
         self.hold_from.store(hold_from.start().0, Ordering::SeqCst);
         self.releases.set(());
-        if let Some(unneeded) = state.old_rows.take_before(keep_from) {
+        if let Some(unneeded) = state.before_images.take_before(keep_from) {
             self.runtime.spawn(async move { drop(unneeded) });
         }
     }

@@ -9,20 +9,20 @@
 //! 2. **Cut.** Each member moves its clock to an era above all that were reported.
 //! 3. **Release.** The answers go.
 //!
-//! The reader then copies leaves as they are now, and afterwards asks every member for the old rows
+//! The reader then copies leaves as they are now, and afterwards asks every member for the before-images
 //! of the same range. The earliest old value from the cut on is the row's value at the cut.
 //!
 //! Whatever was acknowledged before the snapshot was asked for lies before the cut, since the cut is
 //! above every reported era. And no answer from beyond the cut leaves until every member is beyond
 //! it, so nothing that follows such an answer can fall before the cut.
 //!
-//! Old rows live in memory, and when there are many, in trees of their own (`spill`). A member that
+//! Before-images live in memory, and when there are many, in trees of their own (`spill`). A member that
 //! runs out of room for them, or of patience with the held answers, or sees the membership change,
 //! gives the snapshot up, and says so when next asked.
 //! With no snapshot open, all this costs a commit two atomic loads.
 
+mod before_images;
 mod keeping;
-mod old_rows;
 mod spill;
 
 use std::collections::BTreeMap;
@@ -39,8 +39,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use self::keeping::{Keeper, Keeping};
-use self::old_rows::{OldRow, Page};
+use self::before_images::{BeforeImage, Page};
+use self::keeping::{BeforeImageWriter, Keeping};
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::{Database, Error, KeyBuffer, Result, Settings};
 
@@ -73,7 +73,7 @@ impl Era {
     }
 }
 
-/// The trees whose old rows a snapshot needs.
+/// The trees whose before-images a snapshot needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Coverage {
     All,
@@ -115,7 +115,7 @@ enum Request {
     Prepare { members_since: Epoch, coverage: Coverage, patience: Duration },
     Cut(Era),
     Release,
-    OldRows { cut: Era, tree: TreeId, range: KeyRange },
+    BeforeImages { cut: Era, tree: TreeId, range: KeyRange },
     Close,
 }
 
@@ -124,7 +124,7 @@ enum Reply {
     GivenUp,
     Done,
     Prepared(Era),
-    OldRows(Page),
+    BeforeImages(Page),
 }
 
 type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
@@ -162,8 +162,8 @@ impl Snapshots {
     }
 
     /// Where a commit with this stamp must leave the rows that it replaces, if anywhere.
-    pub fn keeper(&self, stamp: Stamp) -> Option<Keeper<'_>> {
-        self.keeping.keeper(stamp)
+    pub fn before_image_writer(&self, stamp: Stamp) -> Option<BeforeImageWriter<'_>> {
+        self.keeping.before_image_writer(stamp)
     }
 
     /// Waits until an answer with this stamp cannot spoil a snapshot that is being opened.
@@ -175,7 +175,7 @@ impl Snapshots {
 }
 
 impl Database {
-    pub(crate) async fn spill_old_rows(self) {
+    pub(crate) async fn spill_before_images(self) {
         self.0.snapshots.keeping.keep_spilling(&self).await;
     }
 }
@@ -229,7 +229,7 @@ impl Opener {
     }
 }
 
-/// An open snapshot. Dropping it lets every member forget its old rows.
+/// An open snapshot. Dropping it lets every member forget its before-images.
 pub(crate) struct Snapshot {
     runtime: Runtime,
     membership: Membership,
@@ -281,11 +281,11 @@ impl Snapshot {
         // The first round finds every row that was changed before it was copied. But members answer
         // at different times, so it may show a later change to a row and miss the one before. The
         // second shows all that came before whatever the first did.
-        let changed = self.earliest_old_rows(cursor.tree, &range).await?;
+        let changed = self.earliest_before_images(cursor.tree, &range).await?;
         if changed.is_empty() {
             return Ok(rows);
         }
-        let mut earliest = self.earliest_old_rows(cursor.tree, &range).await?;
+        let mut earliest = self.earliest_before_images(cursor.tree, &range).await?;
         earliest.retain(|key, _| changed.contains_key(key));
         let changes = earliest.iter().map(|(key, row)| (&key[..], row.value.as_deref()));
         Ok(match cursor.direction {
@@ -294,14 +294,15 @@ impl Snapshot {
         })
     }
 
-    async fn earliest_old_rows(
+    async fn earliest_before_images(
         &self,
         tree: TreeId,
         range: &KeyRange,
-    ) -> Result<BTreeMap<KeyBuffer, OldRow>> {
+    ) -> Result<BTreeMap<KeyBuffer, BeforeImage>> {
         let members = self.view.members.iter();
-        let lists = join_all(members.map(|&member| self.old_rows_of(member, tree, range.clone())));
-        let mut earliest = BTreeMap::<_, OldRow>::new();
+        let lists =
+            join_all(members.map(|&member| self.before_images_of(member, tree, range.clone())));
+        let mut earliest = BTreeMap::<_, BeforeImage>::new();
         for list in lists.await {
             for row in list? {
                 if earliest.get(&row.key).is_none_or(|known| row.replaced_at < known.replaced_at) {
@@ -312,17 +313,17 @@ impl Snapshot {
         Ok(earliest)
     }
 
-    async fn old_rows_of(
+    async fn before_images_of(
         &self,
         member: Member,
         tree: TreeId,
         mut range: KeyRange,
-    ) -> Result<Vec<OldRow>> {
-        let mut all: Vec<OldRow> = Vec::new();
+    ) -> Result<Vec<BeforeImage>> {
+        let mut all: Vec<BeforeImage> = Vec::new();
         loop {
-            let request = Request::OldRows { cut: self.cut, tree, range: range.clone() };
-            let Reply::OldRows(Page { rows, more }) = self.ask(member, &request).await? else {
-                panic!("OldRows got another's reply")
+            let request = Request::BeforeImages { cut: self.cut, tree, range: range.clone() };
+            let Reply::BeforeImages(Page { rows, more }) = self.ask(member, &request).await? else {
+                panic!("BeforeImages got another's reply")
             };
             all.extend(rows);
             match all.last() {

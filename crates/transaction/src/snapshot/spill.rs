@@ -1,4 +1,4 @@
-//! Old rows that have been moved out of memory, into a tree that nothing else refers to.
+//! Before-images that have been moved out of memory, into a tree that nothing else refers to.
 //!
 //! The tree is only a place for bytes: blocks of rows in order, each cut into pieces that fit a
 //! leaf. Like any fresh tree it is reclaimed when it is dropped, or when this instance dies.
@@ -8,7 +8,7 @@ use std::ops::Range;
 use conclave_tree::{Builder, Direction, ENTRY_SIZE_MAX, Forest, TreeId};
 use conclave_types::codec;
 
-use super::old_rows::{Eras, Key, OldRow, Page};
+use super::before_images::{BeforeImage, Eras, Key, Page};
 use super::{Era, Stamp};
 use crate::rows::KeyRange;
 use crate::{Database, Error, FreshTree, Result};
@@ -17,7 +17,7 @@ const PIECE_BYTES: usize = ENTRY_SIZE_MAX - size_of::<u64>();
 const BLOCKS_AT_ONCE: usize = 16;
 const LEAVES_AT_ONCE: usize = 128;
 
-/// All the old rows of some keys of one tree.
+/// All the before-images of some keys of one tree.
 struct Block {
     tree: TreeId,
     first: Key,
@@ -76,7 +76,7 @@ impl Spill {
         let (low, high) = ((tree, &range.low[..]), (tree, &range.high[..]));
         let mut next = self.blocks.partition_point(|block| (block.tree, &block.last[..]) < low);
         let end = self.blocks.partition_point(|block| (block.tree, &block.first[..]) < high);
-        let mut rows: Vec<OldRow> = Vec::new();
+        let mut rows: Vec<BeforeImage> = Vec::new();
         while rows.is_empty() && next < end {
             let blocks = next..end.min(next + BLOCKS_AT_ONCE);
             next = blocks.end;
@@ -87,7 +87,7 @@ impl Spill {
                     codec::decode_prefix(rest).expect("it was encoded here");
                 let is_wanted = (low..high).contains(&(tree, key)) && replaced_at.era() >= cut;
                 if is_wanted && rows.last().is_none_or(|earlier| earlier.key[..] != *key) {
-                    rows.push(OldRow {
+                    rows.push(BeforeImage {
                         key: key.into(),
                         replaced_at,
                         value: value.map(Into::into),

@@ -13,10 +13,10 @@ use conclave_runtime::Instant;
 use conclave_tree::{Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, NodeId};
 
+use crate::access_set::Landmarks;
 use crate::commit::MembershipProof;
-use crate::footprint::Landmarks;
-use crate::long_value::{self, Header};
 use crate::memory::Share;
+use crate::overflow::{self, Header};
 use crate::queue::Places;
 use crate::reads::ReadSet;
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
@@ -60,7 +60,7 @@ pub(crate) struct Attempt {
     landmarks: Landmarks,
     pub leaves_scanned: usize,
     is_outgrown: bool,
-    /// The most pieces that each long value has been seen to have.
+    /// The most pieces that each overflow value has been seen to have.
     pub piece_counts: HashMap<(TreeId, KeyBuffer), u32>,
     /// Holds a value that `get` returns, if nothing else does.
     value: Vec<u8>,
@@ -188,14 +188,14 @@ impl Transaction {
     }
 
     /// Sets the value of `key`. The key must have been read by this transaction, or be known to be
-    /// absent or to hold under 256 bytes: a long value's pieces are found through that read.
+    /// absent or to hold under 256 bytes: an overflow value's pieces are found through that read.
     pub fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
         check_key(key)?;
         let Some(header) = Header::for_value(key, value)? else {
             self.drop_pieces(tree, key, 0)?;
             return self.write(tree, key, Some(value));
         };
-        for (piece_key, piece) in long_value::cut(key, value) {
+        for (piece_key, piece) in overflow::cut(key, value) {
             self.write(tree, &piece_key, Some(piece))?;
         }
         self.drop_pieces(tree, key, header.piece_count())?;
@@ -221,7 +221,7 @@ impl Transaction {
         }
         let count = self.attempt.piece_counts.get(&(tree, KeyBuffer::from_slice(key))).copied();
         (keep..count.unwrap_or(0))
-            .try_for_each(|number| self.write(tree, &long_value::piece_key(key, number), None))
+            .try_for_each(|number| self.write(tree, &overflow::piece_key(key, number), None))
     }
 
     fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
@@ -275,13 +275,13 @@ impl Transaction {
     /// Keeps a fresh tree if the transaction commits.
     pub fn attach_tree(&mut self, tree: &FreshTree) -> Result<()> {
         self.attempt.attached.push(tree.clone());
-        self.write(TreeId::ROOT, &fresh::keeper_key(tree.id()), Some(&[]))
+        self.write(TreeId::ROOT, &fresh::reference_key(tree.id()), Some(&[]))
     }
 
     /// Reclaims the tree after the transaction has committed.
     pub fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
         self.attempt.dropped_a_tree = true;
-        self.write(TreeId::ROOT, &fresh::keeper_key(tree), None)
+        self.write(TreeId::ROOT, &fresh::reference_key(tree), None)
     }
 
     /// Says that the transaction will write, so that a long read does not try a snapshot first.

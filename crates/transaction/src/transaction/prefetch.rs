@@ -5,16 +5,16 @@ use conclave_tree::Want;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::footprint::Landmarks;
-use crate::{Footprint, Result};
+use crate::access_set::Landmarks;
+use crate::{AccessSet, Result};
 
 impl Transaction {
-    /// Fetches the footprint's leaves in one wave, and keeps them until `confirm` or `commit`.
-    pub async fn prefetch(&mut self, footprint: &Footprint) -> Result<()> {
+    /// Fetches the access set's leaves in one wave, and keeps them until `confirm` or `commit`.
+    pub async fn prefetch(&mut self, access_set: &AccessSet) -> Result<()> {
         if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {
             return Ok(());
         }
-        let mut wants: SmallVec<[Want; 8]> = footprint.wants().collect();
+        let mut wants: SmallVec<[Want; 8]> = access_set.wants().collect();
         let forest = &self.database.0.forest;
         let mut acquired = Ok(());
         // One that has lost its leaves before must keep them, which only a claim does.
@@ -24,7 +24,7 @@ impl Transaction {
             self.blame_delay(waiting);
         }
         match acquired {
-            // The footprint came from an old catalog, which the transaction is about to find out.
+            // The access set came from an old catalog, which the transaction is about to find out.
             Err(conclave_tree::Error::Destroyed(_)) => Ok(()),
             // A reader will do without, on a snapshot.
             Err(conclave_tree::Error::Pages(conclave_pages::Error::TooLarge)) => Ok(()),

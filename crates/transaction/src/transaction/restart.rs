@@ -15,7 +15,7 @@ const WIDE_READS: usize = 12;
 /// After this many conflicts, a narrow transaction too keeps other instances off its leaves.
 const CONFLICTS_BEFORE_INSISTING: u32 = 6;
 
-/// A small transaction on a busy row soon gets through by chance, which is far cheaper than making
+/// A small transaction on a hot row soon gets through by chance, which is far cheaper than making
 /// the others wait for it. So it takes a turn only when it has made this many reads in vain,
 const READS_LOST_BEFORE_TURN: usize = 128;
 /// of which each run counts for at least this many.

@@ -73,7 +73,7 @@ async fn sleep_unstalled(world: &World, stall: Duration, mut left: Duration) {
 }
 
 #[test]
-fn a_wide_writer_gets_past_busy_narrow_ones() {
+fn a_wide_writer_gets_past_hot_narrow_ones() {
     let coverage = simulate(0..4, |world| async move {
         let cluster = start(&world, 2).await;
         let life = cluster.next_life(1).await;

@@ -88,7 +88,7 @@ impl Rig {
 }
 
 #[test]
-fn old_rows_are_spilled_read_back_and_reclaimed() {
+fn before_images_are_spilled_read_back_and_reclaimed() {
     simulate(0..8, |world| async move {
         let (mut rig, _cluster) = Rig::start(&world, u64::MAX).await;
         let mut snapshots = Vec::new();
@@ -103,7 +103,7 @@ fn old_rows_are_spilled_read_back_and_reclaimed() {
             }
         }
         drop(snapshots);
-        let spills = world.probe_count("snapshot: old rows were spilled");
+        let spills = world.probe_count("snapshot: before-images were spilled");
         assert!(spills > 10, "only {spills} spills");
         let are_reclaimed = || world.probe_count("transaction: a tree was reclaimed") >= spills;
         world.until(Duration::from_secs(60), are_reclaimed).await;

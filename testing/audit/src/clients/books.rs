@@ -11,24 +11,24 @@ use crate::record::{Form, OPENING_BALANCE, Outcome, Totals, Transfer, Work};
 use crate::session::{Request, Rows, Statement};
 
 pub const ACCOUNTS: i64 = 40_000;
-const BUSY_ACCOUNTS: i64 = 8;
+const HOT_ACCOUNTS: i64 = 8;
 
 /// Well within the time that a drain allows an open transaction.
 const DWELL_MAX: Duration = Duration::from_secs(3);
 
 /// Settles one payment after another, and sends each again until it has an answer. So the time
 /// between two answers is a time for which some rows could not be written.
-pub async fn settle(mut client: Client, is_busy: bool) {
+pub async fn settle(mut client: Client, is_hot: bool) {
     let crowd = client.crowd.clone();
     let account =
-        || random_range(0..if is_busy && random_bool(0.6) { BUSY_ACCOUNTS } else { ACCOUNTS });
+        || random_range(0..if is_hot && random_bool(0.6) { HOT_ACCOUNTS } else { ACCOUNTS });
     let mut reference = 0;
     while client.rest(crowd.load.thinking).await {
         reference += 1;
         // A few keys are sent by many clients, on all instances, at about the same time.
         let contested = (0, (crowd.now().as_millis() / 50) as i64);
         let key =
-            if is_busy && random_bool(0.1) { contested } else { (client.id.into(), reference) };
+            if is_hot && random_bool(0.1) { contested } else { (client.id.into(), reference) };
         let (payer, payee) = (account(), account());
         let excess = if random_bool(0.03) { 2 * OPENING_BALANCE } else { 0 };
         while payer != payee && crowd.is_working() {

@@ -11,13 +11,13 @@ use crate::Claim;
 use crate::record::{Form, Item, List, Outcome, Shape, Step, Work};
 use crate::session::{Request, Rows, Statement};
 
-/// Lists below this number are quiet: there are so many that few transactions meet on a page.
-pub const QUIET_LISTS: i64 = 40_000;
+/// Lists below this number are cold: there are so many that few transactions meet on a page.
+pub const COLD_LISTS: i64 = 40_000;
 
 /// Each pair of instances has a range of this many lists to itself.
 const WATCHED_RANGE: i64 = 1 << 20;
 
-/// Busy lists are a small window that slides up from here, so that none grows very long.
+/// Hot lists are a small window that slides up from here, so that none grows very long.
 const FIRST_BUSY: i64 = 1 << 40;
 const BUSY_WINDOW: i64 = 3;
 const STEPS_PER_SLIDE: i64 = 160;
@@ -33,7 +33,7 @@ const WIDE_ITEM_DIGITS: usize = 400;
 #[derive(Default)]
 pub struct Shared {
     items: AtomicU32,
-    busy_steps: AtomicI64,
+    hot_steps: AtomicI64,
 }
 
 impl Shared {
@@ -45,11 +45,11 @@ impl Shared {
         self.items.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    fn pick(&self, shape: Shape, is_busy: bool) -> List {
-        if !is_busy {
-            return List(shape, random_range(0..QUIET_LISTS));
+    fn pick(&self, shape: Shape, is_hot: bool) -> List {
+        if !is_hot {
+            return List(shape, random_range(0..COLD_LISTS));
         }
-        let slides = self.busy_steps.fetch_add(1, Ordering::Relaxed) / STEPS_PER_SLIDE;
+        let slides = self.hot_steps.fetch_add(1, Ordering::Relaxed) / STEPS_PER_SLIDE;
         List(shape, FIRST_BUSY + slides + random_range(0..BUSY_WINDOW))
     }
 }
@@ -58,10 +58,10 @@ pub fn first_watched(home: u16, away: u16) -> i64 {
     (i64::from(home) * 100 + i64::from(away)) * WATCHED_RANGE
 }
 
-/// Sends random transactions. A busy client's also touch quiet lists, which ties the two together.
-pub async fn transact(mut client: Client, is_busy: bool) {
+/// Sends random transactions. A hot client's also touch cold lists, which ties the two together.
+pub async fn transact(mut client: Client, is_hot: bool) {
     let crowd = client.crowd.clone();
-    let pick = |shape| crowd.lists.pick(shape, is_busy && random_bool(0.8));
+    let pick = |shape| crowd.lists.pick(shape, is_hot && random_bool(0.8));
     while client.rest(crowd.load.thinking).await {
         let form = any_form();
         let (request, steps) = if form == Form::Routine {

@@ -202,9 +202,9 @@ impl Crowd {
         for home in 1..=self.instances() {
             let client = || self.client(runtime, home);
             for index in 0..self.load.clients {
-                let is_busy = index % 2 == 0;
-                roles.push(lists::transact(client(), is_busy).boxed());
-                roles.push(books::settle(client(), is_busy).boxed());
+                let is_hot = index % 2 == 0;
+                roles.push(lists::transact(client(), is_hot).boxed());
+                roles.push(books::settle(client(), is_hot).boxed());
             }
             for away in 1..=self.instances() {
                 roles.push(lists::watch(client(), self.client(runtime, away)).boxed());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::lists::{GENERATIONS, QUIET_LISTS, SCHEMA_LIST, first_watched, items_of, table_of};
+use super::lists::{COLD_LISTS, GENERATIONS, SCHEMA_LIST, first_watched, items_of, table_of};
 use super::{ACCOUNTS, Client, numbers, only_row};
 use crate::Claim;
 use crate::record::{Account, Entry, List, OPENING_BALANCE, Remains, Shape, Transfer, Work};
@@ -20,7 +20,7 @@ pub async fn create(client: &mut Client) -> Result<()> {
     let accounts = (0..ACCOUNTS).map(|id| format!("({id}, '{narrow}', {OPENING_BALANCE}, 0)"));
     insert(client, "audit_accounts", accounts.collect()).await?;
     let mut texts: Vec<_> =
-        (0..QUIET_LISTS).map(|list| format!("({list}, '', '{narrow}')")).collect();
+        (0..COLD_LISTS).map(|list| format!("({list}, '', '{narrow}')")).collect();
     let instances = client.crowd.instances();
     for home in 1..=instances {
         // Wide rows below each range of watched lists keep it on pages of its own.

@@ -74,11 +74,13 @@ pub fn outgrow_snapshot_memory(stage: &mut Stage) {
         stage.plan(&[]);
         let outcome = stage.crowd.report_slowly(stage.any_but(&[]), dwell);
         stage.repair();
-        if outcome == Outcome::Committed && stage.has_reached("snapshot: old rows were spilled") {
+        if outcome == Outcome::Committed
+            && stage.has_reached("snapshot: before-images were spilled")
+        {
             return;
         }
     }
-    stage.crowd.object(Claim::Exercised, "no report outlasted a spill of its old rows");
+    stage.crowd.object(Claim::Exercised, "no report outlasted a spill of its before-images");
 }
 
 pub fn jump_clocks(stage: &mut Stage, hub: u16) {

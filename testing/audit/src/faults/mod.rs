@@ -143,7 +143,7 @@ pub enum Fault {
     BackUpThroughFailures,
     /// The same while one link between instances is slow
     BackUpOverSlowLink,
-    /// A report stays open until the old rows that it needs have been spilled
+    /// A report stays open until the before-images that it needs have been spilled
     LongReport,
     /// Blocks of a running disk are overwritten, and the control node dies during the scrub
     Scrub,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
-    self as transaction, Direction, Footprint, Intent, KEY_LENGTH_MAX, Rows, prefix_end,
+    self as transaction, AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, prefix_end,
 };
 use conclave_value::{Value, key};
 
@@ -265,12 +265,12 @@ async fn read_batch(
         && rows.len() > 1
         && !executor.work.transaction.is_on_snapshot()
     {
-        let mut footprint = Footprint::default();
+        let mut access_set = AccessSet::default();
         for (key, value) in rows.iter() {
             let row_key = scan.table.row_key_in(&scan.table.indexes[index], key, value)?;
-            footprint.add_key(scan.table.tree, row_key, scan.intent);
+            access_set.add_key(scan.table.tree, row_key, scan.intent);
         }
-        executor.work.transaction.prefetch(&footprint).await?;
+        executor.work.transaction.prefetch(&access_set).await?;
     }
     Ok(rows)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_profile::Stopwatch;
 use conclave_routing::{Forwarded, RequestId};
-use conclave_transaction::Footprint;
+use conclave_transaction::AccessSet;
 use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
@@ -17,9 +17,9 @@ use crate::answers::Answers;
 use crate::catalog::{Catalog, SchemaVersion};
 use crate::configuration::Configuration;
 use crate::execute::Work;
+use crate::session::remote::Name;
 use crate::session::script::{Ending, Script};
 use crate::session::step::{Arguments, Prepared, Run, Step};
-use crate::session::visit::Name;
 use crate::stop::{Flow, Stop};
 
 /// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
@@ -30,12 +30,12 @@ const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
 const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 
 /// What the hub knows of a forwarded transaction, beyond its steps.
-pub(in crate::session) struct Errand {
+pub(in crate::session) struct ForwardedRequest {
     id: RequestId,
     version: SchemaVersion,
 }
 
-impl Errand {
+impl ForwardedRequest {
     pub fn require_version(&self, catalog: &Catalog) -> Flow<()> {
         if catalog.version == self.version { Ok(()) } else { Err(Stop::Declined) }
     }
@@ -62,7 +62,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
             (engine.for_role(request.role.clone()), request)
         }
         (Some(engine), Ok(Message::Farewell(number))) => {
-            engine.guests().dismiss((forwarded.origin, number), engine.runtime().now());
+            engine.hosted_sessions().dismiss((forwarded.origin, number), engine.runtime().now());
             return Some(Vec::new());
         }
         _ => return Some(codec::encode(&Reply::Declined)),
@@ -72,17 +72,17 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch);
-    let mut footprint = Footprint::default();
+    let mut access_set = AccessSet::default();
     if name.is_none()
         && script
-            .errand
+            .forwarded
             .as_ref()
-            .is_some_and(|errand| errand.version == script.work.catalog.version)
+            .is_some_and(|forwarded| forwarded.version == script.work.catalog.version)
     {
-        script.foresee(0, &mut footprint);
+        script.predict(0, &mut access_set);
     }
     let began = engine.runtime().now();
-    let outcome = script.run(&engine, None, &footprint).await;
+    let outcome = script.run(&engine, None, &access_set).await;
     let was_blocked = || engine.runtime().now() - began >= BLOCKED_AFTER;
     let reply = match outcome {
         Ok((Ending::Committed, _)) => return None,
@@ -115,7 +115,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     // Even if it was declined, it has places that its origin goes on using.
     if let Some(name) = name {
         script.work.transaction.time_with(Stopwatch::default());
-        engine.guests().keep(name, Box::new(script), engine.runtime().now());
+        engine.hosted_sessions().keep(name, Box::new(script), engine.runtime().now());
     }
     Some(reply)
 }
@@ -126,7 +126,7 @@ impl Script {
         codec::encode(&Reply::Declined)
     }
 
-    /// The reply for a guest whose new steps have all been answered.
+    /// The reply for a remote session whose new steps have all been answered.
     fn pause(&mut self) -> Vec<u8> {
         let Work { answers, drawn, tape, .. } = &mut self.work;
         let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
@@ -140,17 +140,17 @@ impl Script {
 fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>) -> Option<Script> {
     let steps = steps_of(engine, request.calls)?;
     let (known, patience) = request.stay.map_or((0, None), |stay| (stay.known, stay.patience));
-    let guest = name.and_then(|name| engine.guests().take(name));
+    let hosted = name.and_then(|name| engine.hosted_sessions().take(name));
     let mut script = if known > 0 {
-        let mut guest = *guest?;
-        assert!(guest.steps.len() == known && guest.work.answers.given() == request.given);
-        guest.extend(steps.into_iter(), patience.is_none());
-        guest
+        let mut hosted = *hosted?;
+        assert!(hosted.steps.len() == known && hosted.work.answers.given() == request.given);
+        hosted.extend(steps.into_iter(), patience.is_none());
+        hosted
     } else {
-        let transaction = match guest {
-            Some(mut guest) => {
-                guest.work.transaction.rewind();
-                guest.work.transaction
+        let transaction = match hosted {
+            Some(mut hosted) => {
+                hosted.work.transaction.rewind();
+                hosted.work.transaction
             }
             None => {
                 let mut transaction = engine.router().begin_forwarded(id);
@@ -169,7 +169,7 @@ fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>)
     };
     (script.work.is_interactive, script.work.patience) =
         (patience.is_some(), patience.unwrap_or_default());
-    script.errand = Some(Errand { id, version: request.version });
+    script.forwarded = Some(ForwardedRequest { id, version: request.version });
     Some(script)
 }
 

@@ -1,16 +1,16 @@
-//! Sends a transaction to the instance that has its busy pages, and runs those that others send.
+//! Sends a transaction to the instance that has its hot pages, and runs those that others send.
 //!
 //! The origin sends only the statements that run, by their fingerprints, with their arguments
 //! decoded. It prepares and describes them itself. Both sides go by the same schema version, which
 //! the hub reads as part of the transaction; if it finds another, it declines. The hub also
 //! declines whatever needs the session or takes long, and then nothing has happened and the origin
 //! runs the transaction itself. An interactive transaction is sent together with the seal of the
-//! answers that it has to give again: at its commit, or as soon as it meets a busy row (`visit`).
+//! answers that it has to give again: at its commit, or as soon as it meets a hot row (`remote`).
 
 mod hub;
 mod message;
 mod origin;
 
-pub(super) use self::hub::Errand;
+pub(super) use self::hub::ForwardedRequest;
 pub(crate) use self::hub::serve;
 pub(super) use self::message::farewell;

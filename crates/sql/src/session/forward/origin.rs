@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use conclave_transaction::{Error, Footprint};
+use conclave_transaction::{AccessSet, Error};
 use conclave_types::{Member, codec};
 use conclave_value::TimeZone;
 
@@ -11,9 +11,9 @@ use super::message::{Call, Message, Reference, Reply, Request, Stay};
 use crate::answers::responses;
 use crate::execute::{interruptible, timed_out};
 use crate::session::Identity;
+use crate::session::remote::{Deadlines, RemoteSession, Whereabouts};
 use crate::session::script::{Ended, Ending, Script};
 use crate::session::step::Step;
-use crate::session::visit::{Deadlines, Visit, Whereabouts};
 use crate::stop::{Flow, Stop};
 use crate::{Engine, Response};
 
@@ -24,13 +24,13 @@ const HUBS_MAX: usize = 3;
 
 impl Script {
     /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
-    /// been foreseen to be forwardable, like those before them.
+    /// been predicted to be forwardable, like those before them.
     pub(in crate::session) async fn forward(
         &mut self,
         engine: &Engine,
         identity: &Identity,
         mut hub: Member,
-        footprint: &Footprint,
+        access_set: &AccessSet,
     ) -> Flow<Option<Ended>> {
         let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
         let deadlines = self.deadlines(runtime);
@@ -43,7 +43,7 @@ impl Script {
             }
             let reply = match self.send(engine, identity, hub, &request, deadlines).await {
                 Err(Stop::Conflict) => {
-                    let Some(next) = self.next_hub(engine, footprint).filter(|_| hubs < HUBS_MAX)
+                    let Some(next) = self.next_hub(engine, access_set).filter(|_| hubs < HUBS_MAX)
                     else {
                         return Ok(None);
                     };
@@ -61,7 +61,7 @@ impl Script {
                         }
                         _ => "sql: forwarded the replay of a transaction",
                     });
-                    self.visit.iter_mut().for_each(|visit| visit.is_over = true);
+                    self.remote.iter_mut().for_each(|remote| remote.is_over = true);
                     self.work.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
@@ -77,13 +77,13 @@ impl Script {
                     identity.deadline.suspended(runtime, async {}).await;
                 }
                 Reply::Lost(error) => {
-                    self.visit.iter_mut().for_each(|visit| visit.is_over = true);
+                    self.remote.iter_mut().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Lost(error));
                 }
-                // A guest that began again for want of a text would have to repeat its answers.
+                // A remote session that began again for want of a text would have to repeat its answers.
                 Reply::Unacquainted if !with_texts => with_texts = true,
                 refusal @ (Reply::Unacquainted | Reply::Declined) => {
-                    self.visit.iter_mut().for_each(|visit| visit.steps_there = 0);
+                    self.remote.iter_mut().for_each(|remote| remote.steps_there = 0);
                     if matches!(refusal, Reply::Declined) || stay.is_none_or(|it| it.known == 0) {
                         runtime.probe("sql: a hub declined a transaction");
                         return Ok(None);
@@ -114,10 +114,10 @@ impl Script {
         }
     }
 
-    fn next_hub(&self, engine: &Engine, footprint: &Footprint) -> Option<Member> {
+    fn next_hub(&self, engine: &Engine, access_set: &AccessSet) -> Option<Member> {
         match self.whereabouts {
             Whereabouts::Away => engine.router().other_hub(),
-            _ => engine.router().route(footprint),
+            _ => engine.router().route(access_set),
         }
     }
 
@@ -126,8 +126,9 @@ impl Script {
             return None;
         }
         let number = self.work.transaction.number();
-        self.visit.take_if(|visit| visit.hub != hub);
-        let known = self.visit.get_or_insert_with(|| Visit::new(engine, hub, number)).steps_there;
+        self.remote.take_if(|remote| remote.hub != hub);
+        let known =
+            self.remote.get_or_insert_with(|| RemoteSession::new(engine, hub, number)).steps_there;
         let patience = self.work.is_interactive.then(|| deadlines.patience(engine));
         Some(Stay { number, known, patience })
     }
@@ -171,7 +172,7 @@ impl Script {
         for (position, step) in self.steps[self.first..].iter().enumerate() {
             if step.is_framing() {
                 let framing =
-                    step.frame(&self.work.catalog).expect("it was foreseen with this catalog");
+                    step.frame(&self.work.catalog).expect("it was predicted with this catalog");
                 framing
                     .for_each(|response| self.work.answers.put_encoded(&codec::encode(&response)));
                 continue;

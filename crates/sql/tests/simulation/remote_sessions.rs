@@ -15,7 +15,7 @@ const MOVED: &str = "sql: an interactive transaction moved to the hub";
 
 /// Keeps the table's one leaf busy from the first two instances, without changing an answer.
 /// The third is the hub, unless it hands the role on.
-async fn busy_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
     let cluster = start_with(world, 3, conclave_transaction::Settings::small()).await;
     let (mut a, b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
     a.run(
@@ -40,7 +40,7 @@ async fn busy_table(world: &World) -> (Cluster<Engine>, Connection, Connection) 
 #[test]
 fn each_holder_of_a_row_sees_the_last_and_none_fails() {
     let coverage = simulate(0..6, |world| async move {
-        let (cluster, mut a, _) = busy_table(&world).await;
+        let (cluster, mut a, _) = hot_table(&world).await;
         let clients = (0..30).map(async |client| {
             let mut connection = connect(&cluster, 1 + client % 3).await;
             connection.run("BEGIN").await;
@@ -63,7 +63,7 @@ fn each_holder_of_a_row_sees_the_last_and_none_fails() {
 #[test]
 fn a_transaction_outlives_its_hub_at_any_step() {
     let coverage = simulate(0..16, |world| async move {
-        let (cluster, mut a, mut b) = busy_table(&world).await;
+        let (cluster, mut a, mut b) = hot_table(&world).await;
         let steps =
             ["BEGIN", ADD, "UPDATE t SET n = nextval('s') WHERE id = 2 RETURNING n", ADD, "COMMIT"];
         let (fatal, delay) =
@@ -91,7 +91,7 @@ fn a_transaction_outlives_its_hub_at_any_step() {
 #[test]
 fn a_transaction_that_comes_back_keeps_its_row() {
     let coverage = simulate(0..6, |world| async move {
-        let (cluster, mut a, mut b) = busy_table(&world).await;
+        let (cluster, mut a, mut b) = hot_table(&world).await;
         a.run("BEGIN").await;
         assert_eq!(a.run(ADD).await, "1");
         let holder = async {
@@ -117,7 +117,7 @@ fn a_transaction_that_comes_back_keeps_its_row() {
 #[test]
 fn a_row_is_let_go_however_its_holder_or_a_waiter_ends() {
     let coverage = simulate(0..6, |world| async move {
-        let (cluster, mut a, mut b) = busy_table(&world).await;
+        let (cluster, mut a, mut b) = hot_table(&world).await;
         let soon = Duration::from_millis(1500);
         a.run(&format!("BEGIN; {ADD}")).await;
         for (setting, state) in [("lock_timeout", "55P03"), ("statement_timeout", "57014")] {
@@ -149,7 +149,7 @@ fn a_row_is_let_go_however_its_holder_or_a_waiter_ends() {
 #[test]
 fn a_reader_on_the_hub_commits_although_what_it_was_shown_has_changed() {
     let coverage = simulate(0..4, |world| async move {
-        let (_cluster, mut a, mut b) = busy_table(&world).await;
+        let (_cluster, mut a, mut b) = hot_table(&world).await;
         assert_eq!(a.run("BEGIN; SELECT n FROM t WHERE id = 1").await, "0");
         b.run(ADD).await;
         a.run("COMMIT").await;
@@ -160,7 +160,7 @@ fn a_reader_on_the_hub_commits_although_what_it_was_shown_has_changed() {
 #[test]
 fn a_pipeline_that_is_flushed_commits_at_its_sync() {
     let coverage = simulate(0..4, |world| async move {
-        let (_cluster, mut a, mut b) = busy_table(&world).await;
+        let (_cluster, mut a, mut b) = hot_table(&world).await;
         assert_eq!(a.send(extended(ADD, &[], 0)).await.unwrap(), ["1"]);
         let [parse, bind, describe, execute] = extended(ADD, &[], 0);
         a.send([parse, bind, describe]).await.unwrap();
@@ -175,7 +175,7 @@ fn a_pipeline_that_is_flushed_commits_at_its_sync() {
 #[test]
 fn workers_skip_each_others_rows() {
     simulate(0..6, |world| async move {
-        let (_cluster, mut a, mut b) = busy_table(&world).await;
+        let (_cluster, mut a, mut b) = hot_table(&world).await;
         let next =
             "SELECT id FROM t WHERE id < 9 AND n = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
         assert_eq!(a.run(&format!("BEGIN; {next}")).await, "1");

@@ -1,4 +1,4 @@
-//! The hub's judgement of which leaves are busy.
+//! The hub's judgement of which leaves are hot.
 
 use conclave_pages::PageId;
 use conclave_transaction::KeyRange;
@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::traffic::LeafTraffic;
 
-const BUSY_LEAVES_MAX: usize = 8192;
+const HOT_LEAVES_MAX: usize = 8192;
 
 /// How much of a leaf's heat is left after an interval.
 const COOLING: f64 = 0.75;
 
-/// A busy leaf stays so until it has cooled to this share of the threshold, and others are then
+/// A hot leaf stays so until it has cooled to this share of the threshold, and others are then
 /// forgotten. Leaves near the threshold would otherwise come and go all the time.
 const COLD_SHARE: f64 = 0.15;
 
@@ -22,9 +22,9 @@ const INHERITED_INTERVALS: u32 = 20;
 
 /// Key ranges that do not overlap, in order of tree and key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct BusyRanges(Vec<(TreeId, KeyRange)>);
+pub(super) struct HotRanges(Vec<(TreeId, KeyRange)>);
 
-impl BusyRanges {
+impl HotRanges {
     fn merging(mut ranges: Vec<(TreeId, KeyRange)>) -> Self {
         ranges.sort_unstable_by(|left, right| (left.0, &left.1.low).cmp(&(right.0, &right.1.low)));
         ranges.dedup_by(|(tree, next), (kept_tree, kept)| {
@@ -52,9 +52,9 @@ impl BusyRanges {
 }
 
 #[derive(Default)]
-pub(super) struct Census {
+pub(super) struct HeatMap {
     leaves: HashMap<PageId, Heat>,
-    inherited: BusyRanges,
+    inherited: HotRanges,
     inherited_intervals: u32,
 }
 
@@ -69,11 +69,11 @@ struct Heat {
     origins: [u64; 2],
     /// Falls while nobody writes the leaf. All instances can share one that is only read.
     writing: f64,
-    busy: bool,
+    hot: bool,
 }
 
-impl Census {
-    pub fn inherit(&mut self, ranges: BusyRanges) {
+impl HeatMap {
+    pub fn inherit(&mut self, ranges: HotRanges) {
         *self =
             Self { inherited: ranges, inherited_intervals: INHERITED_INTERVALS, ..Self::default() };
     }
@@ -87,7 +87,7 @@ impl Census {
                 average: 0.0,
                 origins: [0; 2],
                 writing: 0.0,
-                busy: false,
+                hot: false,
             });
             (heat.tree, heat.range) = (tree, range);
             heat.touches += touches;
@@ -98,18 +98,18 @@ impl Census {
         }
     }
 
-    /// The ranges of the leaves that are now busy, given how many touches in an interval make one so.
-    pub fn close_interval(&mut self, threshold: f64) -> BusyRanges {
+    /// The ranges of the leaves that are now hot, given how many touches in an interval make one so.
+    pub fn close_interval(&mut self, threshold: f64) -> HotRanges {
         self.leaves.retain(|_, heat| heat.close_interval(threshold));
-        let mut busy: Vec<_> = self.leaves.values().filter(|heat| heat.busy).collect();
-        busy.sort_by(|left, right| right.average.total_cmp(&left.average));
-        busy.truncate(BUSY_LEAVES_MAX);
-        let mut ranges: Vec<_> = busy.iter().map(|heat| (heat.tree, heat.range.clone())).collect();
+        let mut hot: Vec<_> = self.leaves.values().filter(|heat| heat.hot).collect();
+        hot.sort_by(|left, right| right.average.total_cmp(&left.average));
+        hot.truncate(HOT_LEAVES_MAX);
+        let mut ranges: Vec<_> = hot.iter().map(|heat| (heat.tree, heat.range.clone())).collect();
         if self.inherited_intervals > 0 {
             self.inherited_intervals -= 1;
             ranges.extend_from_slice(&self.inherited.0);
         }
-        BusyRanges::merging(ranges)
+        HotRanges::merging(ranges)
     }
 }
 
@@ -117,11 +117,11 @@ impl Heat {
     /// Returns whether the leaf is worth remembering.
     fn close_interval(&mut self, threshold: f64) -> bool {
         let touches = std::mem::take(&mut self.touches) as f64;
-        // Capped, so that the busiest leaf is let go as soon as any other when its traffic moves.
+        // Capped, so that the hottest leaf is let go as soon as any other when its traffic moves.
         self.average = (self.average * COOLING + touches * (1.0 - COOLING)).min(threshold * 4.0);
         let shared = (self.origins[0] | self.origins[1]).count_ones() > 1;
         let written = self.writing > COLD_SHARE;
-        self.busy = written && (self.busy || (shared && self.average >= threshold));
+        self.hot = written && (self.hot || (shared && self.average >= threshold));
         self.origins = [0, self.origins[0]];
         self.writing *= COOLING;
         self.average >= threshold * COLD_SHARE
@@ -139,31 +139,31 @@ mod tests {
         LeafTraffic { page, tree: TreeId::ROOT, range, touches, origins, written }
     }
 
-    fn holds(ranges: &BusyRanges, key: &[u8], side: Side) -> bool {
+    fn holds(ranges: &HotRanges, key: &[u8], side: Side) -> bool {
         ranges.contain(&Want::new(TreeId::ROOT, key, side, Mode::Shared))
     }
 
     #[test]
-    fn a_leaf_is_busy_if_often_touched_by_several_and_written() {
-        let mut census = Census::default();
-        census.count(vec![
+    fn a_leaf_is_hot_if_often_touched_by_several_and_written() {
+        let mut heat_map = HeatMap::default();
+        heat_map.count(vec![
             traffic(10, 100, 0b11, true),
             traffic(20, 5, 0b11, true),
             traffic(30, 100, 0b01, true),
             traffic(40, 100, 0b11, false),
         ]);
-        let ranges = census.close_interval(10.0);
-        let busy = [10, 20, 30, 40].map(|low| holds(&ranges, &[low, 7], Side::At));
-        assert_eq!(busy, [true, false, false, false]);
+        let ranges = heat_map.close_interval(10.0);
+        let hot = [10, 20, 30, 40].map(|low| holds(&ranges, &[low, 7], Side::At));
+        assert_eq!(hot, [true, false, false, false]);
         assert!(holds(&ranges, &[11], Side::Below) && !holds(&ranges, &[11], Side::At));
         assert!(holds(&ranges, &[10], Side::At) && !holds(&ranges, &[10], Side::Below));
     }
 
     #[test]
     fn a_leaf_is_let_go_when_its_traffic_ends() {
-        let mut census = Census::default();
-        census.count(vec![traffic(10, 1_000_000, 0b11, true)]);
-        let counts: Vec<_> = (0..10).map(|_| census.close_interval(10.0).len()).collect();
+        let mut heat_map = HeatMap::default();
+        heat_map.count(vec![traffic(10, 1_000_000, 0b11, true)]);
+        let counts: Vec<_> = (0..10).map(|_| heat_map.close_interval(10.0).len()).collect();
         assert_eq!((counts[0], counts[9]), (1, 0));
     }
 }

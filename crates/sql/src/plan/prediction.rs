@@ -1,4 +1,4 @@
-//! Foresees, from a statement's parameters alone, which rows it will touch.
+//! Predicts, from a statement's parameters alone, which rows it will touch.
 //!
 //! That is what lets a transaction fetch all its pages in one wave, or be sent to the instance that
 //! has them. The plan is walked once, through the routines that it calls, with each slot standing
@@ -6,7 +6,7 @@
 //! to evaluate and encode a few keys. The result is only a hint, so loops are walked once, and what
 //! is not understood is left out.
 
-use conclave_transaction::{Direction, Footprint, Intent, KEY_LENGTH_MAX, TreeId};
+use conclave_transaction::{AccessSet, Direction, Intent, KEY_LENGTH_MAX, TreeId};
 use conclave_value::{Context, Value, key};
 
 use super::*;
@@ -29,14 +29,14 @@ pub(crate) struct Touch {
 }
 
 impl Plan {
-    /// Adds to `footprint`. `catalog` must be the one that the plan was made from.
-    pub fn foresee(
+    /// Adds to `access_set`. `catalog` must be the one that the plan was made from.
+    pub fn predict(
         &self,
         catalog: &Catalog,
         arguments: &[Value],
         context: &Context,
         buffer: &mut Vec<u8>,
-        footprint: &mut Footprint,
+        access_set: &mut AccessSet,
     ) {
         let touches = self.touches.get_or_init(|| {
             let parameters = self.parameters.iter().enumerate();
@@ -59,8 +59,8 @@ impl Plan {
                 parts.all(|encoded| encoded.is_some()) && buffer.len() <= KEY_LENGTH_MAX,
                 touch.is_at_end,
             ) {
-                (true, true) => footprint.add_prefix(touch.tree, buffer, touch.intent),
-                (true, false) => footprint.add_key(touch.tree, buffer, touch.intent),
+                (true, true) => access_set.add_prefix(touch.tree, buffer, touch.intent),
+                (true, false) => access_set.add_key(touch.tree, buffer, touch.intent),
                 (false, _) => {}
             }
         }

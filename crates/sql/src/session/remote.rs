@@ -1,8 +1,8 @@
 //! Interactive transactions on the hub.
 //!
-//! A transaction that meets a busy row between two answers to its client moves to the hub, and its
+//! A transaction that meets a hot row between two answers to its client moves to the hub, and its
 //! later statements follow it there. Its row then passes to the next without a page moving. The hub
-//! keeps it between statements as a *guest*, but only to save work: the origin still has every step
+//! keeps it between statements as a *remote session*, but only to save work: the origin still has every step
 //! and the seal of every answer, so it can start the transaction again on any hub, or by itself.
 
 use std::collections::hash_map::Entry;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime};
 use conclave_syntax::ast::TransactionControl::Rollback;
-use conclave_transaction::Footprint;
+use conclave_transaction::AccessSet;
 use conclave_types::{HashMap, Member};
 use parking_lot::Mutex;
 
@@ -24,7 +24,7 @@ use crate::stop::{Flow, Stop, error};
 const STEP_BYTES_MAX: usize = 128 << 10;
 
 /// The origin's note that a hub may have its transaction. Dropping it tells the hub to let go.
-pub(super) struct Visit {
+pub(super) struct RemoteSession {
     engine: Engine,
     pub hub: Member,
     number: u64,
@@ -43,13 +43,13 @@ pub(super) enum Whereabouts {
     HereForGood,
 }
 
-impl Visit {
+impl RemoteSession {
     pub fn new(engine: &Engine, hub: Member, number: u64) -> Self {
         Self { engine: engine.clone(), hub, number, steps_there: 0, is_over: false }
     }
 }
 
-impl Drop for Visit {
+impl Drop for RemoteSession {
     fn drop(&mut self) {
         if !self.is_over {
             let (router, hub) = (self.engine.router().clone(), self.hub);
@@ -98,8 +98,8 @@ impl Script {
 
     /// Takes note that the hub has run all the steps, and keeps the transaction.
     pub(super) fn note_away(&mut self, engine: &Engine) {
-        let visit = self.visit.as_mut().expect("only a visitor is kept");
-        visit.steps_there = self.steps.iter().filter(|step| !step.is_framing()).count();
+        let remote = self.remote.as_mut().expect("only a remote session is kept");
+        remote.steps_there = self.steps.iter().filter(|step| !step.is_framing()).count();
         if std::mem::replace(&mut self.whereabouts, Whereabouts::Away) != Whereabouts::Away {
             engine.runtime().probe("sql: an interactive transaction moved to the hub");
             self.work.leave_to_hub();
@@ -111,7 +111,7 @@ impl Script {
         &mut self,
         engine: &Engine,
         identity: &Identity,
-        footprint: &mut Footprint,
+        access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
         let is_away = self.whereabouts == Whereabouts::Away;
         if is_away
@@ -124,29 +124,29 @@ impl Script {
         let may_travel = work.step_bytes <= STEP_BYTES_MAX
             && !work.configuration.is_read_only
             && !work.transaction.is_on_snapshot()
-            && self.foresee(self.first, footprint);
+            && self.predict(self.first, access_set);
         if may_travel {
             if is_away && self.work.is_interactive && self.new_steps().iter().all(Step::is_framing)
             {
                 return Ok(Some(self.merge(&[])));
             }
-            let there = self.visit.as_ref().filter(|_| is_away).map(|visit| visit.hub);
+            let there = self.remote.as_ref().filter(|_| is_away).map(|remote| remote.hub);
             let on_a_whim = || {
                 engine
                     .router()
                     .other_hub()
-                    .filter(|_| engine.runtime().buggify("sql: visit the hub for no reason"))
+                    .filter(|_| engine.runtime().buggify("sql: go to the hub for no reason"))
             };
-            let Some(hub) = there.or_else(|| engine.router().route(footprint)).or_else(on_a_whim)
+            let Some(hub) = there.or_else(|| engine.router().route(access_set)).or_else(on_a_whim)
             else {
                 return Ok(None);
             };
-            if let Some(ended) = self.travel(engine, identity, hub, footprint).await? {
+            if let Some(ended) = self.travel(engine, identity, hub, access_set).await? {
                 return Ok(Some(ended));
             }
         }
         self.whereabouts = Whereabouts::HereForGood;
-        self.visit.iter_mut().for_each(|visit| visit.steps_there = 0);
+        self.remote.iter_mut().for_each(|remote| remote.steps_there = 0);
         if is_away {
             engine.runtime().probe("sql: a transaction came back from the hub");
             self.start_over(engine);
@@ -159,14 +159,14 @@ impl Script {
         engine: &Engine,
         identity: &Identity,
         hub: Member,
-        footprint: &mut Footprint,
+        access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
-        let mut is_foreseen = self.whereabouts == Whereabouts::Away;
+        let mut is_predicted = self.whereabouts == Whereabouts::Away;
         for _ in 0..SCHEMAS_MAX {
-            if !std::mem::take(&mut is_foreseen) && !self.foresee(0, footprint) {
+            if !std::mem::take(&mut is_predicted) && !self.predict(0, access_set) {
                 break;
             }
-            if let Some(ended) = self.forward(engine, identity, hub, footprint).await? {
+            if let Some(ended) = self.forward(engine, identity, hub, access_set).await? {
                 return Ok(Some(ended));
             }
             if !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
@@ -182,32 +182,32 @@ pub(super) type Name = (Member, u64);
 
 /// The transactions of other instances that are between two statements.
 #[derive(Default)]
-pub(crate) struct Guests(Mutex<HashMap<Name, Room>>);
+pub(crate) struct HostedSessions(Mutex<HashMap<Name, Room>>);
 
 struct Room {
     since: Instant,
     /// Absent if the origin has said farewell while a statement was still running.
-    guest: Option<Box<Script>>,
+    hosted: Option<Box<Script>>,
 }
 
-impl Guests {
+impl HostedSessions {
     pub(super) fn take(&self, name: Name) -> Option<Box<Script>> {
         match self.0.lock().entry(name) {
-            Entry::Occupied(room) if room.get().guest.is_some() => room.remove().guest,
+            Entry::Occupied(room) if room.get().hosted.is_some() => room.remove().hosted,
             _ => None,
         }
     }
 
-    /// Keeps the guest, unless its origin has said farewell.
-    pub(super) fn keep(&self, name: Name, guest: Box<Script>, now: Instant) {
-        self.meet(name, Room { since: now, guest: Some(guest) });
+    /// Keeps the remote session, unless its origin has said farewell.
+    pub(super) fn keep(&self, name: Name, hosted: Box<Script>, now: Instant) {
+        self.meet(name, Room { since: now, hosted: Some(hosted) });
     }
 
     pub(super) fn dismiss(&self, name: Name, now: Instant) {
-        self.meet(name, Room { since: now, guest: None });
+        self.meet(name, Room { since: now, hosted: None });
     }
 
-    /// A guest and a farewell cancel out, whichever comes first.
+    /// A remote session and a farewell cancel out, whichever comes first.
     fn meet(&self, name: Name, room: Room) {
         // Dropped after the lock, since that hands its rows on.
         let _gone = match self.0.lock().entry(name) {

@@ -15,7 +15,7 @@ use super::{Era, Stamp};
 use crate::rows::{KeyRange, key_after};
 use crate::{KeyBuffer, Result};
 
-/// The most recent rows in one reply. Commits wait while they are gathered.
+/// The most recent rows in one reply. Commits wait while they are collected.
 const PAGE_ROWS: usize = 2048;
 /// The most rows in any reply, so that it fits a message.
 const MERGED_PAGE_ROWS: usize = 8192;
@@ -29,7 +29,7 @@ const _: () = assert!(conclave_tree::ENTRY_SIZE_MAX + 16 <= ENCODED_BYTES_MAX);
 type Value = SmallVec<[u8; 48]>;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct OldRow {
+pub(super) struct BeforeImage {
     pub key: KeyBuffer,
     pub replaced_at: Stamp,
     /// `None` if there was no such row.
@@ -98,16 +98,16 @@ impl<'a> Change<'a> {
         &self.0[..self.0.len() - self.decode().1.len()]
     }
 
-    fn row(self, key: &[u8]) -> OldRow {
+    fn row(self, key: &[u8]) -> BeforeImage {
         let ((replaced_at, value), _) = self.decode();
-        OldRow { key: key.into(), replaced_at, value: value.map(Value::from_slice) }
+        BeforeImage { key: key.into(), replaced_at, value: value.map(Value::from_slice) }
     }
 }
 
 /// The earliest old value of each of the first keys of a range, in ascending order.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Page {
-    pub rows: Vec<OldRow>,
+    pub rows: Vec<BeforeImage>,
     /// Whether the range may have others after the last of them.
     pub more: bool,
 }
@@ -128,7 +128,7 @@ impl Page {
     }
 }
 
-/// Old rows in memory.
+/// Before-images in memory.
 #[derive(Default)]
 pub(super) struct Eras {
     eras: BTreeMap<Era, OfOneEra>,
@@ -167,7 +167,7 @@ impl Eras {
     }
 }
 
-/// Old rows that no longer change, and so can be read without a lock. Cheap to clone.
+/// Before-images that no longer change, and so can be read without a lock. Cheap to clone.
 #[derive(Clone, Default)]
 pub(super) struct Settled {
     /// On their way into a spill.
@@ -198,14 +198,14 @@ impl Settled {
 }
 
 #[derive(Default)]
-pub(super) struct OldRows {
+pub(super) struct BeforeImages {
     recent: Eras,
     settled: Settled,
     /// The memory that `settled` takes.
     settled_bytes: usize,
 }
 
-impl OldRows {
+impl BeforeImages {
     pub fn memory_bytes(&self) -> usize {
         self.recent.bytes + self.settled_bytes
     }

@@ -26,7 +26,7 @@ impl Intent {
 /// The rows that a transaction is expected to touch. Only a hint: it decides where the transaction
 /// runs, and lets its leaves be fetched in one wave.
 #[derive(Clone, Debug, Default)]
-pub struct Footprint {
+pub struct AccessSet {
     touches: SmallVec<[Touch; 6]>,
 }
 
@@ -38,7 +38,7 @@ struct Touch {
     intent: Intent,
 }
 
-impl Footprint {
+impl AccessSet {
     pub fn clear(&mut self) {
         self.touches.clear();
     }
