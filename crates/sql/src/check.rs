@@ -40,7 +40,7 @@ impl Tally {
     }
 }
 
-/// Gathers something from the entries of one part of a tree.
+/// Collects something from the entries of one part of a tree.
 trait Visitor: Clone + Send + 'static {
     fn visit(&mut self, key: &[u8], value: &[u8]);
 }

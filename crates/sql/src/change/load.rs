@@ -170,6 +170,10 @@ impl Changer<'_, '_> {
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.executor.engine.runtime().probe("sql: turned an insert into a bulk load");
         let table = &modify.table;
+        assert!(
+            self.executor.is_held(table),
+            "invariant 4: others may write a table that is loaded"
+        );
         let mut loader = Loader::new(self.executor, table, &table.paths().collect::<Vec<_>>());
         let mut reader = TableReader::whole(table);
         self.let_go().await?;
@@ -243,6 +247,7 @@ impl Changer<'_, '_> {
         paths: &[Path],
         trees: Vec<FreshTree>,
     ) -> Flow<Arc<Table>> {
+        assert_eq!(paths.len(), trees.len(), "invariant 5: some of a table's trees are not built");
         for (&path, tree) in paths.iter().zip(trees) {
             if table.tree_of(path) != Table::NO_TREE {
                 self.executor.work.transaction.drop_tree(table.tree_of(path))?;

@@ -24,6 +24,10 @@ impl Changer<'_, '_> {
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.executor.engine.runtime().probe("sql: rewrote a table for an update or a delete");
         let table = &modify.table;
+        assert!(
+            self.executor.is_held(table),
+            "invariant 4: others may write a table that is rewritten"
+        );
         let mut loader = Loader::new(self.executor, table, &table.paths().collect::<Vec<_>>());
         let (mut old_keys, mut key, mut count) =
             (self.executor.engine.database().bulk_load(), Vec::new(), 0);

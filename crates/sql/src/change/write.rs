@@ -73,6 +73,11 @@ impl Changer<'_, '_> {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Flow<()> {
+        let is_noted = self.executor.work.written.contains(&table.tree);
+        assert!(
+            is_noted,
+            "invariant 4: a table that may be read outside the transaction is written"
+        );
         new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
         let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
         let mut key = take(&mut self.executor.work.key);

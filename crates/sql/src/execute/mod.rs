@@ -116,7 +116,7 @@ pub(crate) struct Frame {
     pub as_of: Option<Savepoint>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
-    /// For the long values in it.
+    /// For the large values in it.
     charge: Charge,
 }
 
@@ -197,6 +197,7 @@ impl<'a> Executor<'a> {
 
     /// Prepares for one of the client's statements. The catalog must have been read.
     pub fn begin_statement(&mut self) -> Flow<()> {
+        assert!(self.work.has_read(), "invariant 3: a statement runs on a guessed catalog");
         let configuration = &self.work.configuration;
         self.deadline =
             configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);
@@ -320,7 +321,7 @@ impl<'a> Executor<'a> {
         }
     }
 
-    /// Accounts for the memory and the time that long values have taken.
+    /// Accounts for the memory and the time that large values have taken.
     async fn weigh(&mut self, frame: &mut Frame, made_bytes: usize) -> Flow<()> {
         self.made_since_tick += made_bytes;
         self.effort_since_pause += std::mem::take(&mut self.effort_since_weighing);

@@ -1,8 +1,8 @@
 //! Sequences.
 //!
-//! An instance takes a run of values in a transaction of its own, and hands them out from memory.
-//! Runs are one value long while a sequence is quiet, so that its values are dense and in order
-//! across the cluster, and they grow while it is busy.
+//! An instance takes a range of values in a transaction of its own, and hands them out from memory.
+//! Ranges are one value long while a sequence is cold, so that its values are dense and in order
+//! across the cluster, and they grow while it is hot.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -24,11 +24,11 @@ use crate::catalog::{Catalog, ColumnDefault, Object, Sequence, SequenceId};
 use crate::stop::{Flow, Stop, error, fail};
 
 const ROW_KEY: &[u8] = &[0];
-const RUN_MAX: i64 = 1 << 14;
-/// Once runs are this long, the next is taken before it is needed.
-const RUN_TO_TAKE_AHEAD: i64 = 32;
-/// A run that is used up sooner is followed by one twice as long.
-const BUSY_RUN_TIME: Duration = Duration::from_millis(50);
+const RANGE_MAX: i64 = 1 << 14;
+/// Once ranges are this long, the next is taken before it is needed.
+const RANGE_TO_TAKE_AHEAD: i64 = 32;
+/// A range that is used up sooner is followed by one twice as long.
+const HOT_RANGE_TIME: Duration = Duration::from_millis(50);
 
 /// The values that this instance has taken and not yet handed out, by the sequences' trees.
 #[derive(Default)]
@@ -36,26 +36,26 @@ pub(crate) struct Stocks(Mutex<HashMap<TreeId, Stock>>);
 
 #[derive(Default)]
 struct Stock {
-    /// The next value of each run, and how many are left of it.
-    runs: VecDeque<(i128, i64)>,
-    /// From when this many are left of the last run, another is taken.
+    /// The next value of each range, and how many are left of it.
+    ranges: VecDeque<(i128, i64)>,
+    /// From when this many are left of the last range, another is taken.
     low_mark: i64,
-    run_length: i64,
+    range_length: i64,
     taken_at: Option<Instant>,
-    /// There while a run is being taken. Those who wait for it are all woken at once: a queue behind
+    /// There while a range is being taken. Those who wait for it are all woken at once: a queue behind
     /// a lock that is handed from task to task would never end.
     refilled: Option<Watched<bool>>,
 }
 
 impl Stock {
-    /// Also says whether the next run is now due.
+    /// Also says whether the next range is now due.
     fn take(&mut self, increment: i64) -> Option<(i64, bool)> {
-        let is_last_run = self.runs.len() == 1;
-        let (next, left) = self.runs.front_mut()?;
-        let value = i64::try_from(*next).expect("a run lies within the sequence's limits");
-        let is_low = is_last_run && *left == self.low_mark;
+        let is_last_range = self.ranges.len() == 1;
+        let (next, left) = self.ranges.front_mut()?;
+        let value = i64::try_from(*next).expect("a range lies within the sequence's limits");
+        let is_low = is_last_range && *left == self.low_mark;
         (*next, *left) = (*next + i128::from(increment), *left - 1);
-        self.runs.pop_front_if(|(_, left)| *left == 0);
+        self.ranges.pop_front_if(|(_, left)| *left == 0);
         Some((value, is_low))
     }
 }
@@ -288,11 +288,16 @@ async fn draw(engine: &Engine, sequence: &Arc<Sequence>, is_fresh: bool) -> Flow
     }
 }
 
-/// Adds a run to the stock, or waits for whoever is already doing so.
+/// Adds a range to the stock, or waits for whoever is already doing so.
 async fn refill(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<()> {
-    let (is_first, refilled, run_length, taken_at) = engine.stocks().with(sequence, |stock| {
+    let (is_first, refilled, range_length, taken_at) = engine.stocks().with(sequence, |stock| {
         let is_first = stock.refilled.is_none();
-        (is_first, stock.refilled.get_or_insert_default().clone(), stock.run_length, stock.taken_at)
+        (
+            is_first,
+            stock.refilled.get_or_insert_default().clone(),
+            stock.range_length,
+            stock.taken_at,
+        )
     });
     if !is_first {
         refilled.wait_until(|&is_over| is_over).await;
@@ -302,28 +307,29 @@ async fn refill(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<()
         engine.stocks().with(sequence, |stock| stock.refilled = None);
         refilled.set(true);
     }
-    let is_busy = taken_at.is_some_and(|at| engine.runtime().now() - at < BUSY_RUN_TIME);
-    let wanted = if is_busy { run_length.saturating_mul(2).min(RUN_MAX) } else { run_length / 4 };
+    let is_hot = taken_at.is_some_and(|at| engine.runtime().now() - at < HOT_RANGE_TIME);
+    let wanted =
+        if is_hot { range_length.saturating_mul(2).min(RANGE_MAX) } else { range_length / 4 };
     let wanted = wanted.max(sequence.cache);
     let mut transaction = engine.database().begin();
     let (first, length) = loop {
-        match take_run(engine, &mut transaction, sequence, wanted, is_fresh).await {
+        match take_range(engine, &mut transaction, sequence, wanted, is_fresh).await {
             Err(Stop::Conflict) => transaction.restart().await?,
             // It was dropped, so the transaction that still sees it is out of date.
             taken => break taken?.ok_or(Stop::Conflict)?,
         }
     };
     engine.stocks().with(sequence, |stock| {
-        (stock.run_length, stock.taken_at) = (wanted, Some(engine.runtime().now()));
-        stock.runs.push_back((first, length));
-        let is_long = length >= RUN_TO_TAKE_AHEAD && wanted > sequence.cache;
+        (stock.range_length, stock.taken_at) = (wanted, Some(engine.runtime().now()));
+        stock.ranges.push_back((first, length));
+        let is_long = length >= RANGE_TO_TAKE_AHEAD && wanted > sequence.cache;
         stock.low_mark = if is_long { length * 3 / 4 } else { 0 };
     });
     Ok(())
 }
 
-/// Returns the run's first value and its length, or nothing if the sequence no longer exists.
-async fn take_run(
+/// Returns the range's first value and its length, or nothing if the sequence no longer exists.
+async fn take_range(
     engine: &Engine,
     transaction: &mut Transaction,
     sequence: &Sequence,
@@ -357,7 +363,7 @@ async fn take_run(
         }
         first = start;
     }
-    // Near the end runs shrink, so that no instance hoards the last values.
+    // Near the end ranges shrink, so that no instance hoards the last values.
     let length = ((end - first) / increment / 64).clamp(1, wanted.into());
     let last = i64::try_from(first + (length - 1) * increment).expect("it lies within the limits");
     transaction.put(sequence.tree, ROW_KEY, &last.to_le_bytes())?;

@@ -239,6 +239,7 @@ impl Work {
 
     /// The catalog must have been read.
     pub fn mark(&mut self) -> Mark {
+        assert!(self.is_catalog_read, "invariant 3: a savepoint keeps a guessed catalog");
         Mark {
             savepoint: self.transaction.savepoint(),
             catalog: self.catalog.clone(),

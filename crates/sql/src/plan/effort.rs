@@ -2,7 +2,7 @@
 //!
 //! Evaluation never gives its thread up, and a short statement can ask for minutes of it, or for
 //! gigabytes: `md5(repeat('x', 16000000))` a thousand times over. An instance whose threads are all
-//! kept that long resigns. So long values are counted as they pass, and not timed, which would make
+//! kept that long resigns. So large values are counted as they pass, and not timed, which would make
 //! a statement's fate depend on the machine's load.
 
 use std::cell::Cell;
@@ -18,10 +18,10 @@ const BYTES_MAX: usize = 16 * VALUE_SIZE_MAX;
 /// A hub knows nothing of how much the sender's role has asked for, so it does only what is quick.
 const FORWARDED_BYTES_MAX: usize = 1 << 20;
 
-/// These make long values from short ones.
+/// These make large values from short ones.
 const EXPANDING: [&str; 4] = ["repeat", "lpad", "rpad", "format"];
 
-/// Bytes of long values that have been read or made.
+/// Bytes of large values that have been read or made.
 #[derive(Default)]
 pub(crate) struct Effort {
     bytes: Cell<usize>,

@@ -15,7 +15,7 @@ use conclave_types::{HashMap, Member};
 use parking_lot::Mutex;
 
 use super::Identity;
-use super::script::{Ended, SCHEMAS_MAX, Script};
+use super::script::{Ended, SCHEMAS_MAX, Script, Site};
 use super::step::Step;
 use crate::Engine;
 use crate::stop::{Flow, Stop, error};
@@ -31,16 +31,6 @@ pub(super) struct RemoteSession {
     /// How many of the steps the hub has.
     pub steps_there: usize,
     pub is_over: bool,
-}
-
-/// Where an interactive transaction's statements run.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Whereabouts {
-    #[default]
-    Here,
-    /// Some have been run only on a hub.
-    Away,
-    HereForGood,
 }
 
 impl RemoteSession {
@@ -98,9 +88,11 @@ impl Script {
 
     /// Takes note that the hub has run all the steps, and keeps the transaction.
     pub(super) fn note_away(&mut self, engine: &Engine) {
-        let remote = self.remote.as_mut().expect("only a remote session is kept");
+        let was_remote = self.site.is_remote();
+        let mut remote = self.site.take_remote().expect("only a remote session is kept");
         remote.steps_there = self.steps.iter().filter(|step| !step.is_framing()).count();
-        if std::mem::replace(&mut self.whereabouts, Whereabouts::Away) != Whereabouts::Away {
+        self.site = Site::Remote(remote);
+        if !was_remote {
             engine.runtime().probe("sql: an interactive transaction moved to the hub");
             self.work.leave_to_hub();
         }
@@ -113,7 +105,7 @@ impl Script {
         identity: &Identity,
         access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
-        let is_away = self.whereabouts == Whereabouts::Away;
+        let is_away = self.site.is_remote();
         if is_away
             && self.new_steps().iter().all(|step| step.control() == Some(&Rollback))
             && !self.new_steps().is_empty()
@@ -130,7 +122,7 @@ impl Script {
             {
                 return Ok(Some(self.merge(&[])));
             }
-            let there = self.remote.as_ref().filter(|_| is_away).map(|remote| remote.hub);
+            let there = self.site.remote().filter(|_| is_away).map(|remote| remote.hub);
             let on_a_whim = || {
                 engine
                     .router()
@@ -145,8 +137,8 @@ impl Script {
                 return Ok(Some(ended));
             }
         }
-        self.whereabouts = Whereabouts::HereForGood;
-        self.remote.iter_mut().for_each(|remote| remote.steps_there = 0);
+        self.site = Site::Pinned(self.site.take_remote());
+        self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
         if is_away {
             engine.runtime().probe("sql: a transaction came back from the hub");
             self.start_over(engine);
@@ -161,7 +153,7 @@ impl Script {
         hub: Member,
         access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
-        let mut is_predicted = self.whereabouts == Whereabouts::Away;
+        let mut is_predicted = self.site.is_remote();
         for _ in 0..SCHEMAS_MAX {
             if !std::mem::take(&mut is_predicted) && !self.predict(0, access_set) {
                 break;

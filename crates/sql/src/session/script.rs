@@ -10,7 +10,7 @@ use conclave_types::Member;
 
 use super::command::Block;
 use super::forward::ForwardedRequest;
-use super::remote::{RemoteSession, Whereabouts};
+use super::remote::RemoteSession;
 use super::step::Step;
 use crate::execute::{Executor, Origin, Work};
 use crate::stop::{Flow, Stop};
@@ -30,14 +30,60 @@ pub(super) struct Script {
     closes: bool,
     /// The earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
-    /// It is being committed with writes, or is with a hub.
-    pub is_in_doubt: bool,
-    /// Set if this is another instance's transaction.
-    pub forwarded: Option<ForwardedRequest>,
-    pub remote: Option<RemoteSession>,
-    pub whereabouts: Whereabouts,
+    pub site: Site,
+    pub phase: Phase,
+}
+
+/// Whose transaction it is, and where its statements run.
+pub(super) enum Site {
+    /// Ours, and all of it has run here. A hub that has been asked to take it may keep its places.
+    Local(Option<RemoteSession>),
+    /// Ours, and some of it has run only on a hub.
+    Remote(RemoteSession),
+    /// Ours, and it moves no more before its commit.
+    Pinned(Option<RemoteSession>),
+    /// Another instance's.
+    Forwarded(ForwardedRequest),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
     /// The answered steps have not been run here.
-    is_behind: bool,
+    Behind,
+    Running,
+    /// It is being committed with writes, or is with a hub that may commit it.
+    InDoubt,
+}
+
+impl Site {
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Self::Remote(_))
+    }
+
+    pub fn remote(&mut self) -> Option<&mut RemoteSession> {
+        match self {
+            Self::Local(remote) | Self::Pinned(remote) => remote.as_mut(),
+            Self::Remote(remote) => Some(remote),
+            Self::Forwarded(_) => None,
+        }
+    }
+
+    pub fn set_remote(&mut self, new: RemoteSession) {
+        match self {
+            Self::Local(remote) | Self::Pinned(remote) => *remote = Some(new),
+            Self::Remote(remote) => *remote = new,
+            Self::Forwarded(_) => unreachable!("only its origin forwards a transaction"),
+        }
+    }
+
+    /// Leaves it local, for the caller to give it its next site.
+    pub fn take_remote(&mut self) -> Option<RemoteSession> {
+        match std::mem::replace(self, Self::Local(None)) {
+            Self::Local(remote) | Self::Pinned(remote) => remote,
+            Self::Remote(remote) => Some(remote),
+            Self::Forwarded(_) => unreachable!("only its origin moves a transaction"),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,18 +108,21 @@ impl Script {
             first: 0,
             closes: false,
             is_replayable: true,
-            is_in_doubt: false,
-            forwarded: None,
-            remote: None,
-            whereabouts: Whereabouts::Here,
-            is_behind: false,
+            site: Site::Local(None),
+            phase: Phase::Running,
         }
     }
 
     /// Another instance's transaction, of which that has answered `first` steps.
     pub fn forwarded(work: Work, steps: Vec<Step>, first: usize) -> Self {
         let closes = !work.is_interactive;
-        Self { first: first.min(steps.len()), steps, closes, is_behind: true, ..Self::new(work) }
+        Self {
+            first: first.min(steps.len()),
+            steps,
+            closes,
+            phase: Phase::Behind,
+            ..Self::new(work)
+        }
     }
 
     /// Only the last of the steps may end the transaction.
@@ -107,10 +156,10 @@ impl Script {
     ) -> Flow<Ended> {
         access_set.clear();
         self.work.is_interactive = !self.will_end();
-        let may_go_remote = match self.whereabouts {
-            Whereabouts::Here => self.work.is_interactive && engine.router().other_hub().is_some(),
-            Whereabouts::Away => true,
-            Whereabouts::HereForGood => false,
+        let may_go_remote = match self.site {
+            Site::Local(_) => self.work.is_interactive && engine.router().other_hub().is_some(),
+            Site::Remote(_) => true,
+            Site::Pinned(_) | Site::Forwarded(_) => false,
         };
         if may_go_remote {
             if let Some(ended) =
@@ -142,7 +191,10 @@ impl Script {
                 access_set.clear();
             }
         }
-        self.is_in_doubt = false;
+        if self.phase == Phase::InDoubt {
+            // The hub has said, or its log has shown, that nothing happened there.
+            self.phase = Phase::Running;
+        }
         self.run(engine, Some(origin), access_set).await
     }
 
@@ -218,7 +270,7 @@ impl Script {
     /// Has the next run begin with the first step.
     pub fn start_over(&mut self, engine: &Engine) {
         self.work.rewind(engine);
-        (self.is_behind, self.block) = (true, Block::default());
+        (self.phase, self.block) = (Phase::Behind, Block::default());
     }
 
     /// Runs the new steps here, and all of them again for as long as conflicts call for it.
@@ -228,7 +280,11 @@ impl Script {
         mut origin: Option<Origin<'_>>,
         access_set: &AccessSet,
     ) -> Flow<Ended> {
-        let mut start = if std::mem::take(&mut self.is_behind) { 0 } else { self.first };
+        let mut start = match std::mem::replace(&mut self.phase, Phase::Running) {
+            Phase::Behind => 0,
+            Phase::Running => self.first,
+            Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
+        };
         loop {
             match self.attempt(engine, origin.as_mut(), start, access_set).await {
                 Err(Stop::Conflict) if self.is_replayable => {}
@@ -241,7 +297,7 @@ impl Script {
                 }
                 other => return other,
             }
-            self.is_in_doubt = false;
+            self.phase = Phase::Running;
             if self.work.answers.given().is_some() {
                 engine.runtime().probe("sql: replayed an interactive transaction");
             }
@@ -260,7 +316,7 @@ impl Script {
         if start == 0 && !self.work.is_interactive && !self.work.wants_snapshot {
             self.work.transaction.prefetch(access_set).await?;
         }
-        if let Some(forwarded) = &self.forwarded {
+        if let Site::Forwarded(forwarded) = &self.site {
             self.work.read_catalog(engine).await?;
             forwarded.require_version(&self.work.catalog)?;
         }
@@ -304,12 +360,15 @@ impl Script {
         if ending == Ending::Stays {
             self.work.weigh(engine, 0)?;
         }
-        self.is_in_doubt = ending == Ending::Committed && self.work.transaction.has_writes();
-        match (ending, &self.forwarded) {
-            (Ending::Committed, Some(forwarded)) => {
+        if ending == Ending::Committed && self.work.transaction.has_writes() {
+            assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
+            self.phase = Phase::InDoubt;
+        }
+        match (ending, &self.site) {
+            (Ending::Committed, Site::Forwarded(forwarded)) => {
                 forwarded.commit(engine, &mut self.work).await?
             }
-            (Ending::Committed, None) => self.work.transaction.commit().await?,
+            (Ending::Committed, _) => self.work.transaction.commit().await?,
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
         }
@@ -318,7 +377,7 @@ impl Script {
 
     /// Why [`Script::advance`] has no result, if it was dropped.
     pub fn stop_when_given_up(&self) -> Stop {
-        if self.is_in_doubt { Error::Unknown } else { Error::Unavailable }.into()
+        if self.phase == Phase::InDoubt { Error::Unknown } else { Error::Unavailable }.into()
     }
 
     /// For a transaction that cannot go on. Its client sees an error in place of all the answers
@@ -342,6 +401,7 @@ impl Script {
         engine: &Engine,
         client: &mut dyn Client,
     ) {
+        assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
         self.work.answers.deliver(client, &self.work.configuration, true);
         let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);

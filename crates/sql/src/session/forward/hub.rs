@@ -18,7 +18,7 @@ use crate::catalog::{Catalog, SchemaVersion};
 use crate::configuration::Configuration;
 use crate::execute::Work;
 use crate::session::remote::Name;
-use crate::session::script::{Ending, Script};
+use crate::session::script::{Ending, Script, Site};
 use crate::session::step::{Arguments, Prepared, Run, Step};
 use crate::stop::{Flow, Stop};
 
@@ -74,10 +74,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     script.work.transaction.time_with(forwarded.stopwatch);
     let mut access_set = AccessSet::default();
     if name.is_none()
-        && script
-            .forwarded
-            .as_ref()
-            .is_some_and(|forwarded| forwarded.version == script.work.catalog.version)
+        && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.catalog.version)
     {
         script.predict(0, &mut access_set);
     }
@@ -169,7 +166,7 @@ fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>)
     };
     (script.work.is_interactive, script.work.patience) =
         (patience.is_some(), patience.unwrap_or_default());
-    script.forwarded = Some(ForwardedRequest { id, version: request.version });
+    script.site = Site::Forwarded(ForwardedRequest { id, version: request.version });
     Some(script)
 }
 

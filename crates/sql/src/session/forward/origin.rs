@@ -11,8 +11,8 @@ use super::message::{Call, Message, Reference, Reply, Request, Stay};
 use crate::answers::responses;
 use crate::execute::{interruptible, timed_out};
 use crate::session::Identity;
-use crate::session::remote::{Deadlines, RemoteSession, Whereabouts};
-use crate::session::script::{Ended, Ending, Script};
+use crate::session::remote::{Deadlines, RemoteSession};
+use crate::session::script::{Ended, Ending, Phase, Script, Site};
 use crate::session::step::Step;
 use crate::stop::{Flow, Stop};
 use crate::{Engine, Response};
@@ -34,7 +34,10 @@ impl Script {
     ) -> Flow<Option<Ended>> {
         let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
         let deadlines = self.deadlines(runtime);
-        self.is_in_doubt = !self.work.is_interactive;
+        if !self.work.is_interactive {
+            assert!(self.phase != Phase::Behind || self.first == 0, "it has no writes to commit");
+            self.phase = Phase::InDoubt;
+        }
         loop {
             let stay = self.stay(engine, hub, deadlines);
             let request = self.request(stay, with_texts);
@@ -54,14 +57,12 @@ impl Script {
             };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
                 Reply::Answered { answers, drawn } => {
-                    runtime.probe(match (self.first, self.whereabouts) {
+                    runtime.probe(match (self.first, &self.site) {
                         (0, _) => "sql: forwarded a whole transaction",
-                        (_, Whereabouts::Away) => {
-                            "sql: an interactive transaction ended on the hub"
-                        }
+                        (_, Site::Remote(_)) => "sql: an interactive transaction ended on the hub",
                         _ => "sql: forwarded the replay of a transaction",
                     });
-                    self.remote.iter_mut().for_each(|remote| remote.is_over = true);
+                    self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     self.work.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
@@ -77,13 +78,13 @@ impl Script {
                     identity.deadline.suspended(runtime, async {}).await;
                 }
                 Reply::Lost(error) => {
-                    self.remote.iter_mut().for_each(|remote| remote.is_over = true);
+                    self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Lost(error));
                 }
                 // A remote session that began again for want of a text would have to repeat its answers.
                 Reply::Unacquainted if !with_texts => with_texts = true,
                 refusal @ (Reply::Unacquainted | Reply::Declined) => {
-                    self.remote.iter_mut().for_each(|remote| remote.steps_there = 0);
+                    self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
                     if matches!(refusal, Reply::Declined) || stay.is_none_or(|it| it.known == 0) {
                         runtime.probe("sql: a hub declined a transaction");
                         return Ok(None);
@@ -115,8 +116,8 @@ impl Script {
     }
 
     fn next_hub(&self, engine: &Engine, access_set: &AccessSet) -> Option<Member> {
-        match self.whereabouts {
-            Whereabouts::Away => engine.router().other_hub(),
+        match self.site {
+            Site::Remote(_) => engine.router().other_hub(),
             _ => engine.router().route(access_set),
         }
     }
@@ -126,9 +127,10 @@ impl Script {
             return None;
         }
         let number = self.work.transaction.number();
-        self.remote.take_if(|remote| remote.hub != hub);
-        let known =
-            self.remote.get_or_insert_with(|| RemoteSession::new(engine, hub, number)).steps_there;
+        if self.site.remote().is_none_or(|remote| remote.hub != hub) {
+            self.site.set_remote(RemoteSession::new(engine, hub, number));
+        }
+        let known = self.site.remote().map_or(0, |remote| remote.steps_there);
         let patience = self.work.is_interactive.then(|| deadlines.patience(engine));
         Some(Stay { number, known, patience })
     }
