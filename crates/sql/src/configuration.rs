@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_value::{Context, Result, TimeZone, Type, Value};
+use serde::Serialize;
 
 use crate::stop::{error, fail, unsupported};
 use crate::{Severity, User};
@@ -81,7 +82,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("xmloption", "content", Kind::Free, false),
 ];
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize)]
 pub(crate) struct Configuration {
     /// As `SHOW` gives them, for those that are not at their default.
     shown: BTreeMap<String, String>,

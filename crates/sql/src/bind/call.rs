@@ -131,6 +131,7 @@ impl Binder<'_> {
         operands: Vec<Expression>,
         result: Type,
     ) -> Expression {
+        self.uses.has_effects |= !task.is_reproducible();
         let expression = Expression::task(task, operands, result);
         self.volatile_count += usize::from(expression.is_volatile());
         expression

@@ -98,7 +98,7 @@ enum StoredAction {
 }
 
 /// The primary key, or one of the indexes.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 pub(crate) enum Path {
     Primary,
     Index(usize),

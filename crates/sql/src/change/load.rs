@@ -1,23 +1,19 @@
 //! Work too large for a transaction's memory: big changes, index builds and rewritten tables.
 //!
 //! Each keeps writers out, builds fresh trees from the rows there are and those that come, and
-//! commits by switching the catalog to them. Any other change of schema meanwhile makes the
-//! transaction run again, so the trees are kept, and a later run that finds the same tables takes
-//! them as they are.
+//! commits by switching the catalog to them.
 
 use std::sync::Arc;
 
 use conclave_transaction::{BulkLoad, Error, FreshTree};
-use conclave_types::codec;
 use conclave_value::copy::{CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
 
 use super::Changer;
 use super::modify::{Changes, Staged};
+use super::reuse::Recipe;
 use super::write::{check_key_length, check_row};
-use crate::answers::{Hash, Hasher};
 use crate::catalog::{Object, Path, Table};
-use crate::execute::Load;
 use crate::execute::{Executor, Frame, RowStore, TableReader};
 use crate::plan::{Action, Body, CopyIn, Expression, Modify, Plan};
 use crate::stop::{Flow, Stop};
@@ -101,12 +97,16 @@ impl Changer<'_, '_> {
             inputs.push(self.executor.catalog().table(&key.parent)?.clone());
         }
         let paths: Vec<_> = table.paths().collect();
-        if let Some(load) = self.earlier_load(&inputs).await? {
+        let statement = Some((modify, &frame.slots[..plan.parameters.len()]));
+        let recipe =
+            Recipe::new(self.executor, statement, &inputs).filter(|_| plan.uses.is_reproducible());
+        if let Some(recipe) = &recipe
+            && let Some(load) = recipe.reuse(self.executor).await?
+        {
             self.switch_trees(Table::clone(table), &paths, load.trees).await?;
             return Ok(Staged::Loaded(load.count));
         }
-        let (draws, settings) =
-            (self.executor.work.tape.draws.positions(), self.executor.engine.settings());
+        let settings = self.executor.engine.settings();
         let is_insert = matches!(modify.action, Action::Insert { .. });
         let bytes_max = match (is_insert, self.executor.work.prefers_loads) {
             (true, true) => SMALL_INSERT_BYTES,
@@ -122,25 +122,19 @@ impl Changer<'_, '_> {
             return Err(Stop::TooLarge);
         }
         self.executor.hold(&inputs).await?;
-        // What a routine reads is not among the inputs.
-        let basis = if plan.uses.routines.is_empty() { self.basis(&inputs).await? } else { None };
         let (trees, count) = match is_insert {
             true => self.load(modify, staged, &mut changes, frame).await?,
             false => self.rewrite(modify, staged, &mut changes, frame).await?,
         };
-        let loaded = self.switch_trees(Table::clone(table), &paths, trees.clone()).await?;
+        let kept = match recipe {
+            Some(recipe) => Some(recipe.describe(self.executor, &trees, count).await?),
+            None => None,
+        };
+        let loaded = self.switch_trees(Table::clone(table), &paths, trees).await?;
         for key in &loaded.foreign_keys {
             self.verify_references(&loaded, key).await?;
         }
-        if let Some(basis) = basis {
-            self.executor.work.tape.draws.forget_since(&draws);
-            self.executor.work.tape.loads.push(Load {
-                statement: self.executor.work.statement,
-                basis,
-                trees,
-                count,
-            });
-        }
+        self.executor.work.tape.loads.extend(kept);
         Ok(Staged::Loaded(count))
     }
 
@@ -204,42 +198,6 @@ impl Changer<'_, '_> {
         Ok(self.executor.work.transaction.confirm().await?)
     }
 
-    /// A hash of all that decides what this statement builds from these tables, if it has one. That
-    /// is their definitions, which name their trees; and the rows of those that do not stand still.
-    async fn basis(&mut self, inputs: &[Arc<Table>]) -> Flow<Option<Hash>> {
-        if self.executor.depth > 0 {
-            return Ok(None);
-        }
-        let (mut hasher, mut buffer) = (Hasher::default(), Vec::new());
-        for table in inputs {
-            hasher.add(&codec::encode(table));
-            if self.executor.is_still(table) {
-                continue;
-            }
-            let mut reader = TableReader::whole(table);
-            while let Some(row) = reader.next(self.executor).await? {
-                buffer.clear();
-                // An opaque key differs from run to run, and nothing depends on it.
-                codec::encode_into(&row[..table.columns.len()], &mut buffer);
-                hasher.add(&buffer);
-            }
-        }
-        Ok(Some(hasher.finish()))
-    }
-
-    async fn earlier_load(&mut self, inputs: &[Arc<Table>]) -> Flow<Option<Load>> {
-        let statement = self.executor.work.statement;
-        if self.executor.work.tape.loads.iter().all(|load| load.statement != statement) {
-            return Ok(None);
-        }
-        let basis = self.basis(inputs).await?;
-        let mut loads = self.executor.work.tape.loads.iter();
-        let load = loads.find(|load| load.statement == statement && Some(load.basis) == basis);
-        Ok(load.cloned().inspect(|_| {
-            self.executor.engine.runtime().probe("sql: kept a bulk load for a later run")
-        }))
-    }
-
     /// Gives the table these trees in place of those it has, and puts it in the catalog.
     async fn switch_trees(
         &mut self,
@@ -272,7 +230,10 @@ impl Changer<'_, '_> {
         // An index on rows that this transaction has added would lead to opaque keys of this run.
         let is_kept = filler.is_none() && self.executor.is_still(old);
         let inputs = [old.clone(), Arc::new(new.clone())];
-        if is_kept && let Some(load) = self.earlier_load(&inputs).await? {
+        let recipe = Recipe::new(self.executor, None, &inputs).filter(|_| is_kept);
+        if let Some(recipe) = &recipe
+            && let Some(load) = recipe.reuse(self.executor).await?
+        {
             return self.switch_trees(new, paths, load.trees).await.map(drop);
         }
         let (mut loader, mut reader) =
@@ -297,9 +258,9 @@ impl Changer<'_, '_> {
             loader.push(&row, &self.executor.work.context).await?;
         }
         let trees = loader.finish(&self.executor.work.context).await?;
-        if is_kept && let Some(basis) = self.basis(&inputs).await? {
-            let (statement, trees) = (self.executor.work.statement, trees.clone());
-            self.executor.work.tape.loads.push(Load { statement, basis, trees, count: 0 });
+        if let Some(recipe) = recipe {
+            let kept = recipe.describe(self.executor, &trees, 0).await?;
+            self.executor.work.tape.loads.push(kept);
         }
         self.switch_trees(new, paths, trees).await.map(drop)
     }

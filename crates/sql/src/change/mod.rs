@@ -3,6 +3,7 @@
 mod load;
 mod modify;
 mod reference;
+mod reuse;
 mod rewrite;
 mod write;
 

@@ -30,7 +30,7 @@ pub(crate) use self::query::{Cursor, TableReader};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
-pub(crate) use self::tape::{Draws, Load};
+pub(crate) use self::tape::{Draws, Load, Positions};
 pub(crate) use self::work::{Mark, Work};
 use crate::catalog::{Catalog, Object, RoutineId};
 use crate::memory::{Charge, GRAIN, size_of_values};

@@ -21,7 +21,7 @@ use super::tape::Source;
 use super::{Executor, Origin, Work};
 use crate::Engine;
 use crate::catalog::{Catalog, ColumnDefault, Object, Sequence, SequenceId};
-use crate::stop::{Flow, Stop, error, fail};
+use crate::stop::{Flow, Stop, error, fail, unsupported};
 
 const ROW_KEY: &[u8] = &[0];
 const RANGE_MAX: i64 = 1 << 14;
@@ -171,13 +171,9 @@ impl Executor<'_> {
     }
 
     /// A change of schema, so that every instance drops the values it has in stock. No rollback
-    /// undoes it, so it is a transaction of its own, which a second run of this one does not repeat.
-    pub(super) async fn set_value(
-        &mut self,
-        name: &str,
-        mut value: i64,
-        is_called: bool,
-    ) -> Flow<i64> {
+    /// undoes it, so it is a transaction of its own, which a second run of this one repeats
+    /// only with other arguments.
+    pub(super) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<i64> {
         let sequence = self.sequence(name, &[Privilege::Update])?;
         self.refuse_if_read_only("setval()")?;
         let Sequence { name, minimum, maximum, .. } = &*sequence;
@@ -189,19 +185,24 @@ impl Executor<'_> {
         }
         let step = if is_called { sequence.increment } else { 0 };
         let first = i128::from(value) + i128::from(step);
+        let (setting, arguments) = (Source::Setting(sequence.id), [value, is_called.into()]);
         if self.work.is_fresh(sequence.tree) {
             self.restart_sequence(&sequence, first).await?;
-        } else if let Some(set) = self.work.tape.draws.repeat(Source::Setting(sequence.id)) {
-            value = set;
-        } else {
+        } else if !self.work.tape.draws.repeat_exactly(setting, &arguments) {
             self.identity()?;
+            let old = Source::Sequence(sequence.tree);
+            if self.work.tape.draws.is_full(old) {
+                unsupported!("setval() after so many values were drawn in the same transaction");
+            }
             // The value may rest on reads, and the next transaction needs the catalog's page.
             self.work.transaction.confirm().await?;
             let tree = self.restart_apart(sequence.id, first).await?;
-            let (draws, old) = (&mut self.work.tape.draws, Source::Sequence(sequence.tree));
-            draws.record(Source::Setting(sequence.id), value);
-            draws.forget_rest(old);
-            draws.rename(old, Source::Sequence(tree));
+            let Work { tape, statement, .. } = self.work;
+            tape.loads.retain(|load| load.statement < *statement);
+            tape.draws.forget_rest(setting);
+            arguments.into_iter().for_each(|argument| _ = tape.draws.record(setting, argument));
+            tape.draws.forget_rest(old);
+            tape.draws.rename(old, Source::Sequence(tree));
             return Err(Stop::Conflict);
         }
         if is_called {
@@ -244,8 +245,8 @@ impl Executor<'_> {
     /// Gives the sequence a new tree, and puts it in the catalog.
     pub(crate) async fn put_sequence(&mut self, mut sequence: Sequence) -> Flow<()> {
         // Its tree is written outside this transaction, so a later run may use it only for the same.
-        let purpose =
-            format!("sequence {} from {} by {}", sequence.name, sequence.first, sequence.increment);
+        let Sequence { name, first, increment, minimum, maximum, cycle, .. } = &sequence;
+        let purpose = format!("sequence {name} {:?}", (first, increment, minimum, maximum, cycle));
         sequence.tree = self.empty_tree(&purpose).await?;
         self.work.put_object(Object::Sequence(Arc::new(sequence))).await
     }

@@ -6,12 +6,13 @@
 use conclave_transaction::{FreshTree, TreeId};
 use serde::{Deserialize, Serialize};
 
+use super::Drawn;
 use super::hold::Holds;
 use crate::answers::Hash;
 use crate::catalog::SequenceId;
 
 /// Of each source. Later draws are not repeated.
-const DRAWS_MAX: usize = 1 << 19;
+const SERIES_MAX: usize = 1 << 18;
 
 #[derive(Default)]
 pub(crate) struct Tape {
@@ -28,7 +29,7 @@ pub(crate) enum Source {
     Random,
     Clock,
     Sequence(TreeId),
-    /// The values given to `setval`.
+    /// The arguments of `setval`.
     Setting(SequenceId),
 }
 
@@ -38,10 +39,25 @@ pub(crate) struct Draws(Vec<Track>);
 #[derive(Clone, Serialize, Deserialize)]
 struct Track {
     source: Source,
-    values: Vec<i64>,
+    series: Vec<Series>,
     #[serde(skip)]
-    position: usize,
+    position: Position,
 }
+
+/// Values at equal distances, as a sequence gives them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Series {
+    first: i64,
+    step: i64,
+    count: i64,
+}
+
+/// The series of the last value that this run has taken, and how many it has taken of that.
+type Position = (usize, i64);
+
+/// How far a run has come on each track that it has drawn from.
+#[derive(Clone, Serialize)]
+pub(crate) struct Positions(Vec<(usize, Position)>);
 
 /// What the client sent for one `COPY FROM`.
 #[derive(Default)]
@@ -57,15 +73,17 @@ pub(crate) struct CopyData {
 #[derive(Clone)]
 pub(crate) struct Load {
     pub statement: u32,
-    /// Of the tables that were built and read.
-    pub basis: Hash,
+    pub recipe: Hash,
     pub trees: Vec<FreshTree>,
     pub count: u64,
+    /// As they were after it.
+    pub positions: Positions,
+    pub drawn: Drawn,
 }
 
 impl Tape {
     pub fn rewind(&mut self) {
-        self.draws.0.iter_mut().for_each(|track| track.position = 0);
+        self.draws.0.iter_mut().for_each(|track| track.position = (0, 0));
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
@@ -73,7 +91,7 @@ impl Tape {
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()
             && self.holds.is_none()
-            && self.draws.0.iter().all(|track| track.values.len() <= 256)
+            && self.draws.0.iter().all(|track| track.series.len() <= 128)
     }
 
     pub fn has_holds(&self) -> bool {
@@ -85,7 +103,7 @@ impl Tape {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let draws = self.draws.0.iter().map(|track| size_of_val(&track.values[..]));
+        let draws = self.draws.0.iter().map(|track| size_of_val(&track.series[..]));
         self.copied_bytes() + draws.sum::<usize>()
     }
 
@@ -114,47 +132,119 @@ impl Tape {
     }
 }
 
-impl Draws {
-    /// Drops what earlier runs drew from here on.
-    pub(crate) fn forget_rest(&mut self, source: Source) {
-        let tracks = self.0.iter_mut().filter(|track| track.source == source);
-        tracks.for_each(|track| track.values.truncate(track.position));
+impl Series {
+    fn value(&self, index: i64) -> i64 {
+        self.first.wrapping_add(self.step.wrapping_mul(index))
     }
+}
 
-    /// The value that an earlier run drew at this point.
-    pub(crate) fn repeat(&mut self, source: Source) -> Option<i64> {
-        let track = self.0.iter_mut().find(|track| track.source == source)?;
-        let value = *track.values.get(track.position)?;
-        track.position += 1;
+impl Track {
+    fn next(&mut self) -> Option<i64> {
+        let (at, taken) = self.position;
+        let (at, taken) =
+            if taken < self.series.get(at)?.count { (at, taken) } else { (at + 1, 0) };
+        let value = self.series.get(at)?.value(taken);
+        self.position = (at, taken + 1);
         Some(value)
     }
 
-    pub(crate) fn record(&mut self, source: Source, value: i64) -> i64 {
-        match self.0.iter_mut().find(|track| track.source == source) {
-            Some(track) if track.values.len() < DRAWS_MAX => {
-                track.values.push(value);
-                track.position += 1;
+    fn push(&mut self, value: i64) {
+        match self.series.last_mut() {
+            Some(last) if last.count == 1 => {
+                (last.step, last.count) = (value.wrapping_sub(last.first), 2)
             }
-            Some(_) => {}
-            None => self.0.push(Track { source, values: vec![value], position: 1 }),
+            Some(last) if last.value(last.count) == value => last.count += 1,
+            _ => self.series.push(Series { first: value, step: 0, count: 1 }),
+        }
+        self.next();
+    }
+}
+
+impl Draws {
+    fn track(&mut self, source: Source) -> Option<&mut Track> {
+        self.0.iter_mut().find(|track| track.source == source)
+    }
+
+    /// Drops what earlier runs drew from here on.
+    pub fn forget_rest(&mut self, source: Source) {
+        let Some(Track { series, position: (at, taken), .. }) = self.track(source) else { return };
+        series.truncate(*at + usize::from(*taken > 0));
+        series.last_mut().into_iter().for_each(|last| last.count = *taken);
+    }
+
+    /// The value that an earlier run drew at this point.
+    pub fn repeat(&mut self, source: Source) -> Option<i64> {
+        self.track(source)?.next()
+    }
+
+    /// Takes the values that an earlier run drew at this point, if they are these.
+    pub fn repeat_exactly(&mut self, source: Source, values: &[i64]) -> bool {
+        let Some(track) = self.track(source) else { return false };
+        let start = track.position;
+        let is_same = values.iter().all(|&value| track.next() == Some(value));
+        if !is_same {
+            track.position = start;
+        }
+        is_same
+    }
+
+    pub fn record(&mut self, source: Source, value: i64) -> i64 {
+        if self.track(source).is_none() {
+            self.0.push(Track { source, series: Vec::new(), position: (0, 0) });
+        }
+        if !self.is_full(source) {
+            self.track(source).expect("it is there").push(value);
         }
         value
     }
 
-    pub(crate) fn rename(&mut self, from: Source, to: Source) {
-        self.0.iter_mut().filter(|track| track.source == from).for_each(|track| track.source = to);
+    /// Whether there may have been draws that a later run cannot repeat.
+    pub fn is_full(&self, source: Source) -> bool {
+        self.0.iter().any(|track| track.source == source && track.series.len() == SERIES_MAX)
     }
 
-    pub(crate) fn positions(&self) -> Vec<usize> {
-        self.0.iter().map(|track| track.position).collect()
+    pub fn rename(&mut self, from: Source, to: Source) {
+        self.track(from).into_iter().for_each(|track| track.source = to);
     }
 
-    /// Forgets what was drawn since `positions`. It is in a load that later runs take as it is, so
-    /// they must not be handed it again.
-    pub(crate) fn forget_since(&mut self, positions: &[usize]) {
-        for (at, track) in self.0.iter_mut().enumerate() {
-            track.position = positions.get(at).copied().unwrap_or(0);
-            track.values.truncate(track.position);
+    pub fn positions(&self) -> Positions {
+        let positions = self.0.iter().map(|track| track.position).enumerate();
+        Positions(positions.filter(|(_, position)| *position != (0, 0)).collect())
+    }
+
+    /// The trees of the sequences that an earlier run drew from between here and `later`.
+    pub fn sequences_until(&self, later: &Positions) -> impl Iterator<Item = TreeId> {
+        later.0.iter().filter_map(|&(track, until)| match self.0[track] {
+            Track { source: Source::Sequence(tree), position, .. } if position != until => {
+                Some(tree)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn skip_to(&mut self, later: &Positions) {
+        later.0.iter().for_each(|&(track, position)| self.0[track].position = position);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn draws_are_repeated_up_to_wherever_the_rest_was_forgotten() {
+        let values = [5, 6, 7, 20, 22, i64::MAX, i64::MIN, 0, 0, 0, 9];
+        for kept in 0..=values.len() {
+            let mut tape = Tape::default();
+            values.iter().for_each(|&value| _ = tape.draws.record(Source::Random, value));
+            tape.rewind();
+            assert!(tape.draws.repeat_exactly(Source::Random, &values[..kept]));
+            tape.draws.forget_rest(Source::Random);
+            tape.draws.record(Source::Random, 8);
+            tape.rewind();
+            let repeated: Vec<_> =
+                std::iter::from_fn(|| tape.draws.repeat(Source::Random)).collect();
+            assert_eq!(repeated, [&values[..kept], &[8]].concat());
         }
     }
 }

@@ -7,24 +7,27 @@
 use std::sync::Arc;
 
 use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Type, Value};
+use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::effort::Effort;
 use super::{Query, Slot};
 use crate::catalog::RoutineId;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Expression {
     pub operation: Operation,
     pub operands: Vec<Expression>,
     pub declared: DeclaredType,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) enum Operation {
     Constant(Value),
     Slot(Slot),
+    #[serde(serialize_with = "super::by_name")]
     Function(&'static Function),
+    #[serde(serialize_with = "super::by_name")]
     Cast(Cast),
     And,
     Or,
@@ -45,6 +48,7 @@ pub(crate) enum Operation {
     Task(Arc<Task>),
 }
 
+#[derive(Serialize)]
 pub(crate) enum Task {
     /// Its operands are the left side of a quantifier, then the slots that it reads from outside.
     Subquery(Subquery),
@@ -59,7 +63,7 @@ pub(crate) enum Task {
 }
 
 /// The functions that depend on more than their arguments, the time zone and `now()`.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 pub(crate) enum Builtin {
     Random,
     RandomUuid,
@@ -77,6 +81,7 @@ pub(crate) enum Builtin {
     CurrentDatabase,
 }
 
+#[derive(Serialize)]
 pub(crate) struct Subquery {
     pub kind: SubqueryKind,
     pub query: Query,
@@ -86,14 +91,31 @@ pub(crate) struct Subquery {
     pub element: Option<(Type, Expression)>,
 }
 
+#[derive(Serialize)]
 pub(crate) enum SubqueryKind {
     Scalar,
     Exists,
     /// Whether, for any row or for all, each test holds between an operand and an output.
     Quantified {
+        #[serde(serialize_with = "super::by_name")]
         tests: Vec<&'static Function>,
         all: bool,
     },
+}
+
+impl Task {
+    /// Whether it reads nothing but the statement's tables, the session's configuration and identity,
+    /// and the tape, and changes nothing but its place on the tape and what `currval` answers.
+    pub fn is_reproducible(&self) -> bool {
+        use Builtin::*;
+        matches!(
+            self,
+            Self::Subquery(_)
+                | Self::Identity
+                | Self::Builtin(Random | RandomUuid | Clock | NextValue | CurrentSetting)
+                | Self::Builtin(CurrentUser | SessionUser | CurrentDatabase)
+        )
+    }
 }
 
 impl Default for Expression {

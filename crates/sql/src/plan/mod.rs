@@ -18,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 use conclave_syntax::ast::{self, Privilege};
 use conclave_value::Type;
 use conclave_value::copy::CopyOptions;
+use serde::Serialize;
 
 pub(crate) use expression::*;
 pub(crate) use node::*;
@@ -30,6 +31,15 @@ use crate::routine::Source;
 
 /// A position in the frame.
 pub(crate) type Slot = usize;
+
+/// A plan is encoded only to tell whether it is the same as another, so a name will do for its parts
+/// that have no encoding.
+fn by_name<S: serde::Serializer>(
+    part: &impl std::fmt::Debug,
+    encoder: S,
+) -> Result<S::Ok, S::Error> {
+    encoder.serialize_str(&format!("{part:?}"))
+}
 
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Plan {
@@ -60,6 +70,8 @@ pub(crate) struct Uses {
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     pub has_subqueries: bool,
+    /// Some task of it is not [`Task::is_reproducible`].
+    pub has_effects: bool,
     /// It changes a table that it, or a routine that it calls, may read afterwards.
     pub rereads: bool,
     /// How deeply running it can recurse, in units of a few hundred bytes of stack.
@@ -71,12 +83,17 @@ impl Uses {
         self.needs.is_empty() && !self.has_subqueries
     }
 
+    pub fn is_reproducible(&self) -> bool {
+        self.routines.is_empty() && !self.has_effects
+    }
+
     pub fn add(&mut self, other: Self) {
         self.needs.extend(other.needs);
         self.tables.extend(other.tables);
         self.routines.extend(other.routines);
         self.nesting = self.nesting.max(other.nesting);
         self.scans |= other.scans;
+        self.has_effects |= other.has_effects;
         self.has_subqueries |= other.has_subqueries;
     }
 }
@@ -93,14 +110,14 @@ pub(crate) enum Body {
     Define(Box<ast::Statement>),
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Query {
     pub node: Node,
     /// Evaluated for each row of the node.
     pub outputs: Vec<Expression>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Call {
     pub routine: RoutineId,
     /// One for each parameter, null for those that are only outputs.
@@ -108,6 +125,7 @@ pub(crate) struct Call {
 }
 
 /// An insert, an update or a delete: one change for each row of `source`.
+#[derive(Serialize)]
 pub(crate) struct Modify {
     pub table: Arc<Table>,
     pub source: Node,
@@ -120,6 +138,7 @@ pub(crate) struct Modify {
     pub returning: Vec<Expression>,
 }
 
+#[derive(Serialize)]
 pub(crate) enum Action {
     /// `values` has an expression for each column.
     Insert {
@@ -137,6 +156,7 @@ pub(crate) enum Action {
 }
 
 /// The row that is in the way is put at `old`, and the one that was to be inserted is at `new`.
+#[derive(Serialize)]
 pub(crate) struct OnConflict {
     pub arbiters: Vec<Path>,
     /// Absent for `DO NOTHING`.

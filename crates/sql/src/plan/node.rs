@@ -7,11 +7,12 @@ use conclave_syntax::ast::LockWait;
 use conclave_transaction::{Direction, Intent};
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Aggregate, DeclaredType};
+use serde::Serialize;
 
 use super::{Call, Expression, Slot};
 use crate::catalog::{Path, Table};
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize)]
 pub(crate) enum Node {
     /// One row, with no columns.
     #[default]
@@ -69,7 +70,7 @@ pub(crate) enum Node {
     },
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Scan {
     pub table: Arc<Table>,
     /// Where the row goes.
@@ -78,17 +79,19 @@ pub(crate) struct Scan {
     pub wanted: Vec<bool>,
     pub access: Access,
     pub filter: Vec<Expression>,
+    #[serde(serialize_with = "super::by_name")]
     pub intent: Intent,
     /// An interactive transaction queues for each row.
     pub queues: bool,
     /// Unless it is to wait, any transaction does.
+    #[serde(serialize_with = "super::by_name")]
     pub wait: LockWait,
     /// How many rows are likely to be enough.
     pub enough: Option<Limit>,
 }
 
 /// Which keys of which tree to read.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Access {
     pub path: Path,
     /// The values that each of the first columns may have.
@@ -96,10 +99,11 @@ pub(crate) struct Access {
     /// Bounds on the column after those, and whether each is inclusive.
     pub lower: Option<(Expression, bool)>,
     pub upper: Option<(Expression, bool)>,
+    #[serde(serialize_with = "super::by_name")]
     pub direction: Direction,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) enum Choices {
     One(Expression),
     List(Vec<Expression>),
@@ -107,7 +111,7 @@ pub(crate) enum Choices {
     Subquery(Expression),
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Series {
     /// The start, the stop and the step.
     pub bounds: [Expression; 3],
@@ -117,7 +121,7 @@ pub(crate) struct Series {
 }
 
 /// The rows of the first term, and those of the second for each row that either has given.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Recursion {
     /// Both write `slots`.
     pub terms: [Node; 2],
@@ -128,15 +132,16 @@ pub(crate) struct Recursion {
     pub all: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct CopyIn {
+    #[serde(serialize_with = "super::by_name")]
     pub options: CopyOptions,
     pub table: String,
     pub columns: Vec<(String, DeclaredType)>,
     pub slots: Range<Slot>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Join {
     pub left: Node,
     pub right: Node,
@@ -152,7 +157,7 @@ pub(crate) struct Join {
 }
 
 /// For each group it gives the keys, the aggregates, and the input's slots as of its first row.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Grouping {
     pub input: Node,
     pub keys: Vec<(Slot, Expression)>,
@@ -162,10 +167,11 @@ pub(crate) struct Grouping {
     pub carried: Vec<Slot>,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize)]
 pub(crate) struct AggregateCall {
     pub slot: Slot,
     pub name: String,
+    #[serde(serialize_with = "super::by_name")]
     pub function: Aggregate,
     pub arguments: Vec<Expression>,
     pub is_distinct: bool,
@@ -174,7 +180,7 @@ pub(crate) struct AggregateCall {
 }
 
 /// One window function, over an input that is sorted by partition and then by order.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Window {
     pub input: Node,
     pub partition: Vec<Expression>,
@@ -183,7 +189,7 @@ pub(crate) struct Window {
     pub carried: Vec<Slot>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct WindowCall {
     pub slot: Slot,
     pub function: WindowFunction,
@@ -192,7 +198,7 @@ pub(crate) struct WindowCall {
     pub frame: [FrameEdge; 2],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 pub(crate) enum WindowFunction {
     RowNumber,
     Rank,
@@ -203,11 +209,12 @@ pub(crate) enum WindowFunction {
     },
     FirstValue,
     LastValue,
+    #[serde(serialize_with = "super::by_name")]
     Aggregate(Aggregate),
 }
 
 /// The first or the last row of a window frame.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) enum FrameEdge {
     Partition,
     /// Of the rows that the order does not tell from the current one.
@@ -218,7 +225,7 @@ pub(crate) enum FrameEdge {
     },
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Sort {
     pub input: Node,
     pub keys: Vec<SortKey>,
@@ -227,14 +234,14 @@ pub(crate) struct Sort {
     pub carried: Vec<Slot>,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize)]
 pub(crate) struct SortKey {
     pub expression: Expression,
     pub descending: bool,
     pub nulls_first: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Limit {
     /// Either is null if it was not given.
     pub count: Expression,

@@ -278,7 +278,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     executor.work.read_catalog(executor.engine).await?;
     executor.begin_statement()?;
     let work = &mut *executor.work;
-    run.bind(&work.catalog, &work.context, work.lasting.is_none())?;
+    run.bind(&work.catalog, &work.context)?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     (executor.queues, executor.is_query) = (work.is_interactive, plan.is_plain_query());
     if !work.portals.is_empty() && !plan.is_plain_query() {

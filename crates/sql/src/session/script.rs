@@ -226,9 +226,7 @@ impl Script {
                     if run.prepared.statement.planned().is_some() && !work.catalog.is_private =>
                 {
                     let takes_all_rows = run.limit.is_none();
-                    let Ok((plan, arguments)) =
-                        run.bind(&work.catalog, &work.context, work.lasting.is_none())
-                    else {
+                    let Ok((plan, arguments)) = run.bind(&work.catalog, &work.context) else {
                         return false;
                     };
                     plan.predict(

@@ -4,7 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use conclave_syntax::ast::{self, CopyDirection, TransactionControl};
-use conclave_value::{Cast, Coercion, Context, Result, SqlError, Type, Value, client_text};
+use conclave_value::{
+    Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text,
+};
 
 use crate::bind::Binder;
 use crate::catalog::Catalog;
@@ -49,6 +51,8 @@ pub(super) struct Run {
     pub limit: Option<(u64, u32)>,
     /// The plan last used, and the arguments as it wants them.
     pub bound: Option<(Arc<Plan>, Vec<Value>)>,
+    /// The time zone in which those arguments were read.
+    pub zone: TimeZone,
 }
 
 pub(super) enum Arguments {
@@ -234,16 +238,13 @@ impl Run {
             describes: true,
             limit: None,
             bound: None,
+            zone: TimeZone::UTC,
         }
     }
 
-    /// Makes `bound` fit this catalog. It may be kept only if the context is as it was.
-    pub fn bind(
-        &mut self,
-        catalog: &Catalog,
-        context: &Context,
-        may_keep: bool,
-    ) -> Result<(&Arc<Plan>, &[Value])> {
+    /// Makes `bound` fit this catalog and context.
+    pub fn bind(&mut self, catalog: &Catalog, context: &Context) -> Result<(&Arc<Plan>, &[Value])> {
+        let may_keep = self.zone.name() == context.zone.name();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
             self.bound = Some(match self.bind_afresh(catalog, context) {
@@ -252,6 +253,7 @@ impl Run {
                 }
                 bound => bound?,
             });
+            self.zone = context.zone.clone();
         }
         let (plan, arguments) = self.bound.as_ref().expect("it was just bound");
         Ok((plan, arguments))

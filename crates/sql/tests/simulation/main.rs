@@ -10,6 +10,7 @@ mod mutations;
 mod plans;
 mod privileges;
 mod remote_sessions;
+mod replays;
 mod schema;
 mod transactions;
 

@@ -1,0 +1,123 @@
+//! Lets a later run of a transaction take a bulk load as it is.
+//!
+//! Any change of schema makes a transaction run again, and the data of a large `COPY` is gone by
+//! then. So a load is kept, but only if it is a pure function of its [`Recipe`] and its tables.
+//! That is not a list of things that seemed to matter: it is all that the evaluator is handed (a
+//! plan, slots and a context), and all that the tasks which [`Task::is_reproducible`] admits can
+//! reach (the configuration and the tape). A statement with any other task is computed afresh.
+//!
+//! [`Task::is_reproducible`]: crate::plan::Task::is_reproducible
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::Privilege;
+use conclave_transaction::FreshTree;
+use conclave_types::codec;
+use conclave_value::Value;
+
+use crate::answers::{Hash, Hasher};
+use crate::catalog::Table;
+use crate::execute::{Drawn, Executor, Load, Positions, TableReader};
+use crate::plan::Modify;
+use crate::stop::Flow;
+
+/// All that a load is made from.
+pub(super) struct Recipe<'a> {
+    /// Absent for an index, whose entries follow from the tables alone.
+    statement: Option<(&'a Modify, Vec<Value>)>,
+    tables: &'a [Arc<Table>],
+    /// As they were before the load.
+    positions: Positions,
+    drawn: Drawn,
+}
+
+impl<'a> Recipe<'a> {
+    /// There is none within a routine, whose statements have no numbers and no fixed arguments.
+    pub fn new(
+        executor: &Executor,
+        statement: Option<(&'a Modify, &[Value])>,
+        tables: &'a [Arc<Table>],
+    ) -> Option<Self> {
+        (executor.depth == 0).then(|| Self {
+            statement: statement.map(|(modify, arguments)| (modify, arguments.to_vec())),
+            tables,
+            positions: executor.work.tape.draws.positions(),
+            drawn: executor.work.drawn.clone(),
+        })
+    }
+
+    /// Finds what an earlier run built from the same, and goes on from where that left the run.
+    pub async fn reuse(&self, executor: &mut Executor<'_>) -> Flow<Option<Load>> {
+        let statement = executor.work.statement;
+        if executor.work.tape.loads.iter().all(|load| load.statement != statement) {
+            return Ok(None);
+        }
+        let recipe = self.hash(executor).await?;
+        let work = &mut *executor.work;
+        let fits = |load: &&Load| {
+            let mut drawn_from = work.tape.draws.sequences_until(&load.positions);
+            (load.statement, load.recipe) == (statement, recipe)
+                && drawn_from.all(|tree| work.catalog.sequences().any(|own| own.tree == tree))
+        };
+        let Some(load) = work.tape.loads.iter().find(fits).cloned() else { return Ok(None) };
+        work.tape.draws.skip_to(&load.positions);
+        work.drawn = load.drawn.clone();
+        executor.engine.runtime().probe("sql: kept a bulk load for a later run");
+        Ok(Some(load))
+    }
+
+    /// Must precede the switch to the new trees.
+    pub async fn describe(
+        &self,
+        executor: &mut Executor<'_>,
+        trees: &[FreshTree],
+        count: u64,
+    ) -> Flow<Load> {
+        let recipe = self.hash(executor).await?;
+        let work = &executor.work;
+        let (positions, drawn) = (work.tape.draws.positions(), work.drawn.clone());
+        Ok(Load {
+            statement: work.statement,
+            recipe,
+            trees: trees.to_vec(),
+            count,
+            positions,
+            drawn,
+        })
+    }
+
+    async fn hash(&self, executor: &mut Executor<'_>) -> Flow<Hash> {
+        let (work, mut hasher) = (&executor.work, Hasher::default());
+        let mut buffer = codec::encode(&(&self.statement, &self.positions, &self.drawn));
+        let session = (&work.context.zone, work.context.now, &work.configuration);
+        codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
+        hasher.add(&buffer);
+        for table in self.tables {
+            // A definition names the table's trees, which are all there is to one that stands still.
+            let is_still = executor.is_still(table);
+            hasher.add(&codec::encode(&(table, is_still)));
+            if is_still {
+                continue;
+            }
+            let mut reader = TableReader::whole(table);
+            while let Some(row) = reader.next(executor).await? {
+                buffer.clear();
+                // An opaque key differs from run to run, and nothing depends on it.
+                codec::encode_into(&Some(&row[..table.columns.len()]), &mut buffer);
+                hasher.add(&buffer);
+            }
+            hasher.add(&codec::encode(&None::<&[Value]>));
+        }
+        Ok(hasher.finish())
+    }
+}
+
+/// The names of the sequences that the role may draw from, if it needs grants at all.
+fn usable_sequences<'e>(executor: &'e Executor) -> Option<Vec<&'e str>> {
+    let role = executor.role.as_ref()?;
+    let usable = executor.catalog().sequences().filter(|sequence| {
+        sequence.grants.allow(role, Privilege::Usage)
+            || sequence.grants.allow(role, Privilege::Update)
+    });
+    Some(usable.map(|sequence| &*sequence.name).collect())
+}

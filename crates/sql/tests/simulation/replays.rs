@@ -1,0 +1,143 @@
+//! What one run of a transaction leaves behind must not show in the next.
+
+use conclave_simulator::simulate;
+
+use crate::{assert_sound, pair};
+
+const SETUP: &str = "CREATE TABLE rate AS SELECT 1 AS n; CREATE VIEW shown AS SELECT 1 AS n;
+    CREATE TABLE big (id serial PRIMARY KEY, n int);
+    CREATE TABLE small (n int); CREATE TABLE pair (n int); INSERT INTO pair VALUES (1), (1);";
+const LOAD: &str = "INSERT INTO big (n) SELECT 1 FROM generate_series(1, 1000)";
+
+/// Commits `statements` after another client has made `change`, and returns the rows of `query`.
+fn after_race(statements: &[&str], change: &str, query: &str, expected: &str) {
+    let statements: Vec<_> = statements.iter().map(|&text| text.to_owned()).collect();
+    let [change, query, expected] = [change, query, expected].map(str::to_owned);
+    simulate(0..2, move |world| {
+        let (statements, change) = (statements.clone(), change.clone());
+        let (query, expected) = (query.clone(), expected.clone());
+        async move {
+            let (cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run("BEGIN").await;
+            for statement in &statements {
+                a.run(statement).await;
+            }
+            b.run(&change).await;
+            a.run("COMMIT").await;
+            assert_eq!(a.run(&query).await, expected);
+            assert_sound(&cluster, 2).await;
+        }
+    });
+}
+
+#[test]
+fn currval_follows_a_load_that_is_kept() {
+    after_race(
+        &["SELECT nextval('big_id_seq')", LOAD, "INSERT INTO small SELECT currval('big_id_seq')"],
+        "CREATE TABLE unrelated ()",
+        "SELECT (SELECT max(id) FROM big) - n FROM small",
+        "0",
+    );
+}
+
+#[test]
+fn a_load_follows_a_setting() {
+    after_race(
+        &[
+            "DO 'BEGIN PERFORM set_config(''app.n'', n::text, true) FROM rate; END'",
+            "INSERT INTO big (n) SELECT current_setting('app.n')::int FROM generate_series(1, 1000)",
+        ],
+        "UPDATE rate SET n = 2",
+        "SELECT DISTINCT n FROM big",
+        "2",
+    );
+}
+
+#[test]
+fn a_setting_follows_a_load() {
+    after_race(
+        &["INSERT INTO big (n) SELECT set_config('app.n', g::text, false)::int
+           FROM generate_series(1, 1000) g"],
+        "CREATE TABLE unrelated ()",
+        "SHOW app.n",
+        "1000",
+    );
+}
+
+#[test]
+fn a_load_follows_a_view() {
+    after_race(
+        &["INSERT INTO big (n) SELECT n FROM shown, generate_series(1, 1000)"],
+        "CREATE OR REPLACE VIEW shown AS SELECT 2 AS n",
+        "SELECT DISTINCT n FROM big",
+        "2",
+    );
+}
+
+#[test]
+fn a_load_follows_a_sequence_that_is_restarted() {
+    after_race(
+        &[LOAD],
+        "ALTER SEQUENCE big_id_seq RESTART 5001",
+        "SELECT min(id) FROM big",
+        "5001",
+    );
+}
+
+#[test]
+fn a_load_tells_a_source_that_is_emptied_from_one_that_is_untouched() {
+    after_race(
+        &[
+            "DO 'BEGIN IF (SELECT n FROM rate) = 2 THEN DELETE FROM pair; END IF; END'",
+            "INSERT INTO big (n) SELECT (SELECT count(*) FROM pair) FROM generate_series(1, 1000)",
+        ],
+        "UPDATE rate SET n = 2",
+        "SELECT DISTINCT n FROM big",
+        "0",
+    );
+}
+
+#[test]
+fn values_drawn_before_setval_stay_before_it() {
+    after_race(
+        &[
+            "INSERT INTO big (n) SELECT n FROM shown, generate_series(1, 1000)",
+            "SELECT setval('big_id_seq', 5000)",
+        ],
+        "CREATE OR REPLACE VIEW shown AS SELECT 2 AS n",
+        "SELECT max(id), nextval('big_id_seq') FROM big",
+        "1000|5001",
+    );
+}
+
+#[test]
+fn setval_follows_the_rows_that_it_was_computed_from() {
+    after_race(
+        &["INSERT INTO small SELECT setval('big_id_seq', n * 100) - n * 100 FROM rate"],
+        "UPDATE rate SET n = 2",
+        "SELECT n, nextval('big_id_seq') FROM small",
+        "0|201",
+    );
+}
+
+#[test]
+fn arguments_are_read_in_the_zone_of_their_statement() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (at timestamptz); PREPARE put AS INSERT INTO t VALUES ($1)").await;
+        a.run("BEGIN; EXECUTE put('2020-01-01 00:00')").await;
+        a.run("SET TIME ZONE 'Asia/Tokyo'").await;
+        b.run("CREATE TABLE unrelated (); SELECT 1").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.run("SELECT at FROM t").await, "2020-01-01 00:00:00+00");
+
+        a.run("RESET timezone; DELETE FROM t; CREATE TABLE flag AS SELECT 1 AS n").await;
+        a.run("BEGIN; DO 'BEGIN PERFORM set_config(''timezone'', ''Asia/Tokyo'', true) FROM flag; END'")
+            .await;
+        a.run("EXECUTE put('2020-01-01 00:00')").await;
+        b.run("DELETE FROM flag").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.run("SELECT at FROM t").await, "2020-01-01 00:00:00+00");
+    });
+}
