@@ -7,9 +7,8 @@ use conclave_routing::Router;
 use conclave_runtime::Runtime;
 use conclave_transaction::{Database, Transaction};
 use conclave_value::SqlError;
-use parking_lot::RwLock;
 
-use crate::catalog::{Catalog, SchemaVersion, read_version};
+use crate::catalog::{Catalog, Loader, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::Stocks;
 use crate::memory::Budget;
@@ -88,8 +87,7 @@ struct Shared {
     runtime: Runtime,
     router: Router,
     settings: Settings,
-    /// The newest committed catalog that any transaction here has seen.
-    catalog: RwLock<Arc<Catalog>>,
+    catalogs: Loader,
     statements: StatementCache,
     stocks: Stocks,
     hosted_sessions: HostedSessions,
@@ -100,7 +98,7 @@ struct Shared {
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Self {
-        let (catalog, statements, stocks, hosted_sessions) = Default::default();
+        let (catalogs, statements, stocks, hosted_sessions) = Default::default();
         let engine = Self(
             Arc::new(Shared {
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
@@ -108,7 +106,7 @@ impl Engine {
                 router,
                 budget: Budget::new(settings.client_memory_bytes),
                 settings,
-                catalog,
+                catalogs,
                 statements,
                 stocks,
                 hosted_sessions,
@@ -228,31 +226,17 @@ impl Engine {
 
     /// It may be out of date.
     pub(crate) fn latest_catalog(&self) -> Arc<Catalog> {
-        self.0.catalog.read().clone()
+        self.0.catalogs.latest()
     }
 
-    /// The catalog of the version that `transaction` has just read.
-    pub(crate) async fn catalog_at(
-        &self,
-        version: SchemaVersion,
-        transaction: &mut Transaction,
-    ) -> Flow<Arc<Catalog>> {
-        let latest = self.latest_catalog();
-        if latest.version == version {
-            return Ok(latest);
-        }
-        let loaded = Arc::new(Catalog::load(transaction, version).await?);
-        let mut latest = self.0.catalog.write();
-        if latest.version < version {
-            self.0.stocks.forget_dropped(&loaded);
-            *latest = loaded.clone();
-        }
-        Ok(if latest.version == version { latest.clone() } else { loaded })
+    pub(crate) fn catalogs(&self) -> &Loader {
+        &self.0.catalogs
     }
 
     pub(crate) async fn read_catalog(&self, transaction: &mut Transaction) -> Flow<Arc<Catalog>> {
+        let known = self.latest_catalog();
         let version = read_version(transaction).await?;
-        self.catalog_at(version, transaction).await
+        self.0.catalogs.catalog_at(self, version, &known, transaction).await
     }
 
     /// The catalog as it is at some instant during the call.

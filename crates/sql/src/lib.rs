@@ -16,9 +16,10 @@
 //!    again from its first step, and must reproduce, byte for byte, all that has left. The run that
 //!    commits is therefore one that the client cannot tell from what it observed.
 //! 3. **Every transaction reads the schema version first, and every change of the catalog raises
-//!    it.** So a change of schema is atomic on all instances, with no message sent. A catalog or a
-//!    plan is shared only if its version is committed, and used only by a transaction that read
-//!    that version, or else as a hint.
+//!    it.** So a change of schema is atomic on all instances, with no message sent. A catalog is
+//!    shared only if its version is committed, and used only by a transaction that read that
+//!    version, or else as a hint. A plan or a program is used only with a catalog that answers all
+//!    the lookups that made it with the very same objects (`catalog::Basis`).
 //! 4. **A table is read outside the transaction only while nobody else can change it:** its trees
 //!    are the transaction's own, or a committed hold keeps writers out. A hold ends with its
 //!    transaction, or with its instance's membership.

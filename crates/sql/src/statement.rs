@@ -132,12 +132,10 @@ impl Statement {
             types.len().max(conclave_syntax::parameter_count(&self.template.text)),
             Type::Unknown,
         );
-        let plan = Arc::new(bind(catalog, tree, &types)?);
+        let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types));
+        let plan = Arc::new(plan?.based_on(basis));
         if !catalog.is_private {
-            let mut cached = self.plan.write();
-            if cached.as_ref().is_none_or(|cached| cached.version < plan.version) {
-                *cached = Some(plan.clone());
-            }
+            *self.plan.write() = Some(plan.clone());
         }
         Ok(plan)
     }

@@ -168,7 +168,7 @@ impl Binder<'_> {
     }
 
     fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
-        let named = self.catalog.routines().filter(|routine| routine.name == call.name);
+        let named = self.catalog.overloads(&call.name).iter();
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();

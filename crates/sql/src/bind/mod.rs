@@ -135,7 +135,7 @@ impl<'a> Binder<'a> {
 
     pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
         let (body, fields) = self.body(statement)?;
-        let mut plan = Plan::new(self.catalog, body, fields);
+        let mut plan = Plan::new(body, fields);
         if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
             fail!(
                 INDETERMINATE_DATATYPE,
@@ -211,7 +211,7 @@ impl<'a> Binder<'a> {
             },
             Statement::Explain { analyze: true, .. } => unsupported!("EXPLAIN ANALYZE"),
             Statement::Explain { statement, .. } => {
-                let mut explained = Plan::new(self.catalog, self.body(statement)?.0, None);
+                let mut explained = Plan::new(self.body(statement)?.0, None);
                 explained.preludes = std::mem::take(&mut self.preludes);
                 let field = Field { name: "QUERY PLAN".to_owned(), declared: Type::Text.into() };
                 (Body::Explain(explained.explain()), Some(vec![field]))

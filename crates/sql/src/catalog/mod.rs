@@ -1,16 +1,25 @@
 //! The schema and the roles, as of one schema version.
+//!
+//! A catalog is made of persistent maps, so the next one shares with it all that did not change.
+//! A change therefore costs time and memory in proportion to itself, not to the schema.
 
+mod basis;
+mod loader;
 mod objects;
 mod store;
 mod table;
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use arc_swap::ArcSwapOption;
 use conclave_transaction::TreeId;
-use conclave_types::{HashMap, number_type};
+use conclave_types::number_type;
 use conclave_value::Result;
+use parking_lot::Mutex;
+use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
+pub(crate) use basis::Basis;
+pub(crate) use loader::Loader;
 pub(crate) use objects::*;
 pub(crate) use store::{read_version, write_change};
 pub(crate) use table::*;
@@ -18,8 +27,10 @@ pub(crate) use table::*;
 use crate::routine::Program;
 use crate::stop::fail;
 
+type HashMap<K, V> = rpds::HashTrieMapSync<K, V, rustc_hash::FxBuildHasher>;
+
 number_type! {
-    /// Rises with every change of the catalog.
+    /// Rises by one with every change of an object.
     SchemaVersion(u64)
 }
 
@@ -28,16 +39,41 @@ number_type! {
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Catalog {
     pub version: SchemaVersion,
-    /// Holds changes that are not committed. Its version may come to name another catalog, so
-    /// nothing made from it may be shared.
+    /// Holds changes that are not committed, so its version may come to name another catalog.
     pub is_private: bool,
-    objects: BTreeMap<ObjectKey, Object>,
+    contents: Contents,
+    /// Notes every lookup, during [`Catalog::derive`].
+    witness: Option<Mutex<Basis>>,
+}
 
-    // The rest is derived from the objects, for the lookups that execution makes.
-    relations: HashMap<String, Object>,
-    routines: HashMap<RoutineId, (Arc<Routine>, OnceLock<Arc<Program>>)>,
-    referrers: HashMap<String, Vec<Referrer>>,
+#[derive(Clone, Default)]
+struct Contents {
+    objects: Map<ObjectKey, Object>,
+
+    // The rest is derived from the objects.
+    names: HashMap<String, Arc<Named>>,
+    routines: HashMap<RoutineId, Arc<Compiled>>,
+    sequences: HashMap<SequenceId, Arc<Sequence>>,
+    roles: HashMap<String, Arc<Role>>,
     holds: HashMap<TreeId, Hold>,
+    /// A name, and a view that uses it or a sequence that it owns.
+    dependents: Set<(String, String)>,
+}
+
+/// All that one name stands for. It is replaced whenever any of that changes.
+#[derive(Clone, Default)]
+struct Named {
+    relation: Option<Object>,
+    /// The table that has an index of this name.
+    indexed: Option<Arc<Table>>,
+    overloads: Vec<Arc<Routine>>,
+    referrers: Vec<Referrer>,
+}
+
+/// A routine, with its latest programs: for a committed catalog, and for a private one.
+struct Compiled {
+    routine: Arc<Routine>,
+    programs: [ArcSwapOption<Program>; 2],
 }
 
 /// A foreign key, seen from the table that it refers to.
@@ -53,58 +89,131 @@ impl Referrer {
     }
 }
 
-impl Catalog {
-    fn new(version: SchemaVersion, is_private: bool, objects: BTreeMap<ObjectKey, Object>) -> Self {
-        let mut catalog = Self { version, is_private, ..Self::default() };
-        for (key, object) in &objects {
-            if let ObjectKey::Relation(name) = key {
-                catalog.relations.insert(name.clone(), object.clone());
-            }
-            match object {
-                Object::Table(table) => {
-                    for (position, key) in table.foreign_keys.iter().enumerate() {
-                        let referrers = catalog.referrers.entry(key.parent.clone()).or_default();
-                        referrers.push(Referrer { child: table.clone(), position });
-                    }
-                }
-                Object::Routine(routine) => {
-                    catalog.routines.insert(routine.id, (routine.clone(), OnceLock::new()));
-                }
-                Object::Hold(hold) => drop(catalog.holds.insert(hold.tree, *hold)),
-                Object::View(_) | Object::Sequence(_) | Object::Role(_) => {}
-            }
+impl Contents {
+    /// Replaces, adds or removes one object.
+    fn set(&mut self, key: ObjectKey, object: Option<Object>) {
+        if let Some(old) = self.objects.get(&key).cloned() {
+            self.objects.remove_mut(&key);
+            self.withdraw(&old);
         }
-        Self { objects, ..catalog }
+        if let Some(object) = object {
+            self.enter(&object);
+            self.objects.insert_mut(key, object);
+        }
     }
 
+    /// The lists are kept sorted, so that all instances agree however they came by their catalogs.
+    fn enter(&mut self, object: &Object) {
+        if let ObjectKey::Relation(name) = object.key() {
+            for used in object.prerequisites() {
+                self.dependents.insert_mut((used.clone(), name.clone()));
+            }
+            self.edit(&name, |named| named.relation = Some(object.clone()));
+        }
+        match object {
+            Object::Table(table) => {
+                for path in table.paths() {
+                    self.edit(table.name_of(path), |named| named.indexed = Some(table.clone()));
+                }
+                for (position, key) in table.foreign_keys.iter().enumerate() {
+                    self.edit(&key.parent, |Named { referrers, .. }| {
+                        let at = referrers.partition_point(|it| it.child.name <= table.name);
+                        referrers.insert(at, Referrer { child: table.clone(), position });
+                    });
+                }
+            }
+            Object::Routine(routine) => {
+                let compiled = Compiled { routine: routine.clone(), programs: Default::default() };
+                self.routines.insert_mut(routine.id, Arc::new(compiled));
+                self.edit(&routine.name, |Named { overloads, .. }| {
+                    let at = overloads.partition_point(|other| other.id < routine.id);
+                    overloads.insert(at, routine.clone());
+                });
+            }
+            Object::Sequence(sequence) => self.sequences.insert_mut(sequence.id, sequence.clone()),
+            Object::Role(role) => self.roles.insert_mut(role.name.clone(), role.clone()),
+            Object::Hold(hold) => self.holds.insert_mut(hold.tree, *hold),
+            Object::View(_) => {}
+        }
+    }
+
+    /// What a rename has already given to another object is left alone.
+    fn withdraw(&mut self, object: &Object) {
+        if let ObjectKey::Relation(name) = object.key() {
+            for used in object.prerequisites() {
+                self.dependents.remove_mut(&(used.clone(), name.clone()));
+            }
+            self.edit(&name, |named| named.relation = None);
+        }
+        match object {
+            Object::Table(table) => {
+                let is_this = |other: &Arc<Table>| Arc::ptr_eq(other, table);
+                for name in table.paths().map(|path| table.name_of(path)) {
+                    self.edit(name, |named| drop(named.indexed.take_if(|it| is_this(it))));
+                }
+                for key in &table.foreign_keys {
+                    self.edit(&key.parent, |it| it.referrers.retain(|it| !is_this(&it.child)));
+                }
+            }
+            Object::Routine(routine) => {
+                self.routines.remove_mut(&routine.id);
+                self.edit(&routine.name, |it| it.overloads.retain(|it| it.id != routine.id));
+            }
+            Object::Sequence(sequence) => {
+                if self.sequences.get(&sequence.id).is_some_and(|it| Arc::ptr_eq(it, sequence)) {
+                    self.sequences.remove_mut(&sequence.id);
+                }
+            }
+            Object::Role(role) => _ = self.roles.remove_mut(&role.name),
+            Object::Hold(hold) => _ = self.holds.remove_mut(&hold.tree),
+            Object::View(_) => {}
+        }
+    }
+
+    fn edit(&mut self, name: &str, change: impl FnOnce(&mut Named)) {
+        // That of a missing primary key.
+        if name.is_empty() {
+            return;
+        }
+        let mut named = self.names.get(name).map_or_else(Named::default, |it| Named::clone(it));
+        change(&mut named);
+        match &named {
+            Named { relation: None, indexed: None, overloads, referrers }
+                if overloads.is_empty() && referrers.is_empty() =>
+            {
+                self.names.remove_mut(name);
+            }
+            _ => self.names.insert_mut(name.to_owned(), Arc::new(named)),
+        }
+    }
+}
+
+impl Catalog {
     /// This catalog with one object replaced, added or removed.
     fn changed(&self, key: ObjectKey, object: Option<Object>) -> Self {
-        let mut objects = self.objects.clone();
-        match object {
-            Some(object) => objects.insert(key, object),
-            None => objects.remove(&key),
-        };
-        Self::new(self.version.next(), true, objects)
+        let mut contents = self.contents.clone();
+        contents.set(key, object);
+        Self { version: self.version.next(), is_private: true, contents, witness: None }
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        self.objects.values()
+        self.whole().objects.values()
     }
 
     /// A table, a view or a sequence.
     pub fn relation(&self, name: &str) -> Result<&Object> {
-        match self.relations.get(name) {
-            Some(object) => Ok(object),
-            None if self.index(name).is_some() => {
+        match self.named(name) {
+            Some(Named { relation: Some(object), .. }) => Ok(object),
+            Some(Named { indexed: Some(_), .. }) => {
                 fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index")
             }
-            None => fail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),
+            _ => fail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),
         }
     }
 
     /// Tables, views, sequences and indexes share one set of names.
     pub fn is_name_taken(&self, name: &str) -> bool {
-        self.relations.contains_key(name) || self.index(name).is_some()
+        self.named(name).is_some_and(|named| named.relation.is_some() || named.indexed.is_some())
     }
 
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
@@ -123,7 +232,27 @@ impl Catalog {
 
     /// The table that has an index or a primary key of this name.
     pub fn index(&self, name: &str) -> Option<&Arc<Table>> {
-        self.tables().find(|table| table.has_index(name))
+        self.named(name)?.indexed.as_ref()
+    }
+
+    pub fn overloads(&self, name: &str) -> &[Arc<Routine>] {
+        self.named(name).map_or(&[], |named| &named.overloads)
+    }
+
+    pub fn sequence_by_id(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
+        self.whole().sequences.get(&id)
+    }
+
+    pub fn sequence_count(&self) -> usize {
+        self.whole().sequences.size()
+    }
+
+    /// The views that use this name, and the sequences that its table owns.
+    pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
+        let from_here = self.whole().dependents.range((name.to_owned(), String::new())..);
+        from_here
+            .take_while(move |(used, _)| used == name)
+            .filter_map(|(_, dependent)| self.relation(dependent).ok())
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
@@ -155,11 +284,16 @@ impl Catalog {
     }
 
     /// The routine's compiled form, which is made when it is first wanted.
-    pub fn program(&self, id: RoutineId) -> Result<&Arc<Program>> {
-        let Some((routine, program)) = self.routines.get(&id) else {
+    pub fn program(&self, id: RoutineId) -> Result<Arc<Program>> {
+        let Some(compiled) = self.whole().routines.get(&id) else {
             fail!(UNDEFINED_FUNCTION, "a routine was dropped by the statement that calls it");
         };
-        Ok(program.get_or_init(|| Program::of_routine(self, routine)))
+        let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
+        Ok(kept.find(|program| program.basis.holds_in(self)).unwrap_or_else(|| {
+            let program = Program::of_routine(self, &compiled.routine);
+            compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
+            program
+        }))
     }
 
     /// Whether any of these routines, or any that they call, may change something.
@@ -181,7 +315,7 @@ impl Catalog {
         while let Some(&id) = reached.get(next) {
             next += 1;
             let Ok(program) = self.program(id) else { return true };
-            if is_sought(program) {
+            if is_sought(&program) {
                 return true;
             }
             for callee in &program.callees {
@@ -194,17 +328,18 @@ impl Catalog {
     }
 
     pub fn role(&self, name: &str) -> Option<&Arc<Role>> {
-        match self.objects.get(&ObjectKey::Role(name.to_owned()))? {
-            Object::Role(role) => Some(role),
-            _ => None,
-        }
+        self.whole().roles.get(name)
     }
 
     pub fn referrers(&self, table: &Table) -> &[Referrer] {
-        self.referrers.get(&table.name).map_or(&[], Vec::as_slice)
+        self.named(&table.name).map_or(&[], |named| &named.referrers)
     }
 
     pub fn hold_on(&self, tree: TreeId) -> Option<Hold> {
-        self.holds.get(&tree).copied()
+        self.whole().holds.get(&tree).copied()
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
+        self.whole().holds.values()
     }
 }

@@ -21,7 +21,7 @@ pub(crate) enum Object {
     Hold(Hold),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ObjectKey {
     Relation(String),
     Routine(RoutineId),
@@ -38,6 +38,28 @@ impl Object {
             Self::Routine(routine) => ObjectKey::Routine(routine.id),
             Self::Role(role) => ObjectKey::Role(role.name.clone()),
             Self::Hold(hold) => ObjectKey::Hold(hold.tree),
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+            Self::Sequence(sequence) => &sequence.name,
+            Self::Routine(routine) => &routine.name,
+            Self::Role(role) => &role.name,
+            Self::Hold(_) => "",
+        }
+    }
+
+    /// The names whose objects a view or a sequence cannot outlive.
+    pub fn prerequisites(&self) -> &[String] {
+        match self {
+            Self::View(view) => &view.uses,
+            Self::Sequence(sequence) => {
+                sequence.owner.as_ref().map_or(&[], |(table, _)| std::slice::from_ref(table))
+            }
+            _ => &[],
         }
     }
 
@@ -115,6 +137,8 @@ pub(crate) struct View {
     pub name: String,
     pub text: String,
     pub columns: Vec<ViewColumn>,
+    /// The names that binding it looked up.
+    pub uses: Vec<String>,
     pub grants: Grants,
 }
 

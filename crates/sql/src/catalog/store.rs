@@ -4,19 +4,44 @@
 //! |---|---|
 //! | `0` | the format, one byte; the schema version, 8 bytes. Absent in a new database |
 //! | `1`, an [`ObjectKey`] | an [`Object`] |
+//! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
 use conclave_types::codec;
 
-use super::{Catalog, Object, ObjectKey, SchemaVersion};
+use super::{Catalog, Contents, Object, ObjectKey, SchemaVersion};
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
+const CHANGE_PREFIX: u8 = 2;
+/// An instance that is further behind reads the whole catalog.
+const LOGGED_CHANGES: u64 = 1 << 14;
+const BATCH_ROWS: usize = 256;
+
+fn object_key(key: &ObjectKey) -> Vec<u8> {
+    let mut stored = vec![OBJECT_PREFIX];
+    codec::encode_into(key, &mut stored);
+    stored
+}
+
+fn change_key(version: u64) -> Vec<u8> {
+    [&[CHANGE_PREFIX][..], &version.to_be_bytes()].concat()
+}
+
+fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Flow<T> {
+    Ok(codec::decode(bytes)
+        .map_err(|cause| error!(DATA_CORRUPTED, "bad catalog entry: {cause}"))?)
+}
+
+fn decode_object(bytes: &[u8]) -> Flow<Object> {
+    let mut object = decode(bytes)?;
+    prepare(&mut object).map(|()| object)
+}
 
 pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
     match transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await? {
@@ -33,26 +58,59 @@ pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVe
 }
 
 impl Catalog {
-    /// Reads the catalog of `version`, which the transaction has just read. The two are known to
-    /// belong together only once it has been confirmed, so that is done here.
-    pub async fn load(transaction: &mut Transaction, version: SchemaVersion) -> Flow<Self> {
-        let mut objects = BTreeMap::new();
-        let mut cursor =
-            Cursor::prefix(TreeId::ROOT, &[OBJECT_PREFIX], Direction::Forward, Intent::Read);
-        loop {
-            let rows = transaction.scan(&mut cursor, 256).await?;
-            if rows.is_empty() {
-                break;
-            }
-            for (_, value) in rows.iter() {
-                let mut object: Object = codec::decode(value)
-                    .map_err(|cause| error!(DATA_CORRUPTED, "bad catalog entry: {cause}"))?;
-                prepare(&mut object)?;
-                objects.insert(object.key(), object);
-            }
-        }
+    /// From this committed catalog, makes that of `version`, which the transaction has just read.
+    /// What is read is known to belong together only once it has been confirmed, so that is done here.
+    pub(super) async fn catch_up(
+        &self,
+        transaction: &mut Transaction,
+        version: SchemaVersion,
+    ) -> Flow<Self> {
+        let is_logged = self.version > SchemaVersion::default()
+            && !self.is_private
+            && version.0.checked_sub(self.version.0).is_some_and(|gap| gap <= LOGGED_CHANGES);
+        let contents = match is_logged {
+            true => self.read_changes(transaction, version).await?,
+            false => read_all(transaction).await?,
+        };
         transaction.confirm().await?;
-        Ok(Self::new(version, false, objects))
+        Ok(Self { version, is_private: false, contents, witness: None })
+    }
+
+    async fn read_changes(
+        &self,
+        transaction: &mut Transaction,
+        version: SchemaVersion,
+    ) -> Flow<Contents> {
+        let [low, high] = [self.version, version].map(|version| change_key(version.next().0));
+        let cursor = Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Read);
+        let (mut changed, mut contents) = (BTreeSet::new(), self.contents.clone());
+        scan(transaction, cursor, |value| decode(value).map(|key| _ = changed.insert(key))).await?;
+        for key in changed {
+            let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
+            contents.set(key, value.map(decode_object).transpose()?);
+        }
+        Ok(contents)
+    }
+}
+
+async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
+    let cursor = Cursor::prefix(TreeId::ROOT, &[OBJECT_PREFIX], Direction::Forward, Intent::Read);
+    let mut contents = Contents::default();
+    let add = |value: &[u8]| decode_object(value).map(|it| contents.set(it.key(), Some(it)));
+    scan(transaction, cursor, add).await.map(|()| contents)
+}
+
+async fn scan(
+    transaction: &mut Transaction,
+    mut cursor: Cursor,
+    mut take: impl FnMut(&[u8]) -> Flow<()>,
+) -> Flow<()> {
+    loop {
+        let rows = transaction.scan(&mut cursor, BATCH_ROWS).await?;
+        if rows.is_empty() {
+            return Ok(());
+        }
+        rows.iter().try_for_each(|(_, value)| take(value))?;
     }
 }
 
@@ -63,8 +121,7 @@ pub(crate) async fn write_change(
     key: ObjectKey,
     mut object: Option<Object>,
 ) -> Flow<Catalog> {
-    let mut stored_key = vec![OBJECT_PREFIX];
-    codec::encode_into(&key, &mut stored_key);
+    let stored_key = object_key(&key);
     transaction.get(TreeId::ROOT, &stored_key, Intent::Write).await?;
     match &mut object {
         Some(object) => {
@@ -72,6 +129,11 @@ pub(crate) async fn write_change(
             transaction.put(TreeId::ROOT, &stored_key, &codec::encode(object))?;
         }
         None => transaction.delete(TreeId::ROOT, &stored_key)?,
+    }
+    let number = catalog.version.next().0;
+    transaction.put(TreeId::ROOT, &change_key(number), &codec::encode(&key))?;
+    if number > LOGGED_CHANGES {
+        transaction.delete(TreeId::ROOT, &change_key(number - LOGGED_CHANGES))?;
     }
     let changed = catalog.changed(key, object);
     let version = [&[FORMAT][..], &changed.version.0.to_le_bytes()].concat();

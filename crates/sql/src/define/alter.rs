@@ -28,10 +28,10 @@ impl Definer<'_, '_> {
             match action {
                 AlterAction::DropColumn { cascade, .. }
                 | AlterAction::DropConstraint { cascade, .. } => {
-                    self.drop_broken_views(&format!("a part of table {}", old.name), *cascade)
-                        .await?;
+                    let what = format!("a part of table {}", old.name);
+                    self.drop_broken_views(&old.name, &what, *cascade).await?;
                 }
-                _ => self.require_sound_views()?,
+                _ => self.require_sound_views(&old.name)?,
             }
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! `DROP`, and what depends on what.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ObjectKind, ObjectName};
@@ -29,9 +30,8 @@ pub(super) fn find_object(
             catalog.index(name).cloned().map(Object::Table)
         }
         ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine => {
-            let mut found = catalog.routines().filter(|routine| {
-                routine.name == *name
-                    && wanted.arguments.as_ref().is_none_or(|types| *types == routine.input_types())
+            let mut found = catalog.overloads(name).iter().filter(|routine| {
+                wanted.arguments.as_ref().is_none_or(|types| *types == routine.input_types())
             });
             match (found.next(), found.next()) {
                 (None, _) => fail!(UNDEFINED_FUNCTION, "{noun} {name} does not exist"),
@@ -166,21 +166,37 @@ impl Definer<'_, '_> {
             }
             Object::View(_) | Object::Routine(_) | Object::Hold(_) => {}
         }
-        self.drop_broken_views(&what, cascade).await
+        self.drop_broken_views(object.name(), &what, cascade).await
     }
 
-    /// A view is kept as text, so it depends on whatever that text can no longer do without.
-    fn broken_view(&self) -> Option<Arc<View>> {
+    /// A view is kept as text, so it depends on whatever that text can no longer do without. Only
+    /// those that use the `changed` name, directly or through other views, are tried.
+    fn broken_views(&self, changed: &str) -> Vec<Arc<View>> {
+        let (mut users, mut unvisited) = (BTreeMap::new(), vec![changed]);
+        while let Some(name) = unvisited.pop() {
+            for dependent in self.catalog().dependents(name) {
+                if let Object::View(view) = dependent
+                    && users.insert(&view.name, view).is_none()
+                {
+                    unvisited.push(&view.name);
+                }
+            }
+        }
         let is_sound = |view: &View| {
             let types = view.columns.iter().map(|column| column.declared);
             bind_stored_view(self.catalog(), view, &Default::default())
                 .is_ok_and(|found| types.eq(found))
         };
-        self.catalog().views().find(|view| !is_sound(view)).cloned()
+        users.into_values().filter(|view| !is_sound(view)).cloned().collect()
     }
 
-    pub(super) async fn drop_broken_views(&mut self, what: &str, cascade: bool) -> Flow<()> {
-        while let Some(view) = self.broken_view() {
+    pub(super) async fn drop_broken_views(
+        &mut self,
+        changed: &str,
+        what: &str,
+        cascade: bool,
+    ) -> Flow<()> {
+        for view in self.broken_views(changed) {
             let view = Object::View(view);
             if !cascade {
                 return Err(depended_on(what, &view.title()).into());
@@ -190,8 +206,8 @@ impl Definer<'_, '_> {
         Ok(())
     }
 
-    pub(super) fn require_sound_views(&self) -> Flow<()> {
-        match self.broken_view() {
+    pub(super) fn require_sound_views(&self, changed: &str) -> Flow<()> {
+        match self.broken_views(changed).first() {
             Some(view) => unsupported!("a change that view \"{}\" would not survive", view.name),
             None => Ok(()),
         }

@@ -110,10 +110,12 @@ impl Definer<'_, '_> {
             Ok(_) if or_replace => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
             _ => drop(self.claim_name(name, false)?),
         }
-        let view = View { name: name.to_owned(), text: query.text.clone(), columns, grants };
-        bind_stored_view(self.catalog(), &view, &self.executor.work.context)?;
+        let (text, uses, context) = (query.text.clone(), Vec::new(), &self.executor.work.context);
+        let mut view = View { name: name.to_owned(), text, columns, uses, grants };
+        let (bound, basis) = self.catalog().derive(|it| bind_stored_view(it, &view, context));
+        view.uses = bound.map(|_| basis.names().cloned().collect())?;
         self.executor.work.put_object(Object::View(Arc::new(view))).await?;
-        self.require_sound_views()
+        self.require_sound_views(name)
     }
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
@@ -143,10 +145,8 @@ impl Definer<'_, '_> {
         if !routine.is_procedure && routine.results().is_empty() {
             fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified");
         }
-        let is_same = |other: &&Arc<Routine>| {
-            other.name == *name && other.input_types() == routine.input_types()
-        };
-        if let Some(old) = self.catalog().routines().find(is_same) {
+        let is_same = |other: &&Arc<Routine>| other.input_types() == routine.input_types();
+        if let Some(old) = self.catalog().overloads(name).iter().find(is_same) {
             if !create.or_replace {
                 fail!(
                     DUPLICATE_FUNCTION,

@@ -218,13 +218,11 @@ impl Definer<'_, '_> {
         table: &str,
         is_wanted: impl Fn(usize) -> bool,
     ) -> Vec<Arc<Sequence>> {
-        let is_owned = |sequence: &&Arc<Sequence>| {
-            sequence
-                .owner
-                .as_ref()
-                .is_some_and(|(owner, column)| owner == table && is_wanted(*column))
-        };
-        self.catalog().sequences().filter(is_owned).cloned().collect()
+        let owned = self.catalog().dependents(table).filter_map(|dependent| match dependent {
+            Object::Sequence(sequence) if is_wanted(sequence.owner.as_ref()?.1) => Some(sequence),
+            _ => None,
+        });
+        owned.cloned().collect()
     }
 }
 

@@ -45,11 +45,7 @@ impl Drop for Holds {
 type HoldChanges = Vec<(TreeId, Option<Hold>)>;
 
 fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> HoldChanges {
-    let holds = catalog.objects().filter_map(|object| match object {
-        Object::Hold(hold) if is_void(hold) => Some((hold.tree, None)),
-        _ => None,
-    });
-    holds.collect()
+    catalog.holds().filter(|hold| is_void(hold)).map(|hold| (hold.tree, None)).collect()
 }
 
 /// Commits the changes that `decide` makes for the current catalog.

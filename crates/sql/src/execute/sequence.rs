@@ -12,7 +12,7 @@ use std::time::Duration;
 use conclave_runtime::{Instant, Watched};
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Intent, Transaction, TreeId};
-use conclave_types::HashMap;
+use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -93,8 +93,9 @@ impl Drawn {
 impl Stocks {
     pub fn forget_dropped(&self, catalog: &Catalog) {
         let mut stocks = self.0.lock();
-        if stocks.len() > 64 + catalog.sequences().count() {
-            stocks.retain(|tree, _| catalog.sequences().any(|sequence| sequence.tree == *tree));
+        if stocks.len() > 64 + 2 * catalog.sequence_count() {
+            let live: HashSet<_> = catalog.sequences().map(|sequence| sequence.tree).collect();
+            stocks.retain(|tree, _| live.contains(tree));
         }
     }
 }
@@ -162,8 +163,7 @@ impl Executor<'_> {
             Some(name) => self.catalog().sequence(&relation_name(name))?,
             None => {
                 let latest = self.recall(|drawn| drawn.latest)?;
-                let mut sequences = self.catalog().sequences();
-                sequences.find(|sequence| Some(sequence.id) == latest).ok_or_else(undefined)?
+                latest.and_then(|id| self.catalog().sequence_by_id(id)).ok_or_else(undefined)?
             }
         };
         self.authorize_any(sequence, &[Privilege::Usage, Privilege::Select])?;
@@ -213,7 +213,7 @@ impl Executor<'_> {
 
     /// Restarts a sequence in a transaction of its own, and returns its new tree.
     async fn restart_apart(&mut self, id: SequenceId, first: i128) -> Flow<TreeId> {
-        let find = |catalog: &Catalog| catalog.sequences().find(|own| own.id == id).cloned();
+        let find = |catalog: &Catalog| catalog.sequence_by_id(id).cloned();
         let (engine, configuration) = (self.engine, self.work.configuration.clone());
         let mut work =
             Work::new(engine.database().begin(), engine.latest_catalog(), configuration, 0);
@@ -338,7 +338,7 @@ async fn take_range(
     is_fresh: bool,
 ) -> Flow<Option<(i128, i64)>> {
     let catalog = engine.read_catalog(transaction).await?;
-    if !is_fresh && !catalog.sequences().any(|current| current.tree == sequence.tree) {
+    if !is_fresh && catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
         return Ok(None);
     }
     let [increment, minimum, maximum] =

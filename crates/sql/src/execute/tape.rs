@@ -113,7 +113,7 @@ impl Tape {
 
     pub(crate) fn take_tree(&mut self, purpose: &str) -> Option<FreshTree> {
         let (_, tree, is_taken) =
-            self.trees.iter_mut().find(|(own, _, taken)| own == purpose && !taken)?;
+            self.trees.iter_mut().find(|(own, _, taken)| !taken && own == purpose)?;
         *is_taken = true;
         Some(tree.clone())
     }

@@ -189,7 +189,9 @@ impl Work {
         }
         let version = read_version(&mut self.transaction).await?;
         if version != self.catalog.version {
-            self.catalog = Box::pin(engine.catalog_at(version, &mut self.transaction)).await?;
+            let (known, transaction) = (&self.catalog, &mut self.transaction);
+            self.catalog =
+                Box::pin(engine.catalogs().catalog_at(engine, version, known, transaction)).await?;
         }
         self.is_catalog_read = true;
         Ok(())

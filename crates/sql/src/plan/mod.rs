@@ -13,8 +13,9 @@ mod node;
 mod optimize;
 mod prediction;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use arc_swap::ArcSwapOption;
 use conclave_syntax::ast::{self, Privilege};
 use conclave_value::Type;
 use conclave_value::copy::CopyOptions;
@@ -26,7 +27,7 @@ pub(crate) use optimize::optimize;
 pub(crate) use prediction::Touch;
 
 use crate::Field;
-use crate::catalog::{Catalog, Object, Path, RoutineId, SchemaVersion, Table};
+use crate::catalog::{Basis, Catalog, Object, Path, RoutineId, SchemaVersion, Table};
 use crate::routine::Source;
 
 /// A position in the frame.
@@ -43,8 +44,7 @@ fn by_name<S: serde::Serializer>(
 
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Plan {
-    pub version: SchemaVersion,
-    is_private: bool,
+    basis: Basis,
     pub body: Body,
     /// The changes in a `WITH` clause.
     pub preludes: Vec<Modify>,
@@ -56,7 +56,8 @@ pub(crate) struct Plan {
     pub uses: Uses,
     /// A guess.
     pub memory_bytes: usize,
-    touches: OnceLock<Vec<Touch>>,
+    /// They depend on the routines that it calls, and so are worked out for each version.
+    touches: ArcSwapOption<(SchemaVersion, Vec<Touch>)>,
 }
 
 /// What a statement uses of the catalog.
@@ -165,10 +166,9 @@ pub(crate) struct OnConflict {
 }
 
 impl Plan {
-    pub fn new(catalog: &Catalog, body: Body, fields: Option<Vec<Field>>) -> Self {
+    pub fn new(body: Body, fields: Option<Vec<Field>>) -> Self {
         Self {
-            version: catalog.version,
-            is_private: catalog.is_private,
+            basis: Basis::default(),
             body,
             preludes: Vec::new(),
             parameters: Vec::new(),
@@ -176,13 +176,17 @@ impl Plan {
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,
-            touches: OnceLock::new(),
+            touches: ArcSwapOption::empty(),
         }
     }
 
-    /// Whether it is known to have been made from this catalog.
+    pub fn based_on(self, basis: Basis) -> Self {
+        Self { basis, ..self }
+    }
+
+    /// Whether this catalog is known to give the same plan.
     pub fn is_for(&self, catalog: &Catalog) -> bool {
-        self.version == catalog.version && !self.is_private && !catalog.is_private
+        self.basis.holds_in(catalog)
     }
 
     /// Whether it can run on an instance that has neither the session nor the client.

@@ -29,7 +29,16 @@ pub(crate) struct Touch {
 }
 
 impl Plan {
-    /// Adds to `access_set`. `catalog` must be the one that the plan was made from.
+    fn find_touches(&self, catalog: &Catalog) -> Vec<Touch> {
+        let parameters = self.parameters.iter().enumerate();
+        let mut known: Known =
+            parameters.map(|(at, &base)| Some(Expression::slot(at, base))).collect();
+        let mut walk = Walk { catalog, touches: Vec::new(), guards: Vec::new(), calls: 0 };
+        walk.plan(self, &mut known);
+        walk.touches
+    }
+
+    /// Adds to `access_set`. `catalog` must be committed, and one that the plan is for.
     pub fn predict(
         &self,
         catalog: &Catalog,
@@ -38,14 +47,16 @@ impl Plan {
         buffer: &mut Vec<u8>,
         access_set: &mut AccessSet,
     ) {
-        let touches = self.touches.get_or_init(|| {
-            let parameters = self.parameters.iter().enumerate();
-            let mut known: Known =
-                parameters.map(|(at, &base)| Some(Expression::slot(at, base))).collect();
-            let mut walk = Walk { catalog, touches: Vec::new(), guards: Vec::new(), calls: 0 };
-            walk.plan(self, &mut known);
-            walk.touches
-        });
+        let (kept, fresh);
+        kept = self.touches.load();
+        let (_, touches) = match kept.as_deref() {
+            Some(touches) if touches.0 == catalog.version => touches,
+            _ => {
+                fresh = Arc::new((catalog.version, self.find_touches(catalog)));
+                self.touches.store(Some(fresh.clone()));
+                &*fresh
+            }
+        };
         let evaluate = |expression: &Expression| expression.evaluate(arguments, context).ok();
         let holds =
             |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
@@ -235,7 +246,7 @@ impl Walk<'_> {
             && let Ok(program) = self.catalog.program(routine)
         {
             let mut own = arguments.iter().map(|argument| resolve(argument, known)).collect();
-            self.instructions(program, 0..program.instructions.len(), &mut own);
+            self.instructions(&program, 0..program.instructions.len(), &mut own);
         }
     }
 

@@ -49,6 +49,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
     let (found, _row_count) = (variables.allocate(Type::Bool), variables.allocate(Type::Int8));
     let program = Program {
         source: source.clone(),
+        basis: Default::default(),
         instructions: Vec::new(),
         uses: Vec::new(),
         slot_count: variables.types().len(),
@@ -208,7 +209,7 @@ impl Compiler<'_> {
                 unsupported!("a record with an initial value");
             }
             let nothing = plan::Query { node: plan::Node::Once, outputs: Vec::new() };
-            let plan = Box::new(Plan::new(self.catalog, plan::Body::Query(nothing), None));
+            let plan = Box::new(Plan::new(plan::Body::Query(nothing), None));
             Ok(Instruction::Run { plan, into: Some(self.fill_record(record, &[])?), strict: false })
         });
         self.push_or_fail(clear);

@@ -1,6 +1,6 @@
 //! Procedures and functions, in PL/pgSQL or SQL.
 //!
-//! A routine is compiled once for each catalog, into a flat list of instructions over one frame.
+//! A routine is compiled into a flat list of instructions over one frame, for as long as its basis holds.
 //! The positions of the instructions and the slots of the variables depend on the source alone: a
 //! statement that cannot be bound becomes an instruction that fails. So a routine that changes the
 //! schema is simply compiled again, and goes on from the same position in the same frame.
@@ -22,7 +22,7 @@ pub(crate) use self::dispatch::run as run_statement;
 pub(crate) use self::run::call;
 pub(crate) use self::variables::Variables;
 use crate::Field;
-use crate::catalog::{Catalog, Grants, Routine, RoutineId};
+use crate::catalog::{Basis, Catalog, Grants, Routine, RoutineId};
 use crate::plan::{Expression, Plan, Slot, Uses};
 use crate::stop::unsupported;
 
@@ -40,6 +40,7 @@ enum Body {
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Program {
     source: Arc<Source>,
+    pub basis: Basis,
     pub instructions: Vec<Instruction>,
     /// For each instruction, what its expressions use, if they use anything.
     uses: Vec<Option<Box<Uses>>>,
@@ -167,6 +168,7 @@ impl Program {
     }
 
     fn of_source(catalog: &Catalog, source: &Arc<Source>) -> Arc<Self> {
-        Arc::new(compile::compile(catalog, source.clone()).0)
+        let (program, basis) = catalog.derive(|it| compile::compile(it, source.clone()).0);
+        Arc::new(Self { basis, ..program })
     }
 }

@@ -1,5 +1,6 @@
 //! Runs compiled routines.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
@@ -61,11 +62,15 @@ pub(crate) fn call<'s>(
     rows: &'s mut RowStore,
 ) -> BoxFuture<'s, Flow<()>> {
     Box::pin(async move {
-        let mut frame = Frame::new(&[], executor.catalog().program(id)?.slot_count);
+        let (mut program, changes) =
+            (executor.catalog().program(id)?, executor.work.catalog_changes);
+        let mut frame = Frame::new(&[], program.slot_count);
         for (slot, argument) in arguments.iter().enumerate() {
             frame.slots[slot] = executor.value(argument, caller).await?;
         }
-        let program = executor.catalog().program(id)?.clone();
+        if changes != executor.work.catalog_changes {
+            program = executor.catalog().program(id)?;
+        }
         let routine = &program.source.routine;
         if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
             let nulls = routine.results().into_iter().map(|_| Value::Null);
@@ -145,9 +150,10 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 }
                 Err(stop) => return Err(stop),
             }
-            if catalog_changes != self.executor.work.catalog_changes {
+            if replace(&mut catalog_changes, self.executor.work.catalog_changes) != catalog_changes
+                && !program.basis.holds_in(self.executor.catalog())
+            {
                 program = program.recompile(self.executor.catalog(), self.activation.position)?;
-                catalog_changes = self.executor.work.catalog_changes;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
         }

@@ -21,6 +21,38 @@ fn a_change_is_seen_everywhere_once_committed_and_nowhere_before() {
 }
 
 #[test]
+fn an_instance_loads_a_change_once_however_many_connections_meet_it() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (x int PRIMARY KEY)").await;
+        b.run("SELECT * FROM t").await;
+        a.run("CREATE TABLE u (x int)").await;
+        let before = world.probe_count("sql: loaded the catalog");
+        let read = async |_| connect(&cluster, 2).await.run("SELECT * FROM u").await;
+        join_all((0..50).map(read)).await;
+        assert_eq!(world.probe_count("sql: loaded the catalog"), before + 1);
+    });
+}
+
+#[test]
+fn an_instance_catches_up_with_renames_and_with_more_changes_than_are_logged() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE z (x serial PRIMARY KEY); CREATE TABLE c (x int REFERENCES z)").await;
+        a.run("CREATE FUNCTION f() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM a'").await;
+        assert_eq!(b.refusal("SELECT f()").await, "42P01");
+        a.run("ALTER TABLE z RENAME TO a; INSERT INTO a DEFAULT VALUES; INSERT INTO c VALUES (1)")
+            .await;
+        assert_eq!(b.run("SELECT f()").await, "1");
+        assert_eq!(b.refusal("DELETE FROM a").await, "23503");
+        assert_eq!(b.refusal("CREATE TABLE z_pkey ()").await, "42P07");
+        a.run("DROP TABLE c; CREATE ROLE r").await;
+        a.run("DO $$ BEGIN FOR i IN 1..17000 LOOP ALTER ROLE r LOGIN; END LOOP; END $$").await;
+        assert_eq!(b.run("DELETE FROM a; SELECT f()").await, "0");
+    });
+}
+
+#[test]
 fn a_plan_made_for_a_change_that_was_rolled_back_is_not_used_again() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;

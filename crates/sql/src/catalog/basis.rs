@@ -1,0 +1,107 @@
+//! What a plan or a program was made from, so that it outlives changes to anything else.
+//!
+//! Nobody lists the dependencies. The catalog itself notes what it is asked, and has no other way
+//! to its contents than the two functions here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use super::{Catalog, Contents, Named};
+
+/// The lookups that something was made from, with their answers.
+#[derive(Default)]
+pub(crate) struct Basis {
+    names: BTreeMap<String, Option<Arc<Named>>>,
+    /// There was no lookup but by name.
+    is_complete: bool,
+    /// One more than the newest committed version in which it is known to hold.
+    holds_before: AtomicU64,
+}
+
+impl Basis {
+    /// Whether `catalog` would give the same answers.
+    #[inline]
+    pub fn holds_in(&self, catalog: &Catalog) -> bool {
+        let is_known = self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0;
+        (is_known && !catalog.is_private) || self.compare(catalog)
+    }
+
+    fn compare(&self, catalog: &Catalog) -> bool {
+        // The old answers are kept alive here, so no other can have their addresses.
+        let is_same = |(name, then): (&String, &Option<Arc<Named>>)| {
+            catalog.contents.names.get(name).map(Arc::as_ptr) == then.as_ref().map(Arc::as_ptr)
+        };
+        let holds = self.is_complete && self.names.iter().all(is_same);
+        if holds {
+            self.note_holding_in(catalog);
+        }
+        holds
+    }
+
+    fn note_holding_in(&self, catalog: &Catalog) {
+        if !catalog.is_private {
+            self.holds_before.fetch_max(catalog.version.next().0, Ordering::Relaxed);
+        }
+    }
+
+    /// The names that were looked up.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.names.keys()
+    }
+}
+
+impl Catalog {
+    /// Makes something from this catalog, and says what that depends on.
+    pub fn derive<T>(&self, make: impl FnOnce(&Self) -> T) -> (T, Basis) {
+        let witness = Some(Mutex::new(Basis { is_complete: true, ..Basis::default() }));
+        let watched = Self { witness, contents: self.whole().clone(), ..*self };
+        let made = make(&watched);
+        let basis = watched.witness.expect("it was given one").into_inner();
+        basis.note_holding_in(self);
+        (made, basis)
+    }
+
+    #[inline]
+    pub(super) fn named(&self, name: &str) -> Option<&Named> {
+        let found = self.contents.names.get(name);
+        if let Some(witness) = &self.witness {
+            witness.lock().names.insert(name.to_owned(), found.cloned());
+        }
+        found.map(|named| &**named)
+    }
+
+    /// For any lookup but by name. What is derived from it holds in this version only.
+    #[inline]
+    pub(super) fn whole(&self) -> &Contents {
+        if let Some(witness) = &self.witness {
+            witness.lock().is_complete = false;
+        }
+        &self.contents
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::{Grants, Object, View};
+
+    fn with_view(catalog: &Catalog, name: &str) -> Catalog {
+        let (name, text, grants) = (name.to_owned(), "SELECT".to_owned(), Grants::default());
+        let view = View { name, text, columns: Vec::new(), uses: Vec::new(), grants };
+        let object = Object::View(Arc::new(view));
+        catalog.changed(object.key(), Some(object))
+    }
+
+    #[test]
+    fn a_basis_holds_until_an_answer_changes_even_that_a_name_is_free() {
+        let catalog = with_view(&Catalog::default(), "a");
+        let (_, basis) = catalog.derive(|it| (it.is_name_taken("a"), it.is_name_taken("b")));
+        let holds = ["a", "b", "c"].map(|name| basis.holds_in(&with_view(&catalog, name)));
+        assert_eq!(holds, [false, false, true]);
+        let (_, basis) = catalog.derive(|it| it.views().count());
+        assert!(!basis.holds_in(&with_view(&catalog, "c")));
+    }
+}
