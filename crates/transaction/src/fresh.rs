@@ -6,6 +6,7 @@
 //! handle is gone, or by the control node when the maker is. One rule thus covers a dropped table,
 //! a rolled-back load and a crash in the middle of either.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use conclave_tree::TreeId;
@@ -22,7 +23,17 @@ pub struct FreshTree(Arc<Handle>);
 
 struct Handle {
     id: TreeId,
-    wake_reclaimer: Arc<Notify>,
+    reclaimer: Arc<Reclaimer>,
+}
+
+/// What the task that reclaims trees is told. A sweep looks at every tree, so making one must not
+/// cause a sweep, or making many would be quadratic.
+#[derive(Default)]
+struct Reclaimer {
+    wake: Notify,
+    is_sweep_due: AtomicBool,
+    /// The trees whose last handles are gone.
+    released: Mutex<Vec<TreeId>>,
 }
 
 impl FreshTree {
@@ -33,7 +44,8 @@ impl FreshTree {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.wake_reclaimer.notify_one();
+        self.reclaimer.released.lock().push(self.id);
+        self.reclaimer.wake.notify_one();
     }
 }
 
@@ -42,12 +54,13 @@ pub(crate) struct FreshTrees {
     handles: Mutex<HashMap<TreeId, Weak<Handle>>>,
     /// Held shared from making a tree until its handle is listed.
     making: RwLock<()>,
-    wake_reclaimer: Arc<Notify>,
+    reclaimer: Arc<Reclaimer>,
 }
 
 impl FreshTrees {
     pub fn reclaim_soon(&self) {
-        self.wake_reclaimer.notify_one();
+        self.reclaimer.is_sweep_due.store(true, Ordering::Release);
+        self.reclaimer.wake.notify_one();
     }
 }
 
@@ -63,25 +76,31 @@ impl Database {
         let fresh = &self.0.fresh;
         let _making = fresh.making.read().await;
         let id = self.unless_blocked(self.0.forest.create_tree()).await?;
-        let handle = Arc::new(Handle { id, wake_reclaimer: fresh.wake_reclaimer.clone() });
+        let handle = Arc::new(Handle { id, reclaimer: fresh.reclaimer.clone() });
         fresh.handles.lock().insert(id, Arc::downgrade(&handle));
         Ok(FreshTree(handle))
     }
 
     pub(crate) async fn reclaim_trees(self) {
-        let shared = &self.0;
+        let (shared, reclaimer) = (&self.0, &self.0.fresh.reclaimer);
+        let mut next_sweep = shared.runtime.now() + shared.settings.reclaim_interval;
         while !shared.membership.is_evicted() {
-            let woken = shared.fresh.wake_reclaimer.notified();
-            let _ = shared.runtime.timeout(shared.settings.reclaim_interval, woken).await;
-            if let Err(error) = self.reclaim_abandoned_trees().await {
+            let woken = shared.runtime.timeout_at(next_sweep, reclaimer.wake.notified()).await;
+            let is_due = reclaimer.is_sweep_due.swap(false, Ordering::Acquire) || woken.is_err();
+            let mut trees = Ok(std::mem::take(&mut *reclaimer.released.lock()));
+            if is_due || shared.runtime.now() >= next_sweep {
+                next_sweep = shared.runtime.now() + shared.settings.reclaim_interval;
+                trees = self.trees_beyond_attaching().await;
+            }
+            if let Err(error) = async { self.reclaim_unless_kept(trees?).await }.await {
                 tracing::debug!(%error, "reclaiming trees was put off");
             }
         }
     }
 
-    async fn reclaim_abandoned_trees(&self) -> Result<()> {
-        // Whether a tree can still be attached is settled before its row is looked for.
-        for tree in self.trees_beyond_attaching().await? {
+    /// That the trees can no longer be attached was settled before their rows are looked for.
+    async fn reclaim_unless_kept(&self, trees: Vec<TreeId>) -> Result<()> {
+        for tree in trees {
             match self.is_kept(tree).await {
                 Ok(true) | Err(Error::Conflict) => {}
                 Ok(false) => {
