@@ -26,6 +26,9 @@ pub(super) const PLACE: Range<usize> = 512 << 10..(512 << 10) + 2 * BLOCK_SIZE;
 const MAGIC: &[u8; 8] = b"CONCLPLS";
 const CHECKED_BYTES: usize = 24;
 
+/// Two runs' numbers are this close by a chance of one in 10^13.
+const FLIPPED_BITS_MAX: u32 = 4;
+
 pub(super) struct Pulse {
     device: Device,
     sentry: Sentry,
@@ -39,7 +42,7 @@ pub(super) struct Pulse {
 #[derive(PartialEq, Eq)]
 enum Finding {
     Current,
-    /// One block says nothing, which may be mere damage.
+    /// A block says nothing, which may be mere damage.
     Doubtful,
     Replaced,
 }
@@ -92,8 +95,17 @@ impl Pulse {
             _ if count < 2 => Finding::Current,
             [Some(true), Some(true)] => Finding::Current,
             [Some(true), None] | [None, Some(true)] => Finding::Doubtful,
+            [None, None] if blocks.chunks(BLOCK_SIZE).all(|it| self.was_ours(it)) => {
+                Finding::Doubtful
+            }
             _ => Finding::Replaced,
         }
+    }
+
+    /// Whether a block that fails its checksum still shows that this run wrote it.
+    fn was_ours(&self, block: &[u8]) -> bool {
+        let run = (&block[MAGIC.len()..]).get_u64_le();
+        (run ^ self.run).count_ones() <= FLIPPED_BITS_MAX
     }
 }
 

@@ -33,6 +33,7 @@ const COPY_BYTES: usize = 256 << 10;
 const PREFIX_BYTES: usize = 28;
 const CHECKED_FROM: usize = 12;
 const SEQUENCE_AT: usize = 16;
+const LENGTH_AT: usize = 24;
 
 // A record, a base and a value, and under 64 bytes for each node in all the lists together.
 const _: () = assert!(3 * RECORD_BYTES_MAX + 64 * NODES_MAX as usize + BLOCK_SIZE <= COPY_BYTES);
@@ -251,13 +252,27 @@ impl Sentry {
 
     /// Whether a copy is from before `sequence`. Mere damage does not count: a store mends it.
     async fn is_older(&self, copy: usize, sequence: u64) -> bool {
-        let found = match self.device.read((copy * COPY_BYTES) as u64, BLOCK_SIZE).await {
-            Ok(block) if block.starts_with(MAGIC) => (&block[SEQUENCE_AT..]).get_u64_le(),
+        let offset = (copy * COPY_BYTES) as u64;
+        let found = match self.device.read(offset, BLOCK_SIZE).await {
+            Ok(block) if block.starts_with(MAGIC) => {
+                let found = (&block[SEQUENCE_AT..]).get_u64_le();
+                return found < sequence && !self.is_damaged(offset, &block).await;
+            }
             Ok(block) if block.iter().all(|&byte| byte == 0) => 0,
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => 0,
             _ => return false,
         };
         found < sequence
+    }
+
+    /// Whether the copy that begins with `block` fails its checksum. The damage may be to its
+    /// sequence number.
+    async fn is_damaged(&self, offset: u64, block: &[u8]) -> bool {
+        let length = PREFIX_BYTES + (&block[LENGTH_AT..]).get_u32_le() as usize;
+        if length <= BLOCK_SIZE {
+            return matches!(decode(block), Ok(None));
+        }
+        self.device.read(offset, COPY_BYTES).await.is_ok_and(|it| matches!(decode(&it), Ok(None)))
     }
 
     pub fn raise_alarm(&self) -> io::Error {

@@ -155,3 +155,32 @@ fn one_blank_copy_of_the_header_is_mended_while_the_disk_serves() {
         assert_eq!(rig.drive.peek(0, BLOCK_SIZE), rig.drive.peek(256 << 10, BLOCK_SIZE));
     });
 }
+
+/// Seed 147699 of the whole stack: one flipped bit made a copy of the header look older.
+#[test]
+fn flipped_bits_in_the_header_or_the_pulse_are_not_taken_for_a_swap() {
+    const SEQUENCE_AT: u64 = 16;
+    simulate(0..60, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let stamp = |count| conclave_disk::Stamp { epoch: Epoch(1), count };
+        world.sleep(SECOND).await;
+        let keep_storing = async {
+            for count in 1..20 {
+                rig.control.raise_stamps(boot, stamp(count), stamp(0)).await.unwrap();
+            }
+        };
+        let damage = async {
+            world.sleep(world.random_duration(Duration::ZERO..SECOND / 50)).await;
+            let (headers, pulse) = ([0, 256 << 10], [512 << 10, 516 << 10]);
+            for block in *world.choose(&[&headers[..1], &headers[1..], &headers, &pulse]) {
+                let byte = rig.drive.peek(block + SEQUENCE_AT, 1)[0];
+                rig.drive.poke(block + SEQUENCE_AT, &[byte & byte.wrapping_sub(1)]);
+            }
+        };
+        tokio::join!(biased; keep_storing, damage);
+        world.sleep(SECOND).await;
+        let header = rig.fence(2, &[ONE]).await.unwrap();
+        assert!(header.open && header.boot == boot);
+        assert_eq!(rig.drive.peek(0, BLOCK_SIZE), rig.drive.peek(256 << 10, BLOCK_SIZE));
+    });
+}
