@@ -54,6 +54,15 @@ impl Header {
         bytes
     }
 
+    pub fn length(self) -> usize {
+        self.length as usize
+    }
+
+    /// About the most leaves that the pieces lie on.
+    pub fn leaf_count(self) -> usize {
+        self.piece_count() as usize / 2 + 2
+    }
+
     pub fn piece_count(self) -> u32 {
         self.length.div_ceil(PIECE_BYTES as u32)
     }

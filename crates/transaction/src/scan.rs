@@ -33,6 +33,14 @@ impl Transaction {
         if !stored.iter().any(|(_, value)| Header::is_one(value)) {
             return Ok(stored);
         }
+        if let Some(snapshot) = self.attempt.snapshot.clone() {
+            let (count, _waiting) = (rows_in_batch(&stored), self.stopwatch.wait(Wait::Snapshot));
+            if count < stored.len() {
+                cursor.put_back(&stored, count);
+            }
+            let rows = snapshot.with_overflows(&self.database, cursor.tree, &stored, count);
+            return Box::pin(rows).await;
+        }
         let mut rows = Rows::default();
         for (index, (key, value)) in stored.iter().enumerate() {
             if rows.memory_bytes() > BATCH_BYTES {
@@ -210,6 +218,17 @@ impl Cursor {
     }
 }
 
+/// How many of the `stored` rows make a batch, once their long values are in it.
+fn rows_in_batch(stored: &Rows) -> usize {
+    let mut bytes = 0;
+    let has_room = |(_, value): &(&[u8], &[u8])| {
+        let before = bytes;
+        bytes += Header::parse(value).map_or(value.len(), Header::length);
+        before <= BATCH_BYTES
+    };
+    stored.iter().take_while(has_room).count()
+}
+
 async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {
     let KeyRange { low, high } = &cursor.rest;
     let copies =
@@ -228,7 +247,10 @@ pub(crate) struct Batch {
 }
 
 /// The next range of keys and its rows. A long scan fetches the batch after it meanwhile.
-async fn next_batch(database: &Database, cursor: &mut Cursor) -> Result<(KeyRange, Rows)> {
+pub(crate) async fn next_batch(
+    database: &Database,
+    cursor: &mut Cursor,
+) -> Result<(KeyRange, Rows)> {
     let Shared { forest, runtime, .. } = &*database.0;
     let Batch { rows, rest, read_ahead } = match cursor.next_batch.take() {
         Some(fetching) => fetching.await.map_err(|_| Error::Unavailable)??,

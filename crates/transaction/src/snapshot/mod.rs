@@ -22,6 +22,7 @@
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod before_images;
+mod gather;
 mod keeping;
 mod spill;
 
@@ -40,6 +41,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::before_images::{BeforeImage, Page};
+pub(crate) use self::gather::ReadAhead;
 use self::keeping::{BeforeImageWriter, Keeping};
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::{Database, Error, KeyBuffer, Result, Settings};

@@ -20,7 +20,7 @@ use crate::overflow::{self, Header};
 use crate::queue::Places;
 use crate::reads::ReadSet;
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
-use crate::snapshot::{Coverage, Snapshot};
+use crate::snapshot::{Coverage, ReadAhead, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
 use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
@@ -53,6 +53,7 @@ pub(crate) struct Attempt {
     pub reads: ReadSet,
     pub writes: WriteSet,
     pub snapshot: Option<Arc<Snapshot>>,
+    pub read_ahead: ReadAhead,
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
     prefetched: bool,
@@ -157,6 +158,10 @@ impl Transaction {
 
     async fn look_up(&mut self, tree: TreeId, key: &[u8], intent: Intent) -> Result<Found> {
         if self.is_on_snapshot() {
+            if let Some(value) = self.attempt.read_ahead.take(tree, key) {
+                (self.attempt.value, self.attempt.unconfirmed) = (value, true);
+                return Ok(Found::Copied);
+            }
             let range = KeyRange::new(key, &key_after(key));
             let mut cursor = Cursor::over(tree, range, Direction::Forward, intent);
             let rows = self.scan_stored(&mut cursor, 1).await?;

@@ -263,14 +263,19 @@ async fn read_batch(
     // The rows behind an index's entries lie anywhere, so fetch their pages together.
     if let Path::Index(index) = scan.access.path
         && rows.len() > 1
-        && !executor.work.transaction.is_on_snapshot()
     {
-        let mut access_set = AccessSet::default();
+        let (table, transaction) = (&scan.table, &mut executor.work.transaction);
+        let mut keys = Vec::with_capacity(rows.len());
         for (key, value) in rows.iter() {
-            let row_key = scan.table.row_key_in(&scan.table.indexes[index], key, value)?;
-            access_set.add_key(scan.table.tree, row_key, scan.intent);
+            keys.push(table.row_key_in(&table.indexes[index], key, value)?);
         }
-        executor.work.transaction.prefetch(&access_set).await?;
+        if transaction.is_on_snapshot() {
+            Box::pin(transaction.read_ahead(table.tree, &keys)).await?;
+        } else {
+            let mut access_set = AccessSet::default();
+            keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
+            transaction.prefetch(&access_set).await?;
+        }
     }
     Ok(rows)
 }

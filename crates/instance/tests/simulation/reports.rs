@@ -1,0 +1,64 @@
+//! Long reads on a snapshot must not cost a round of messages for each row.
+
+use std::time::Duration;
+
+use conclave_instance::Settings;
+use conclave_instance::admin::Session;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_simulator::{World, simulate};
+
+use crate::connection::Connection;
+use crate::drains::{ask, connect};
+use crate::run::{MILLISECOND, SECOND};
+
+const ROWS: i64 = 3000;
+
+/// With these links, a round trip for each row takes 12 s or more.
+const DELAY: Duration = Duration::from_millis(2);
+const BOUND: Duration = Duration::from_secs(5);
+
+/// Three instances, and a table whose rows have `width` bytes and lie in no order of `bank`.
+async fn start(world: &World, width: usize) -> (SimulatedCluster, Connection) {
+    world.configure(|settings| settings.link.delay = DELAY..DELAY + MILLISECOND);
+    let mut settings = Settings::varied(world, 8192);
+    settings.tree = conclave_tree::Settings::default();
+    settings.pages.redo.capacity_bytes = 64 << 20;
+    settings.transaction.long_read_leaves = 1;
+    let cluster = SimulatedCluster::start(world, 3, 4, settings).await;
+    let mut connection = connect(&cluster, 1).await.unwrap();
+    let create = "CREATE TABLE notes (id int PRIMARY KEY, bank int, body text); \
+                  CREATE INDEX notes_bank ON notes (bank)";
+    assert_eq!(ask(&mut connection, create).await.error, None);
+    for first in (0..ROWS).step_by(50) {
+        let insert = format!(
+            "INSERT INTO notes SELECT i, i * 7919 % 101, repeat('x', {width}) \
+             FROM generate_series({first}, {first} + 49) i"
+        );
+        assert_eq!(ask(&mut connection, &insert).await.error, None);
+    }
+    world.sleep(SECOND).await;
+    (cluster, connection)
+}
+
+/// Seed 124709.
+#[test]
+fn a_report_through_an_index_fetches_its_rows_together() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut connection) = start(&world, 20).await;
+        let report = "SELECT count(*), sum(id), sum(length(body)) FROM notes WHERE bank < 1000";
+        let reply = world.within(BOUND, ask(&mut connection, report)).await;
+        assert_eq!(reply.results[0][0], [ROWS, ROWS * (ROWS - 1) / 2, 20 * ROWS]);
+    });
+}
+
+/// One at a time, they were read more slowly than the audit's clients wrote more.
+#[test]
+fn long_values_are_fetched_together() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut connection) = start(&world, 2100).await;
+        let report = ask(&mut connection, "SELECT sum(length(body)) FROM notes");
+        assert_eq!(world.within(BOUND, report).await.results[0][0], [2100 * ROWS]);
+        let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+        assert!(world.within(2 * BOUND, session.unwrap().check(false)).await.unwrap().sound);
+    });
+}
