@@ -26,6 +26,8 @@ pub struct Settings {
     pub load_threshold_bytes: usize,
     /// A table with fewer rows is indexed or checked without keeping its writers out.
     pub small_table_rows: usize,
+    /// Unless they take more than this, since all their leaves must fit the cache at once.
+    pub small_table_bytes: usize,
     /// A result that is streamed leaves in pieces of this size.
     pub stream_chunk_bytes: usize,
     /// A transaction that is not on a snapshot holds back this much of its answers, so that it can
@@ -56,6 +58,7 @@ impl Default for Settings {
             client_memory_bytes: 384 << 20,
             load_threshold_bytes: 24 << 20,
             small_table_rows: 2000,
+            small_table_bytes: 2 << 20,
             stream_chunk_bytes: 128 << 10,
             held_answer_bytes: 2 << 20,
             replay_bytes: 32 << 20,

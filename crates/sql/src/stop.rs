@@ -106,7 +106,9 @@ impl From<Error> for Stop {
                 error!(TRANSACTION_RESOLUTION_UNKNOWN, "{error}")
                     .with_hint("Look for its effects, or send it again with the same key."),
             ),
-            Error::NoSpace => Self::Lost(error!(DISK_FULL, "{error}")),
+            Error::NoSpace => Self::Lost(error!(DISK_FULL, "{error}").with_hint(
+                "Add disks, or make room with TRUNCATE, DROP TABLE, or DELETE of all rows or of a few at a time.",
+            )),
             Error::Corrupt(_) => Self::Lost(error!(DATA_CORRUPTED, "{error}")),
             Error::KeyTooLong(_) => Self::Error(error!(PROGRAM_LIMIT_EXCEEDED, "{error}")),
             Error::DuplicateKey(_) => Self::Error(error!(UNIQUE_VIOLATION, "{error}")),

@@ -9,7 +9,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
-use conclave_tree::TreeId;
+use conclave_tree::{Allowance, TreeId};
 use conclave_types::{HashMap, codec};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock};
@@ -73,9 +73,14 @@ pub(crate) fn reference_key(tree: TreeId) -> KeyBuffer {
 
 impl Database {
     pub async fn create_tree(&self) -> Result<FreshTree> {
+        self.create_tree_within(Allowance::Ordinary).await
+    }
+
+    /// A tree that is to take the place of a larger one may come from the reserve.
+    pub async fn create_tree_within(&self, allowance: Allowance) -> Result<FreshTree> {
         let fresh = &self.0.fresh;
         let _making = fresh.making.read().await;
-        let id = self.unless_blocked(self.0.forest.create_tree()).await?;
+        let id = self.unless_blocked(self.0.forest.create_tree_within(allowance)).await?;
         let handle = Arc::new(Handle { id, reclaimer: fresh.reclaimer.clone() });
         fresh.handles.lock().insert(id, Arc::downgrade(&handle));
         Ok(FreshTree(handle))

@@ -61,7 +61,7 @@ mod writes;
 pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
 pub use commit::{Commit, Confirmation, Validated};
-pub use conclave_tree::TreeId;
+pub use conclave_tree::{Allowance, TreeId};
 pub use database::{Counts, Database};
 pub use error::{Error, Result};
 pub use fresh::FreshTree;

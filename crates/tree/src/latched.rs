@@ -9,7 +9,7 @@ use crate::announce::{Boundary, News};
 use crate::key::{Key, Place, Side};
 use crate::latches::{Changes, Latches};
 use crate::node::{Node, Shape, child_value};
-use crate::spares::Spares;
+use crate::spares::{Allowance, Spares};
 use crate::split::{Edit, Split, edit_in_place};
 use crate::upkeep::UNDERFULL_SIZE;
 use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, TreeId, Want, change};
@@ -176,6 +176,12 @@ impl Latched<'_> {
         }
 
         let spare_pages = splits.iter().map(|(page, split)| new_page_count(*page, split)).sum();
+        // Nothing can be dropped or emptied without a change to these two.
+        let is_vital = |(page, _): &(PageId, _)| {
+            [TreeId::ROOT, TreeId::REGISTRY].contains(&Node::new(self.latches.body(*page)).tree())
+        };
+        supplies.spares.allowance =
+            if splits.iter().all(is_vital) { Allowance::Reserve } else { Allowance::Ordinary };
         let spares = forest.latch_spares(&mut supplies.spares, spare_pages);
         let spares = spares.ok_or(Needs { spare_pages, log_bytes: 0 })?;
         let mut new_pages = spares.iter().map(|latch| latch.page());

@@ -78,6 +78,7 @@ pub use leaf::{Entries, Leaf, LeafCopy};
 pub use muster::Muster;
 pub use registry::TreeEntry;
 pub use space::FORMAT;
+pub use spares::Allowance;
 
 /// The longest key, in bytes.
 pub const KEY_SIZE_MAX: usize = 960;
@@ -132,6 +133,9 @@ pub struct Settings {
     pub inner_cache_bytes: usize,
     /// More free pages are fetched when fewer than this are at hand.
     pub spare_pages: usize,
+    /// So many more are kept for emptying full disks. Freed pages are of use only once they make a
+    /// batch, so it is more than that.
+    pub reserve_pages: usize,
     /// How many pages are handed out, freed, built or checked at a time. At most 512, and well
     /// below the size of the cache.
     pub batch_pages: usize,
@@ -150,6 +154,7 @@ impl Default for Settings {
         Self {
             inner_cache_bytes: 48 << 20,
             spare_pages: 512,
+            reserve_pages: 384,
             batch_pages: 256,
             growth_pages: 1 << 16,
             announce_delay: Duration::from_millis(20),
@@ -162,7 +167,13 @@ impl Default for Settings {
 impl Settings {
     /// For caches of a hundred pages or so. It also makes the rare paths common.
     pub fn small() -> Self {
-        Self { inner_cache_bytes: 1 << 18, spare_pages: 4, batch_pages: 4, ..Self::default() }
+        Self {
+            inner_cache_bytes: 1 << 18,
+            spare_pages: 4,
+            reserve_pages: 12,
+            batch_pages: 4,
+            ..Self::default()
+        }
     }
 }
 
@@ -192,7 +203,7 @@ impl Forest {
             pages,
             inner_cache: Arc::new(inner_cache::InnerNodeCache::new(settings.inner_cache_bytes)),
             outbox: announce::Outbox::default(),
-            pool: Arc::new(spares::Pool::new(settings.spare_pages)),
+            pool: Arc::new(spares::Pool::new(settings.spare_pages, settings.reserve_pages)),
             chores: upkeep::Chores::new(settings.upkeep_backlog),
             settings,
         }));

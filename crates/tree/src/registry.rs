@@ -5,7 +5,7 @@ use conclave_types::{Member, codec};
 
 use crate::latches::Changes;
 use crate::space::plant;
-use crate::{Direction, Forest, Needs, Result, Side, Supplies, TreeId, Want, Write};
+use crate::{Allowance, Direction, Forest, Needs, Result, Side, Supplies, TreeId, Want, Write};
 
 /// A tree that has been created, and not yet wholly destroyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,8 +18,14 @@ pub struct TreeEntry {
 impl Forest {
     /// Makes an empty tree, durably.
     pub async fn create_tree(&self) -> Result<TreeId> {
+        self.create_tree_within(Allowance::Ordinary).await
+    }
+
+    /// The same, with a root page that `allowance` permits.
+    pub async fn create_tree_within(&self, allowance: Allowance) -> Result<TreeId> {
         let (mut claim, mut supplies) = (self.claim(), Supplies::default());
         let mut root = Supplies::default();
+        root.spares.allowance = allowance;
         let creator = codec::encode(&self.0.me);
         loop {
             self.provide(Needs { spare_pages: 1, log_bytes: 0 }, &mut root).await?;

@@ -3,6 +3,9 @@
 //! Each page of each batch in the node's ledger has one [`Spare`], which is spent once the page has
 //! been seen in use. A batch leaves the ledger when all its spares are spent. The node's next
 //! incarnation starts again from the ledger, and finds out which pages are still free.
+//!
+//! Emptying a table takes a few pages before it frees any. So each pool keeps a *reserve*, which is
+//! filled first and which ordinary splits leave alone, and full disks can always be emptied.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -20,6 +23,7 @@ use crate::{Error, Forest, Result, change};
 
 /// How long the pool rests after it could not be filled.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RESTOCK_DELAY: Duration = Duration::from_secs(1);
 
 const BATCHES_WHEN_AWAITED: usize = 8;
 
@@ -34,6 +38,22 @@ struct Spare {
 pub(crate) struct Spares {
     list: VecDeque<Spare>,
     pool: Option<Arc<Pool>>,
+    pub allowance: Allowance,
+}
+
+/// Which free pages something may take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Allowance {
+    #[default]
+    Ordinary,
+    /// The reserve too, if there are no others. Only for what leads to pages being freed.
+    Reserve,
+}
+
+struct Waiter {
+    count: usize,
+    allowance: Allowance,
+    reply: oneshot::Sender<Result<Spares>>,
 }
 
 impl Spares {
@@ -57,6 +77,7 @@ impl Drop for Spares {
 
 pub(crate) struct Pool {
     target: usize,
+    reserve_target: usize,
     state: Mutex<PoolState>,
     running_low: Notify,
 }
@@ -65,13 +86,15 @@ pub(crate) struct Pool {
 struct PoolState {
     /// Free and locked here when last seen. The oldest go first, so that their batches end.
     ready: VecDeque<Spare>,
+    /// Were ready once. The newest go first, so that the others keep few batches from ending.
+    reserve: Vec<Spare>,
     /// To be fetched before they can be used.
     cold: VecDeque<Spare>,
     /// Those that the ledger lists as blank, in order.
     blank: VecDeque<Spare>,
     /// How many spares of each batch are not yet spent.
     unspent: BTreeMap<Batch, usize>,
-    waiters: VecDeque<(usize, oneshot::Sender<Result<Spares>>)>,
+    waiters: VecDeque<Waiter>,
     /// The task that fills the pool has ended with its incarnation.
     is_closed: bool,
 }
@@ -80,11 +103,24 @@ impl PoolState {
     fn spend(&mut self, spare: Spare) {
         *self.unspent.get_mut(&spare.batch).expect("a batch outlives its spares") -= 1;
     }
+
+    fn restock(&mut self, reserve_target: usize) {
+        let count = (reserve_target - self.reserve.len()).min(self.ready.len());
+        self.reserve.extend(self.ready.drain(..count));
+    }
+
+    fn available(&self, allowance: Allowance) -> usize {
+        self.ready.len() + if allowance == Allowance::Reserve { self.reserve.len() } else { 0 }
+    }
+
+    fn take(&mut self, allowance: Allowance) -> Option<Spare> {
+        self.ready.pop_front().or_else(|| self.reserve.pop_if(|_| allowance == Allowance::Reserve))
+    }
 }
 
 impl Pool {
-    pub fn new(target: usize) -> Self {
-        Self { target, state: Mutex::default(), running_low: Notify::new() }
+    pub fn new(target: usize, reserve_target: usize) -> Self {
+        Self { target, reserve_target, state: Mutex::default(), running_low: Notify::new() }
     }
 
     /// Whether a split, even of a root, would find its pages at once.
@@ -98,8 +134,14 @@ impl Pool {
             if self.take_one(spares) {
                 continue;
             }
-            let (sender, receiver) = oneshot::channel();
-            self.state.lock().waiters.push_back((count - spares.list.len(), sender));
+            let (reply, receiver) = oneshot::channel();
+            let (count, allowance) = (count - spares.list.len(), spares.allowance);
+            let waiter = Waiter { count, allowance, reply };
+            match allowance {
+                Allowance::Ordinary => self.state.lock().waiters.push_back(waiter),
+                // It must not fail with one that the disks have no room for.
+                Allowance::Reserve => self.state.lock().waiters.push_front(waiter),
+            }
             self.running_low.notify_one();
             if self.state.lock().is_closed {
                 return Err(PagesError::Evicted.into());
@@ -113,7 +155,8 @@ impl Pool {
     fn take_one(self: &Arc<Self>, spares: &mut Spares) -> bool {
         spares.pool.get_or_insert_with(|| self.clone());
         let mut state = self.state.lock();
-        let spare = state.ready.pop_front();
+        state.restock(self.reserve_target);
+        let spare = state.take(spares.allowance);
         if state.ready.len() < self.target {
             self.running_low.notify_one();
         }
@@ -134,21 +177,24 @@ impl Pool {
     fn serve(self: &Arc<Self>) -> usize {
         loop {
             let mut state = self.state.lock();
-            let ready = state.ready.len();
-            let Some((count, waiter)) = state.waiters.pop_front_if(|(count, _)| *count <= ready)
-            else {
-                let awaited: usize = state.waiters.iter().map(|(count, _)| count).sum();
-                return (awaited + self.target).saturating_sub(ready);
-            };
-            let list = state.ready.drain(..count).collect();
+            state.restock(self.reserve_target);
+            let can_have = |next: &Waiter| next.count <= state.available(next.allowance);
+            if !state.waiters.front().is_some_and(can_have) {
+                let awaited: usize = state.waiters.iter().map(|waiter| waiter.count).sum();
+                let wanted = awaited + self.target + self.reserve_target;
+                return wanted.saturating_sub(state.available(Allowance::Reserve));
+            }
+            let Waiter { count, allowance, reply } =
+                state.waiters.pop_front().expect("it is there");
+            let list = (0..count).filter_map(|_| state.take(allowance)).collect();
             drop(state);
-            drop(waiter.send(Ok(Spares { list, pool: Some(self.clone()) })));
+            drop(reply.send(Ok(Spares { list, pool: Some(self.clone()), allowance })));
         }
     }
 
     fn fail_waiters(&self, error: &Error) {
         let waiters = std::mem::take(&mut self.state.lock().waiters);
-        waiters.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
+        waiters.into_iter().for_each(|waiter| drop(waiter.reply.send(Err(error.clone()))));
     }
 }
 
@@ -212,7 +258,12 @@ impl Forest {
                 tracing::debug!(%error, "no spare pages could be fetched");
                 pool.fail_waiters(&error);
                 self.0.runtime.sleep(RETRY_DELAY).await;
-                pool.running_low.notified().await;
+                if pool.state.lock().reserve.len() < pool.reserve_target {
+                    // What the reserve has helped to free must not all go to other instances.
+                    _ = self.0.runtime.timeout(RESTOCK_DELAY, pool.running_low.notified()).await;
+                } else {
+                    pool.running_low.notified().await;
+                }
             }
         }
     }
@@ -354,7 +405,7 @@ impl Forest {
             }
             None => {
                 // The space page goes from instance to instance too slowly for a load on all of them.
-                let is_awaited = wanted > self.0.settings.spare_pages;
+                let is_awaited = !self.0.pool.state.lock().waiters.is_empty();
                 let usual = batch_pages * if is_awaited { BATCHES_WHEN_AWAITED } else { 1 };
                 let count = if is_crowded { wanted.max(usual) } else { usual } as u32;
                 let start = space.frontier;

@@ -16,6 +16,7 @@ mod disks;
 mod drains;
 mod faults;
 mod files;
+mod full_disks;
 mod history;
 mod hubs;
 mod ledger;

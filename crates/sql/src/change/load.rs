@@ -15,6 +15,7 @@ use super::reuse::Recipe;
 use super::write::{check_key_length, check_row};
 use crate::catalog::{Object, Path, Table};
 use crate::execute::{Executor, Frame, RowStore, TableReader};
+use crate::memory::size_of_values;
 use crate::plan::{Action, Body, CopyIn, Expression, Modify, Plan};
 use crate::stop::{Flow, Stop};
 use crate::{Format, Response};
@@ -299,17 +300,23 @@ impl Changer<'_, '_> {
         let mut large = Vec::new();
         for table in tables {
             self.executor.await_access(table).await?;
-            let (mut reader, mut count) = (TableReader::whole(table), 0);
-            let limit = if self.executor.is_held(table) {
-                0
-            } else {
-                self.executor.engine.settings().small_table_rows
-            };
-            while count < limit && reader.next(self.executor).await?.is_some() {
-                count += 1;
+            if self.executor.is_held(table) || !self.is_small(table).await? {
+                large.push(table.clone());
             }
-            large.extend((count == limit).then(|| table.clone()));
         }
         self.executor.hold(&large).await
+    }
+
+    async fn is_small(&mut self, table: &Arc<Table>) -> Flow<bool> {
+        let (mut reader, mut bytes) = (TableReader::whole(table), 0);
+        let settings = self.executor.engine.settings();
+        for _ in 0..settings.small_table_rows {
+            let Some(row) = reader.next(self.executor).await? else { return Ok(true) };
+            bytes += size_of_values(row);
+            if bytes > settings.small_table_bytes {
+                break;
+            }
+        }
+        Ok(false)
     }
 }

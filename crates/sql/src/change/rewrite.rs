@@ -3,14 +3,14 @@
 //! The changed rows go straight to the new trees, and their old keys to a scratch tree. That comes
 //! out sorted, so one pass over it and the table finds the rows that are to be copied as they are.
 
-use conclave_transaction::{self as transaction, Direction, FreshTree, Intent, Rows};
+use conclave_transaction::{self as transaction, Allowance, Direction, FreshTree, Intent, Rows};
 
 use super::Changer;
 use super::load::Loader;
 use super::modify::Changes;
 use super::write::check_row;
 use crate::execute::{Frame, RowStore, TableReader};
-use crate::plan::{Action, Modify};
+use crate::plan::{Action, Modify, Node};
 use crate::stop::{Flow, fail};
 
 impl Changer<'_, '_> {
@@ -23,6 +23,9 @@ impl Changer<'_, '_> {
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.executor.engine.runtime().probe("sql: rewrote a table for an update or a delete");
+        if deletes_every_row(modify) {
+            return self.rewrite_as_empty(modify, staged.len() as u64, changes, frame).await;
+        }
         let table = &modify.table;
         assert!(
             self.executor.is_held(table),
@@ -55,6 +58,28 @@ impl Changer<'_, '_> {
         Ok((loader.finish(&self.executor.work.context).await?, count as u64))
     }
 
+    /// Needs no scratch tree, and so works on full disks. `count` rows have been found so far.
+    async fn rewrite_as_empty(
+        &mut self,
+        modify: &Modify,
+        mut count: u64,
+        changes: &mut Changes,
+        frame: &mut Frame,
+    ) -> Flow<(Vec<FreshTree>, u64)> {
+        self.let_go().await?;
+        self.executor.set_loading(true);
+        while self.next_change(modify, changes, frame).await? {
+            count += 1;
+            self.executor.tick().await?;
+        }
+        self.executor.set_loading(false);
+        let (database, mut trees) = (self.executor.engine.database(), Vec::new());
+        for _ in modify.table.paths() {
+            trees.push(database.create_tree_within(Allowance::Reserve).await?);
+        }
+        Ok((trees, count))
+    }
+
     async fn copy_other_rows(
         &mut self,
         modify: &Modify,
@@ -83,4 +108,14 @@ impl Changer<'_, '_> {
         }
         Ok(())
     }
+}
+
+fn deletes_every_row(modify: &Modify) -> bool {
+    let (Action::Delete { is_joined: false }, Node::Scan(scan)) = (&modify.action, &modify.source)
+    else {
+        return false;
+    };
+    let access = &scan.access;
+    let is_bounded = !access.equal.is_empty() || access.lower.is_some() || access.upper.is_some();
+    scan.filter.is_empty() && !is_bounded
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Language, ParameterMode, Privilege};
+use conclave_transaction::Allowance;
 use conclave_value::Type;
 
 use super::Definer;
@@ -56,7 +57,7 @@ impl Definer<'_, '_> {
             owner,
             grants: Grants::default(),
         };
-        self.executor.put_sequence(sequence).await
+        self.executor.put_sequence(sequence, Allowance::Ordinary).await
     }
 
     pub(super) async fn restart_sequence_at(&mut self, name: &str, value: Option<i64>) -> Flow<()> {

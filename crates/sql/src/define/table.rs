@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction, Statement};
+use conclave_transaction::Allowance;
 use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::Definer;
@@ -41,14 +42,14 @@ impl Definer<'_, '_> {
         for constraint in constraints {
             append_constraint(self.catalog(), &mut table, constraint, &self.executor.work.context)?;
         }
-        self.put_empty(table).await
+        self.put_empty(table, Allowance::Ordinary).await
     }
 
     /// Puts the table in the catalog, with new and empty trees.
-    async fn put_empty(&mut self, mut table: Table) -> Flow<()> {
+    async fn put_empty(&mut self, mut table: Table, allowance: Allowance) -> Flow<()> {
         table.lay_out();
         for path in table.paths() {
-            table.set_tree(path, self.executor.empty_tree("table").await?);
+            table.set_tree(path, self.executor.empty_tree("table", allowance).await?);
         }
         self.executor.work.put_object(Object::Table(Arc::new(table))).await
     }
@@ -204,7 +205,7 @@ impl Definer<'_, '_> {
             }
             self.executor.await_access(&table).await?;
             table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
-            self.put_empty(Table::clone(&table)).await?;
+            self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
             for sequence in self.sequences_of(&name, |_| restart_identity) {
                 self.executor.restart_sequence(&sequence, sequence.start.into()).await?;
             }

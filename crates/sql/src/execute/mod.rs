@@ -21,7 +21,7 @@ use std::time::Duration;
 use conclave_profile::Wait;
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::{Savepoint, TreeId};
+use conclave_transaction::{Allowance, Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
@@ -443,12 +443,12 @@ impl<'a> Executor<'a> {
         self.deadline.map_or(soon, |deadline| deadline.min(soon))
     }
 
-    pub async fn empty_tree(&mut self, purpose: &str) -> Flow<TreeId> {
+    pub async fn empty_tree(&mut self, purpose: &str, allowance: Allowance) -> Flow<TreeId> {
         self.identity()?;
         let tree = match self.work.tape.take_tree(purpose) {
             Some(tree) => tree,
             None => {
-                let tree = self.engine.database().create_tree().await?;
+                let tree = self.engine.database().create_tree_within(allowance).await?;
                 self.work.tape.record_tree(purpose, tree.clone());
                 tree
             }

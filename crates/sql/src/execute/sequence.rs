@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Instant, Watched};
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::{Intent, Transaction, TreeId};
+use conclave_transaction::{Allowance, Intent, Transaction, TreeId};
 use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
 use parking_lot::Mutex;
@@ -239,15 +239,19 @@ impl Executor<'_> {
     pub(crate) async fn restart_sequence(&mut self, sequence: &Sequence, first: i128) -> Flow<()> {
         self.work.expect_writes();
         self.work.transaction.drop_tree(sequence.tree)?;
-        self.put_sequence(Sequence { first, ..sequence.clone() }).await
+        self.put_sequence(Sequence { first, ..sequence.clone() }, Allowance::Reserve).await
     }
 
     /// Gives the sequence a new tree, and puts it in the catalog.
-    pub(crate) async fn put_sequence(&mut self, mut sequence: Sequence) -> Flow<()> {
+    pub(crate) async fn put_sequence(
+        &mut self,
+        mut sequence: Sequence,
+        allowance: Allowance,
+    ) -> Flow<()> {
         // Its tree is written outside this transaction, so a later run may use it only for the same.
         let Sequence { name, first, increment, minimum, maximum, cycle, .. } = &sequence;
         let purpose = format!("sequence {name} {:?}", (first, increment, minimum, maximum, cycle));
-        sequence.tree = self.empty_tree(&purpose).await?;
+        sequence.tree = self.empty_tree(&purpose, allowance).await?;
         self.work.put_object(Object::Sequence(Arc::new(sequence))).await
     }
 

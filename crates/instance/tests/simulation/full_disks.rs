@@ -1,0 +1,98 @@
+//! Full disks can be emptied, and what that frees can be filled again.
+
+use conclave_instance::Settings;
+use conclave_instance::admin::Session;
+use conclave_instance::config::{ByteSize, Layout};
+use conclave_instance::testing::SimulatedCluster;
+use conclave_simulator::{World, simulate};
+
+use crate::connection::Connection;
+use crate::drains::{ask, code, connect};
+use crate::run::{PATIENCE, SECOND};
+
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS bulk (id int PRIMARY KEY, tag int, filler text); \
+                      CREATE INDEX IF NOT EXISTS bulk_tag ON bulk (tag)";
+
+/// Adds rows through every instance until none has room, and returns how many.
+async fn fill(connections: &mut [Connection], first: i64) -> i64 {
+    let mut next = first;
+    for step in [20, 1] {
+        for connection in &mut *connections {
+            loop {
+                let insert = format!(
+                    "INSERT INTO bulk SELECT i, i, repeat('x', 1500) \
+                     FROM generate_series({next}, {next} + {step} - 1) i"
+                );
+                match code(&ask(connection, &insert).await) {
+                    None => next += step,
+                    Some("53100") => break,
+                    Some(other) => panic!("an insert failed with {other}"),
+                }
+            }
+        }
+    }
+    next - first
+}
+
+/// `empty` gives the statements that remove so many rows.
+async fn is_emptied_by(world: World, empty: fn(i64) -> Vec<String>) {
+    let mut settings = Settings::varied(&world, 256);
+    settings.pages.redo.capacity_bytes = 512 << 10;
+    settings.sql.load_threshold_bytes = 64 << 10;
+    settings.sql.small_table_bytes = 32 << 10;
+    let layout =
+        Layout { instances: 2, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+    let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+    let open = async || [connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap()];
+    let mut connections = open().await;
+    let small = "CREATE TABLE small (id serial PRIMARY KEY)";
+    for create in [CREATE, small] {
+        assert_eq!(ask(&mut connections[0], create).await.error, None);
+    }
+    let rows = fill(&mut connections, 0).await;
+    if world.seed() % 2 == 1 {
+        (1..=2).for_each(|id| drop(cluster.node(id).restart()));
+        world.sleep(SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        connections = open().await;
+    }
+    // Nothing that is refused for lack of room may use up the reserve.
+    for attempt in 0..20 {
+        ask(&mut connections[1], &format!("CREATE TABLE more{attempt} (id int)")).await;
+    }
+    let rows = rows + fill(&mut connections, rows).await;
+
+    for statement in ["TRUNCATE small RESTART IDENTITY".to_owned()].into_iter().chain(empty(rows)) {
+        assert_eq!(ask(&mut connections[1], &statement).await.error, None, "{statement}");
+    }
+    world.sleep(30 * SECOND).await;
+    assert_eq!(ask(&mut connections[0], CREATE).await.error, None);
+    let again = fill(&mut connections, 0).await;
+    assert!(again > rows / 10 * 9, "{again} rows fit where {rows} had");
+    let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+    assert!(session.unwrap().check(false).await.unwrap().sound);
+}
+
+#[test]
+fn truncate_works() {
+    simulate(0..2, |world| is_emptied_by(world, |_| vec!["TRUNCATE bulk".into()]));
+}
+
+#[test]
+fn drop_table_works() {
+    simulate(0..2, |world| is_emptied_by(world, |_| vec!["DROP TABLE bulk".into()]));
+}
+
+#[test]
+fn a_delete_of_all_rows_works_at_any_size() {
+    simulate(0..2, |world| is_emptied_by(world, |_| vec!["DELETE FROM bulk".into()]));
+}
+
+#[test]
+fn deletes_that_fit_the_cache_work() {
+    let deletes = |rows: i64| {
+        let delete = |first| format!("DELETE FROM bulk WHERE id >= {first} AND id < {first} + 50");
+        Vec::from_iter((0..rows).step_by(50).map(delete))
+    };
+    simulate(0..2, |world| is_emptied_by(world, deletes));
+}
