@@ -43,6 +43,8 @@ pub(crate) struct Control {
     reshaping: Mutex<()>,
     /// What kept the rebalancing from its last step.
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
+    /// When the rebalancing last ended a rest.
+    rested_at: parking_lot::Mutex<Option<conclave_runtime::Instant>>,
     resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
     /// When the resyncs will have used up the rate that they have drawn on so far.
     resync_idle_at: parking_lot::Mutex<Instant>,
@@ -70,6 +72,7 @@ impl Control {
             changing: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
+            rested_at: parking_lot::Mutex::default(),
             resyncs: parking_lot::Mutex::default(),
             resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),
         });

@@ -235,8 +235,11 @@ impl Mover<'_> {
     }
 
     /// Rests until copying `bytes` has taken its time. The rate may be changed meanwhile.
+    ///
+    /// All time since the last rest counts, since the records of a short move take as long as its copying.
     async fn keep_pace(&self, began: Instant, bytes: u64) {
-        let Control { node, catalog, .. } = self.control;
+        let Control { node, catalog, rested_at, .. } = self.control;
+        let began = rested_at.lock().unwrap_or(began);
         while let Some(rate) = self.control.move_rate() {
             let due = began + Duration::from_secs_f64(bytes as f64 / rate as f64);
             let is_changed = |catalog: &Catalog| {
@@ -244,9 +247,10 @@ impl Mover<'_> {
             };
             let changed = catalog.wait_for(|catalog| is_changed(catalog).then_some(()));
             if node.runtime.timeout_at(due, changed).await.is_err() {
-                return;
+                break;
             }
         }
+        *rested_at.lock() = Some(node.runtime.now());
     }
 
     /// The extents that `target` may lack: all but those that are a hole on every disk.

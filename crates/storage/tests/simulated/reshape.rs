@@ -303,6 +303,32 @@ fn a_new_disk_gets_its_share_at_the_rate_asked_for() {
     });
 }
 
+/// Seed 124840 of the whole stack. Such a file takes a move for each extent, and the records of a
+/// move take about as long as the rate allows for its copying.
+#[test]
+fn a_file_that_grew_in_small_steps_is_moved_at_the_rate_that_was_asked_for() {
+    simulate(0..3, |world| async move {
+        world.configure(|settings| settings.device.latency = 8 * MILLISECOND..9 * MILLISECOND);
+        let cluster = start(&world, 4, 3).await;
+        let group = cluster.group(1).await;
+        let extent = group.extent_size();
+        let file = group.create("file", 0, Options::database()).await.unwrap();
+        for count in 1..=120 {
+            group.extend("file", count * extent).await.unwrap();
+        }
+        file.refresh().await.unwrap();
+        let data = vec![7; 120 * extent as usize];
+        file.write(0, data.into(), Priority::Read).await.unwrap();
+        cluster.start_disk(5);
+        let (began, rate) = (world.elapsed(), 3 * extent);
+        let request = Reshape { bytes_per_second: Some(rate), ..add(5) };
+        let estimate = cluster.reshape(&request).await.unwrap();
+        cluster.carry_out(&request).await;
+        let share = (world.elapsed() - began).as_secs_f64() / (estimate as f64 / rate as f64);
+        assert!((0.9..1.15).contains(&share), "it took {share} times as long as the rate asks");
+    });
+}
+
 #[test]
 fn mistakes_are_refused_and_change_nothing() {
     simulate(0..2, |world| async move {
