@@ -2,8 +2,6 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::Pages;
-
 #[derive(Default)]
 #[repr(align(64))]
 pub(crate) struct Counter(AtomicU64);
@@ -41,18 +39,10 @@ macro_rules! counters {
             $($(#[$attribute])* pub $name: u64,)*
         }
 
-        impl Pages {
-            pub fn statistics(&self) -> Statistics {
-                let (cache, redo) = (&self.0.cache, self.0.redo.usage());
-                Statistics {
-                    cache_capacity: cache.capacity() as u64,
-                    cached_pages: (cache.capacity() - cache.free_count()) as u64,
-                    redo_bytes: redo.used,
-                    redo_capacity: redo.capacity,
-                    redo_writes: redo.writes,
-                    is_recovering: self.0.recovered_at.load(Ordering::Relaxed) == u64::MAX,
-                    $($name: self.0.counters.$name.get(),)*
-                }
+        impl Counters {
+            /// The counts, with zeros for the present state.
+            pub fn read(&self) -> Statistics {
+                Statistics { $($name: self.$name.get(),)* ..Statistics::default() }
             }
         }
     };

@@ -23,13 +23,6 @@ pub struct Setup {
     pub pages: Settings,
 }
 
-impl Pages {
-    /// For how long the simulator keeps pages from moving when it has a checkpoint dawdle.
-    pub fn dawdle(&self) -> Duration {
-        self.0.settings.dawdle()
-    }
-}
-
 impl Setup {
     /// Sizes that suit the simulator: a cache of `cache_pages` pages, and logs of 4 MiB.
     pub fn small(cache_pages: u64) -> Self {
@@ -132,8 +125,7 @@ pub fn install_checkers(world: &World) {
 
 /// Returns a function that tells whether the memory of the incarnation behind `pages` has been freed.
 pub fn watch_memory(pages: &Pages) -> impl Fn() -> bool + use<> {
-    let instance = Arc::downgrade(&pages.0);
-    move || instance.strong_count() == 0
+    pages.watch_memory()
 }
 
 /// The crate's first five invariants, watched from outside.

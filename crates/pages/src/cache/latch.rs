@@ -4,8 +4,7 @@ use conclave_redo::Lsn;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 use prefetch_index::prefetch_index;
 
-use crate::Pages;
-use crate::cache::{Contents, Frame};
+use crate::cache::{BufferCache, Contents, Frame};
 use crate::page::{Body, Mode, PageId, Version};
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -66,13 +65,9 @@ impl Drop for WriteLatch<'_> {
     }
 }
 
-/// Latches are taken in rising order of page, each page once. While a thread holds any, it must not
-/// await, nor use or drop a [`Claim`](crate::Claim).
-impl Pages {
-    /// Whether `page` seems to be cached here in `mode`. If so, the processor starts to load the
-    /// first `bytes` of it, so that the misses of several pages overlap.
+impl BufferCache {
     pub fn warm(&self, page: PageId, mode: Mode, bytes: usize) -> bool {
-        let Some(frame) = self.0.cache.find(page) else { return false };
+        let Some(frame) = self.find(page) else { return false };
         // A page that is being written is warm enough.
         if let Some(contents) = frame.contents.try_read().filter(|_| frame.allows(page, mode)) {
             (0..bytes).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(contents.body(), at));
@@ -80,25 +75,22 @@ impl Pages {
         frame.allows(page, mode)
     }
 
-    /// Latches `page` for reading, if it is cached here under a global lock.
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
-        let frame = self.0.cache.find(page)?;
+        let frame = self.find(page)?;
         let contents = frame.read(page)?;
         frame.touch();
         Some(ReadLatch { page, contents })
     }
 
-    /// Latches `page` for writing, if it is cached here under the exclusive global lock.
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
-        let frame = self.0.cache.find(page)?;
+        let frame = self.find(page)?;
         let contents = frame.write(page)?;
         frame.touch();
         Some(WriteLatch { page, frame, contents, unlogged: false })
     }
 
-    /// Like [`Pages::write`], but gives up if the page is latched, so it may be called in any order.
     pub fn try_write(&self, page: PageId) -> Option<WriteLatch<'_>> {
-        let frame = self.0.cache.find(page)?;
+        let frame = self.find(page)?;
         let contents = frame.try_write(page)?;
         frame.touch();
         Some(WriteLatch { page, frame, contents, unlogged: false })

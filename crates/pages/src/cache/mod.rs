@@ -1,344 +1,138 @@
-//! The frames that hold pages, and the way from a page's id to its frame.
+//! The buffer cache: the pages that are here, the latches on them, and the one way to change them.
+//!
+//! It knows of no other instance and of no disk. The global locks give a page its frame and say what
+//! latches may do with it; the evictor is told when frames run short.
 
 pub(crate) mod entry;
+mod frames;
+pub(crate) mod hold;
 pub(crate) mod image;
 pub(crate) mod latch;
 pub(crate) mod record;
+mod shortage;
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use conclave_redo::Lsn;
-use conclave_types::HashMap;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use conclave_redo::{Lsn, Redo};
+use conclave_types::{Epoch, number_type};
 
-use crate::checkpoint::Round;
-use crate::page::{BLANK, Body, Mode, PageId, Version};
+pub(crate) use self::frames::{Contents, Frame, FrameId, Frames};
+use self::hold::Holds;
+pub(crate) use self::shortage::Shortage;
+use crate::context::Context;
+use crate::page::{Apply, PageCopy, PageId};
 
-const TABLE_SHARDS: usize = 256;
-/// The credit of a page that the evictor has yet to pass. Its first use earns it none.
-const UNSEEN: u8 = u8::MAX;
-/// The credit of a page that is used again.
-const FULL_CREDIT: u8 = 3;
-const NO_PAGE: u64 = u64::MAX;
-const NEVER: u64 = u64::MAX;
+const RESERVE_FRAMES_MAX: usize = 16_384;
+/// Frames that are looked at before other tasks get a turn.
+const SCAN_FRAMES: usize = 16_384;
 
-/// How often a thread that waits for a latch looks whether the frame still holds its page. If not,
-/// it would be waiting out of page order, and could be part of a deadlock.
-const LATCH_RECHECK: Duration = Duration::from_millis(1);
-
-/// A latch is held for a few microseconds, and waking a thread can take a hundred. A sleeper is
-/// handed the latch before it is awake, so if waiters went to sleep sooner than that, each sleeper
-/// would make more, for good. Hence they first spin so often,
-const LATCH_SPINS: u32 = 1000;
-/// and then offer their processor so often, which together takes over a millisecond.
-const LATCH_YIELDS: u32 = 4000;
-
-/// A latch is contended if its writers wait more than once in so many times.
-const WRITES_PER_WAIT: i8 = 16;
-
-/// A frame's place in the cache.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct FrameId(u32);
-
-/// Room for one page. It fills a cache line, so that neighbours' latches do not disturb it.
-///
-/// The atomics can be read without the latch, by those who scan the cache.
-#[repr(align(64))]
-pub(crate) struct Frame {
-    /// Changes only while there is no access.
-    page: AtomicU64,
-    /// What latches may do. Changes only under the exclusive latch.
-    access: AtomicU8,
-    referenced: AtomicBool,
-    /// For how many more turns of the evictor's hand the page may go unused, or else `UNSEEN`.
-    credit: AtomicU8,
-    /// Changes since the page was last written, or its image was logged. Under the exclusive latch.
-    changes_unsaved: AtomicU16,
-    /// Rises when a writer has to wait for the latch, and falls when one does not.
-    contention: AtomicU8,
-    /// The earliest round in which a change was made that no write has picked up. Changes only
-    /// under the exclusive latch.
-    dirty_since: AtomicU64,
-    /// The same for the changes in the write that is in flight.
-    writing_since: AtomicU64,
-    pub contents: RwLock<Contents>,
+number_type! {
+    /// Numbers the checkpoint rounds. A generation's are above those of all earlier ones.
+    Round(u64)
 }
 
-/// What a frame's latch protects.
+impl Round {
+    /// The mark of a page that has been dirty since nobody knows when.
+    pub const BEFORE_ALL: Self = Self(0);
+
+    pub fn start_of(generation: Epoch) -> Self {
+        Self(generation.0 * (1 << 28))
+    }
+}
+
+pub(crate) struct BufferCache {
+    context: Context,
+    frames: Frames,
+    shortage: Shortage,
+    redo: Redo,
+    holds: Arc<Holds>,
+    apply: Apply,
+    /// What a page that becomes dirty now is marked with.
+    round: AtomicU64,
+    arrivals: Arrivals,
+}
+
 #[derive(Default)]
-pub(crate) struct Contents {
-    pub version: Version,
-    /// The end of the page's last change in this instance's log.
-    pub logged_at: Lsn,
-    /// Allocated at first use and then kept, so that start-up does not grow with the cache.
-    body: Option<Box<Body>>,
-}
+#[repr(align(64))] // Written at every miss, so it gets a cache line of its own.
+struct Arrivals(AtomicU64);
 
-impl Contents {
-    pub fn body(&self) -> &Body {
-        self.body.as_ref().expect("a frame that can be latched has a body")
+impl BufferCache {
+    pub fn new(context: &Context, frames: Frames, redo: &Redo, apply: Apply) -> Arc<Self> {
+        let (shortage, holds, round, arrivals) = Default::default();
+        let (context, redo) = (context.clone(), redo.clone());
+        Arc::new(Self { context, frames, shortage, redo, holds, apply, round, arrivals })
     }
 
-    pub fn body_mut(&mut self) -> &mut Body {
-        self.body.get_or_insert_with(|| Box::new(BLANK))
-    }
-}
-
-impl Frame {
-    fn new() -> Self {
-        Self {
-            page: AtomicU64::new(NO_PAGE),
-            access: AtomicU8::new(0),
-            referenced: AtomicBool::new(false),
-            credit: AtomicU8::new(UNSEEN),
-            changes_unsaved: AtomicU16::new(0),
-            contention: AtomicU8::new(0),
-            dirty_since: AtomicU64::new(NEVER),
-            writing_since: AtomicU64::new(NEVER),
-            contents: RwLock::default(),
-        }
-    }
-
-    pub fn page(&self) -> Option<PageId> {
-        Some(self.page.load(Acquire)).filter(|&page| page != NO_PAGE).map(PageId)
-    }
-
-    pub fn access(&self) -> Option<Mode> {
-        [None, Some(Mode::Shared), Some(Mode::Exclusive)][usize::from(self.access.load(Acquire))]
-    }
-
-    pub fn set_access(&self, _latched: &mut Contents, access: Option<Mode>) {
-        self.access.store(access.map_or(0, |mode| mode as u8 + 1), Release);
-    }
-
-    pub fn touch(&self) {
-        if !self.referenced.load(Relaxed) {
-            self.referenced.store(true, Relaxed);
-        }
-    }
-
-    pub fn is_referenced(&self) -> bool {
-        self.referenced.load(Relaxed)
-    }
-
-    /// Notes that the page was in use before it came here.
-    pub fn give_credit(&self) {
-        self.credit.store(FULL_CREDIT, Relaxed);
-    }
-
-    /// Notes that the evictor's hand has come by, and returns whether the page should stay.
-    pub fn is_spared(&self) -> bool {
-        let was_used = self.is_referenced() && self.referenced.swap(false, Relaxed);
-        let credit = match (self.credit.load(Relaxed), was_used) {
-            (UNSEEN, _) => Some(0),
-            (_, true) => Some(FULL_CREDIT),
-            (credit, false) => credit.checked_sub(1),
-        };
-        credit.inspect(|&credit| self.credit.store(credit, Relaxed)).is_some()
-    }
-
-    pub fn dirty_since(&self) -> Option<Round> {
-        Some(self.dirty_since.load(SeqCst)).filter(|&round| round != NEVER).map(Round)
-    }
-
-    pub fn is_writing(&self) -> bool {
-        self.writing_since.load(SeqCst) != NEVER
-    }
-
-    /// The earliest round with a change that may not be on disk.
-    pub fn unwritten_since(&self) -> Option<Round> {
-        // In this order, because `begin_write` moves the mark the other way.
-        let dirty = self.dirty_since.load(SeqCst);
-        Some(dirty.min(self.writing_since.load(SeqCst))).filter(|&round| round != NEVER).map(Round)
-    }
-
-    /// Whether a change from before `round` may not be on disk.
-    pub fn is_behind(&self, round: Round) -> bool {
-        self.unwritten_since().is_some_and(|since| since < round)
-    }
-
-    pub fn mark_dirty(&self, round: Round) {
-        if round.0 < self.dirty_since.load(Relaxed) {
-            self.dirty_since.store(round.0, SeqCst);
-        }
-    }
-
-    /// Returns how many changes a recovery would have to replay from this instance's log.
-    pub fn count_change(&self, _latched: &mut Contents) -> u16 {
-        let count = self.changes_unsaved.load(Relaxed).saturating_add(1);
-        self.changes_unsaved.store(count, Relaxed);
-        count
-    }
-
-    pub fn forget_changes(&self) {
-        self.changes_unsaved.store(0, Relaxed);
-    }
-
-    /// Gives up the duty to write the page, which goes with it to another instance.
-    pub fn take_dirty(&self) -> Option<Round> {
-        let since = self.dirty_since();
-        self.dirty_since.store(NEVER, SeqCst);
-        since
-    }
-
-    /// Starts a write of the page as it is now, if it needs one and none is in flight.
-    pub fn begin_write(&self, _latched: &mut Contents) -> bool {
-        let Some(since) = self.dirty_since().filter(|_| !self.is_writing()) else { return false };
-        self.forget_changes();
-        self.writing_since.store(since.0, SeqCst);
-        self.dirty_since.store(NEVER, SeqCst);
-        true
-    }
-
-    pub fn end_write(&self) {
-        self.writing_since.store(NEVER, SeqCst);
-    }
-
-    /// The shared latch, if the frame holds `page` and it may be read.
-    pub fn read(&self, page: PageId) -> Option<RwLockReadGuard<'_, Contents>> {
-        let mut guard = spin(|| self.contents.try_read());
-        while guard.is_none() && self.page() == Some(page) {
-            guard = self.contents.try_read_for(LATCH_RECHECK);
-        }
-        guard.filter(|_| self.allows(page, Mode::Shared))
-    }
-
-    /// The exclusive latch, if the frame holds `page` and it may be changed.
-    pub fn write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
-        let try_write = || if self.contents.is_locked() { None } else { self.contents.try_write() };
-        let at_once = self.contents.try_write();
-        let had_to_wait = at_once.is_none();
-        let mut guard = at_once.or_else(|| spin(try_write));
-        while guard.is_none() && self.page() == Some(page) {
-            guard = self.contents.try_write_for(LATCH_RECHECK);
-        }
-        let change = if had_to_wait { WRITES_PER_WAIT } else { -1 };
-        self.contention.store(self.contention.load(Relaxed).saturating_add_signed(change), Relaxed);
-        guard.filter(|_| self.allows(page, Mode::Exclusive))
-    }
-
-    /// Whether writers have often had to wait, since this last said so.
-    pub fn take_contention(&self) -> bool {
-        self.contention.load(Relaxed) == u8::MAX && self.contention.swap(0, Relaxed) > 0
-    }
-
-    pub fn try_write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
-        self.contents.try_write().filter(|_| self.allows(page, Mode::Exclusive))
-    }
-
-    /// Exact under the latch, and a good guess without it.
-    pub fn allows(&self, page: PageId, mode: Mode) -> bool {
-        self.access() >= Some(mode) && self.page() == Some(page)
-    }
-}
-
-fn spin<Guard>(try_latch: impl Fn() -> Option<Guard>) -> Option<Guard> {
-    (0..LATCH_SPINS + LATCH_YIELDS).find_map(|round| {
-        try_latch().or_else(|| {
-            if round < LATCH_SPINS {
-                std::hint::spin_loop()
-            } else {
-                std::thread::yield_now()
-            }
-            None
-        })
-    })
-}
-
-pub(crate) struct Cache {
-    frames: Box<[Frame]>,
-    /// Where a page was last found. Checked before use, so a hit writes no shared memory.
-    shortcuts: Box<[AtomicU32]>,
-    table: Box<[Mutex<HashMap<PageId, FrameId>>]>,
-    free: Mutex<Vec<FrameId>>,
-    /// The fewest frames that were ever free. The last to be freed is the first to be used again.
-    never_used: AtomicUsize,
-}
-
-impl Cache {
-    pub fn new(frame_count: u32) -> Self {
-        let shortcut_count = (2 * frame_count as usize).next_power_of_two();
-        Self {
-            frames: (0..frame_count).map(|_| Frame::new()).collect(),
-            shortcuts: (0..shortcut_count).map(|_| AtomicU32::new(0)).collect(),
-            table: (0..TABLE_SHARDS).map(|_| Mutex::default()).collect(),
-            never_used: AtomicUsize::new(frame_count as usize),
-            free: Mutex::new((0..frame_count).rev().map(FrameId).collect()),
-        }
-    }
-
-    pub fn capacity(&self) -> usize {
-        self.frames.len()
-    }
-
-    /// The most frames that waves may pin. The rest can always be made free in the end.
-    pub fn pin_limit(&self) -> usize {
-        self.capacity() / 2
-    }
-
-    pub fn free_count(&self) -> usize {
-        self.free.lock().len()
-    }
-
-    /// How many frames have no body yet, and so take next to no memory.
-    pub fn never_used_count(&self) -> usize {
-        self.never_used.load(Relaxed)
-    }
-
-    pub fn frames(&self) -> &[Frame] {
+    pub fn frames(&self) -> &Frames {
         &self.frames
-    }
-
-    pub fn frame(&self, id: FrameId) -> &Frame {
-        &self.frames[id.0 as usize]
     }
 
     /// The frame that held `page` a moment ago.
     pub fn find(&self, page: PageId) -> Option<&Frame> {
-        let likely = self.frame(FrameId(self.shortcut_of(page).load(Relaxed)));
-        if likely.page() == Some(page) {
-            return Some(likely);
-        }
-        let id = *self.table_of(page).lock().get(&page)?;
-        self.shortcut_of(page).store(id.0, Relaxed);
-        Some(self.frame(id))
+        self.frames.find(page)
     }
 
-    /// Sets a free frame aside for `page`, and says how many are left.
-    pub fn bind(&self, page: PageId) -> Option<(FrameId, usize)> {
-        let (id, left) = {
-            let mut free = self.free.lock();
-            (free.pop()?, free.len())
+    /// The page as it is now, and how far the log must be durable before that may leave.
+    pub fn copy(&self, page: PageId) -> Option<(PageCopy, Lsn)> {
+        let frame = self.find(page)?;
+        let contents = frame.read(page)?;
+        frame.touch();
+        Some((PageCopy::new(page, contents.version, contents.body()), contents.logged_at))
+    }
+
+    pub fn shortage(&self) -> &Shortage {
+        &self.shortage
+    }
+
+    /// The evictor starts when fewer than this many frames are free, and stops at a little more.
+    pub fn reserve_frames(&self) -> usize {
+        (self.frames.capacity() / 16).clamp(2, RESERVE_FRAMES_MAX)
+    }
+
+    /// Sets a frame aside for `page`. If there is none, the evictor is left to find one.
+    pub fn bind_frame(&self, page: PageId) -> Option<FrameId> {
+        let Some((frame, left)) = self.frames.bind(page) else {
+            self.context.runtime.probe("pages: a miss waited for a frame");
+            self.shortage.note_starved(page);
+            return None;
         };
-        if left < self.never_used_count() {
-            self.never_used.fetch_min(left, Relaxed);
+        if left < self.reserve_frames() {
+            self.shortage.wake();
         }
-        self.frame(id).page.store(page.0, Release);
-        let previous = self.table_of(page).lock().insert(page, id);
-        assert_eq!(previous, None, "page {page} has two frames");
-        self.shortcut_of(page).store(id.0, Relaxed);
-        Some((id, left))
+        Some(frame)
     }
 
-    pub fn unbind(&self, page: PageId, id: FrameId) {
-        let frame = self.frame(id);
-        assert_eq!(frame.access(), None, "page {page} loses its frame while in use");
-        assert_eq!(frame.unwritten_since(), None, "page {page} loses its frame while dirty");
-        assert_eq!(self.table_of(page).lock().remove(&page), Some(id));
-        frame.page.store(NO_PAGE, Release);
-        frame.referenced.store(false, Relaxed);
-        frame.credit.store(UNSEEN, Relaxed);
-        frame.forget_changes();
-        self.free.lock().push(id);
+    pub fn unbind_frame(&self, page: PageId, frame: FrameId) {
+        self.frames.unbind(page, frame);
+        self.shortage.note_freed();
     }
 
-    fn shortcut_of(&self, page: PageId) -> &AtomicU32 {
-        &self.shortcuts[page.0 as usize & (self.shortcuts.len() - 1)]
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals.0.load(Ordering::Relaxed)
     }
 
-    fn table_of(&self, page: PageId) -> &Mutex<HashMap<PageId, FrameId>> {
-        &self.table[page.0 as usize % TABLE_SHARDS]
+    /// To be called before a page that is new here, and not blank, is opened to latches.
+    pub fn note_arrival(&self) {
+        self.arrivals.0.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn round(&self) -> Round {
+        Round(self.round.load(Ordering::SeqCst))
+    }
+
+    pub fn begin_round(&self, round: Round) {
+        let before = self.round.swap(round.0, Ordering::SeqCst);
+        assert!(before <= round.0, "pages invariant 5: round {round} begins after round {before}");
+    }
+
+    /// The pages with a change from before `round` that may not be on disk.
+    pub async fn pages_behind(&self, round: Round) -> Vec<PageId> {
+        let mut pages = Vec::new();
+        for frames in self.frames.all().chunks(SCAN_FRAMES) {
+            pages.extend(frames.iter().filter(|it| it.is_behind(round)).filter_map(|it| it.page()));
+            self.context.runtime.yield_now().await;
+        }
+        pages
     }
 }

@@ -2,9 +2,11 @@
 
 use conclave_redo::{Lsn, Reservation};
 
+use crate::cache::BufferCache;
 use crate::cache::latch::WriteLatch;
 use crate::cache::{entry, image};
-use crate::{Error, Event, Instance, Pages};
+use crate::error::Error;
+use crate::event::Event;
 
 /// Enough log space for a record of `entries` changes and notes, which have `bytes` bytes in all.
 pub const fn record_size(entries: usize, bytes: usize) -> usize {
@@ -14,68 +16,46 @@ pub const fn record_size(entries: usize, bytes: usize) -> usize {
 /// Changes that survive a crash together or not at all. Nothing in it can fail, and once it has
 /// changed a page it must be committed.
 pub struct Record<'a> {
-    instance: &'a Instance,
+    cache: &'a BufferCache,
     reservation: Reservation,
     entries: Vec<u8>,
     changed_pages: usize,
 }
 
-impl Pages {
-    /// Room in the log, if there is some now. May be called under latches. See [`record_size`].
+impl BufferCache {
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        if self.0.holds.any() { None } else { self.0.redo.try_reserve(bytes) }
+        if self.holds.any() { None } else { self.redo.try_reserve(bytes) }
     }
 
-    /// Waits for room in the log.
     pub async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
         let reserve = async {
-            self.0.holds.released().await;
-            Ok(self.0.redo.reserve(bytes).await?)
+            self.holds.released().await;
+            Ok(self.redo.reserve(bytes).await?)
         };
-        self.0.unless_blocked(reserve).await
+        self.context.unless_blocked(reserve).await
     }
 
     pub fn record(&self, reservation: Reservation) -> Record<'_> {
         let entries = Vec::with_capacity(reservation.bytes());
-        Record { instance: &self.0, reservation, entries, changed_pages: 0 }
-    }
-
-    /// Waits until the log is durable up to `position`. After an error, whether it is is unknown.
-    pub async fn durable(&self, position: Lsn) -> Result<(), Error> {
-        Ok(self.0.redo.durable(position).await?)
-    }
-
-    /// Has the log up to `position` written at once, at the cost of a smaller group of commits.
-    pub fn hurry(&self, position: Lsn) {
-        self.0.redo.hurry(position);
-    }
-
-    /// How far the log is durable now.
-    pub fn durable_position(&self) -> Lsn {
-        self.0.redo.durable_position()
-    }
-
-    /// The end of the last record appended.
-    pub fn log_end(&self) -> Lsn {
-        self.0.redo.end()
+        Record { cache: self, reservation, entries, changed_pages: 0 }
     }
 }
 
 impl Record<'_> {
     /// Applies `change` to the page at once, and raises its version.
     pub fn change(&mut self, latch: &mut WriteLatch<'_>, change: &[u8]) {
-        (self.instance.apply)(latch.contents.body_mut(), change);
+        (self.cache.apply)(latch.contents.body_mut(), change);
         latch.contents.version = latch.version().next();
         entry::append_change(&mut self.entries, latch.page(), latch.version(), change);
         if !latch.unlogged {
             latch.unlogged = true;
             self.changed_pages += 1;
             // Before the append, so that a round that covers the record also finds the page.
-            latch.frame.mark_dirty(self.instance.rounds.current());
+            latch.frame.mark_dirty(self.cache.round());
         }
     }
 
-    /// Adds bytes that change no page, for [`Pages::notes_of`].
+    /// Adds bytes that change no page, for [`Pages::notes_of`](crate::Pages::notes_of).
     pub fn note(&mut self, note: &[u8]) {
         entry::append_note(&mut self.entries, note);
     }
@@ -86,18 +66,18 @@ impl Record<'_> {
         self,
         latches: impl IntoIterator<Item = &'l mut WriteLatch<'p>>,
     ) -> Lsn {
-        let position = self.instance.redo.append(self.reservation, &self.entries);
+        let position = self.cache.redo.append(self.reservation, &self.entries);
         let mut logged_pages = 0;
         for latch in latches.into_iter().filter(|latch| latch.unlogged) {
             latch.unlogged = false;
             latch.contents.logged_at = position;
             logged_pages += 1;
             let (page, version) = (latch.page(), latch.version());
-            self.instance.observe(|| Event::Changed { page, version, position });
+            self.cache.context.observe(|| Event::Changed { page, version, position });
             if latch.frame.count_change(&mut latch.contents)
-                >= self.instance.settings.image_after_changes
+                >= self.cache.context.settings.image_after_changes
             {
-                self.instance.try_log_image(latch);
+                self.cache.try_log_image(latch);
             }
         }
         assert_eq!(logged_pages, self.changed_pages, "a record commits with the pages it changed");
@@ -105,7 +85,7 @@ impl Record<'_> {
     }
 }
 
-impl Instance {
+impl BufferCache {
     /// A hot page's changes can be a third of a log, and they would all go to one survivor and be
     /// replayed by one thread. An image lets recovery pass over those before it. Nothing relies on it.
     #[cold]

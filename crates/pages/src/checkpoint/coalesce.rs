@@ -17,30 +17,26 @@ use bytes::Bytes;
 use conclave_mesh::Channel;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
-use conclave_types::{BLOCK_SIZE, Epoch, HashMap, Member, NodeId, codec, number_type};
+use conclave_types::{BLOCK_SIZE, Epoch, HashMap, Member, NodeId, codec};
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use crate::checkpoint::{Progress, Round};
+use crate::cache::Round;
+use crate::checkpoint::Checkpointer;
+use crate::error::Error;
+use crate::event::Event;
 use crate::page::{self, PageId};
-use crate::peers::message::{Message, ToMember};
+use crate::peers::message::{Message, ToCheckpointer};
+use crate::peers::report::{Progress, Section, Tally};
 use crate::peers::roster::Roster;
-use crate::{Error, Event, Instance, Settings};
+use crate::settings::Settings;
 
 /// Keeps a tally well within one message.
 const TALLY_SECTIONS_MAX: usize = 1 << 20;
 
-number_type! {
-    /// A run of [`Settings::section_pages`] pages.
-    Section(u64)
-}
-
-/// How many of a section's pages a member has to write.
-pub(crate) type Tally = Vec<(Section, u64)>;
-
 /// The sections that a round coalesces, and who coalesces each. Every member works out the same.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(crate) struct Plan(BTreeMap<Section, NodeId>);
+pub(super) struct Plan(BTreeMap<Section, NodeId>);
 
 impl Plan {
     fn new(tallies: &BTreeMap<NodeId, Tally>, section_pages: u64) -> Self {
@@ -67,45 +63,47 @@ impl Plan {
 
 /// The pages whose copies are with coalescers.
 #[derive(Default)]
-pub(crate) struct Deposits {
+pub(super) struct Deposits {
     generation: Epoch,
     open: HashMap<(Member, Round, Section), Vec<PageId>>,
 }
 
 /// The coalescer's side.
-impl Instance {
-    pub(crate) async fn plan_round(&self, roster: &Roster, round: Round) -> Plan {
-        let section_pages = self.settings.section_pages;
+impl Checkpointer {
+    pub(super) async fn plan_round(&self, roster: &Roster, round: Round) -> Plan {
+        let section_pages = self.context.settings.section_pages;
         let mut counts: HashMap<Section, u64> = HashMap::default();
-        for page in self.pages_behind(round).await {
+        for page in self.cache.pages_behind(round).await {
             *counts.entry(Section(page.0 / section_pages)).or_default() += 1;
         }
         // Leaving out the stray pages keeps the tally small when the data far outgrows the caches.
         let tally = counts.into_iter().filter(|&(_, count)| 64 * count >= section_pages);
-        self.tell_all(roster, ToMember::Tally(tally.take(TALLY_SECTIONS_MAX).collect()));
+        self.tell_all(roster, ToCheckpointer::Tally(tally.take(TALLY_SECTIONS_MAX).collect()));
         self.await_inbox(|inbox| inbox.tallies.len() == roster.members.len()).await;
         Plan::new(&self.inbox.update(|inbox| std::mem::take(&mut inbox.tallies)), section_pages)
     }
 
     /// Coalesces this member's sections at the round's pace.
-    pub(crate) async fn coalesce_all(
+    pub(super) async fn coalesce_all(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         round: Round,
         plan: &Plan,
     ) {
-        let mine: Vec<_> = plan.0.iter().filter(|&(_, &node)| node == self.me.node).collect();
-        let limit = self.settings.write_batches;
+        let mine: Vec<_> =
+            plan.0.iter().filter(|&(_, &node)| node == self.context.me.node).collect();
+        let limit = self.context.settings.write_batches;
         let batches = Arc::new(Semaphore::new(limit));
         for (index, &(&section, _)) in mine.iter().enumerate() {
             self.await_progress(Progress::of(index as f64 / mine.len() as f64)).await;
             let permit = batches.clone().acquire_owned().await;
-            let unfinished = self.rounds.unfinished.clone().read_owned().await;
-            let unfinished =
-                (!self.runtime.planted(Bug::CoalescePastReconfiguration)).then_some(unfinished);
+            let unfinished = self.unfinished.clone().read_owned().await;
+            let unfinished = (!self.context.runtime.planted(Bug::CoalescePastReconfiguration))
+                .then_some(unfinished);
             let roster = roster.clone();
-            self.spawn(|instance| async move {
-                instance.coalesce(&roster, round, section).await?;
+            let checkpointer = self.clone();
+            self.context.spawn(async move {
+                checkpointer.coalesce(&roster, round, section).await?;
                 drop((permit, unfinished));
                 Ok(())
             });
@@ -114,7 +112,7 @@ impl Instance {
     }
 
     async fn coalesce(&self, roster: &Roster, round: Round, section: Section) -> Result<(), Error> {
-        self.runtime.probe("pages: a section was coalesced");
+        self.context.runtime.probe("pages: a section was coalesced");
         let request = codec::encode(&(roster.generation, round, section));
         let call = |&owner| self.post.mesh.call(owner, Channel::Checkpoint, &request);
         let replies = join_all(roster.members.iter().map(call)).await;
@@ -129,20 +127,20 @@ impl Instance {
         blocks.sort_unstable_by_key(|&(page, ..)| page);
         assert!(
             blocks.is_sorted_by(|a, b| a.0 < b.0),
-            "a page of section {section} has two owners"
+            "pages invariant 3: a page of section {section} has two owners"
         );
-        if self.runtime.buggify("pages: dawdle with coalesced pages") {
-            self.runtime.sleep(self.settings.dawdle()).await;
+        if self.context.runtime.buggify("pages: dawdle with coalesced pages") {
+            self.context.runtime.sleep(self.context.settings.dawdle()).await;
         }
         let observe = |is_in_flight| {
             for &(page, owner, _) in &blocks {
-                self.observe(|| Event::Writing { page, owner, is_in_flight });
+                self.context.observe(|| Event::Writing { page, owner, is_in_flight });
             }
         };
         let pages: Vec<PageId> = blocks.iter().map(|&(page, ..)| page).collect();
         let joined = blocks.iter().map(|&(.., block)| block).collect::<Vec<_>>().concat();
         observe(true);
-        self.store(&pages, joined, Priority::Background).await?;
+        self.writer.file().store(&pages, joined, Priority::Background).await?;
         observe(false);
 
         for &(owner, _) in &deposits {
@@ -153,46 +151,46 @@ impl Instance {
 }
 
 /// The owner's side.
-impl Instance {
+impl Checkpointer {
     /// Answers a coalescer with the blocks of the section's pages that are dirty here.
-    pub(crate) fn deposit(
+    pub fn deposit(
         self: &Arc<Self>,
         coalescer: Member,
         request: &[u8],
     ) -> impl Future<Output = Vec<u8>> + use<> {
         let (generation, round, section): (Epoch, Round, Section) =
             codec::decode(request).expect("members speak one version of the protocol");
-        let size = self.settings.section_pages;
+        let size = self.context.settings.section_pages;
         let mut deposits = self.deposits.lock();
         let pages = (section.0 * size..section.next().0 * size).map(PageId);
-        let batch = self.copy_dirty(pages.filter(|_| generation == deposits.generation));
+        let batch = self.writer.copy_dirty(pages.filter(|_| generation == deposits.generation));
         if !batch.pages.is_empty() {
             deposits.open.insert((coalescer, round, section), batch.ids());
         }
-        let instance = self.clone();
+        let writer = self.writer.clone();
         // It fails only on eviction, and then the reply goes nowhere.
-        async move { instance.seal(batch).await.unwrap_or_default() }
+        async move { writer.seal(batch).await.unwrap_or_default() }
     }
 
-    pub(crate) fn end_deposit(self: &Arc<Self>, coalescer: Member, round: Round, section: Section) {
+    pub fn end_deposit(self: &Arc<Self>, coalescer: Member, round: Round, section: Section) {
         let pages = self.deposits.lock().open.remove(&(coalescer, round, section));
-        self.end_writes(&pages.expect("a coalescer reports once on each deposit"));
+        self.writer.end_writes(&pages.expect("a coalescer reports once on each deposit"));
     }
 
     /// Takes back the duty to write what was with members that have been fenced.
-    pub(crate) fn reclaim_deposits(self: &Arc<Self>, roster: &Roster) {
+    pub fn reclaim_deposits(self: &Arc<Self>, roster: &Roster) {
         let mut deposits = self.deposits.lock();
         deposits.generation = roster.generation;
         let lost = deposits.open.extract_if(|&(coalescer, ..), _| !roster.contains(coalescer));
         let pages: Vec<PageId> = lost.flat_map(|(_, pages)| pages).collect();
         drop(deposits);
         for &page in &pages {
-            self.runtime.probe("pages: a coalescer died");
+            self.context.runtime.probe("pages: a coalescer died");
             let frame = self.cache.find(page).expect("a page stays while it is written");
             let _latch = frame.contents.write();
             frame.mark_dirty(Round::BEFORE_ALL);
         }
-        self.end_writes(&pages);
+        self.writer.end_writes(&pages);
     }
 }
 

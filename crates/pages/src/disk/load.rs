@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_storage::{Copies, Priority};
+use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
-use tokio::sync::oneshot;
 
-use crate::locks::holder::Loaded;
-use crate::page::{self, BLANK, Block, FORMAT, PageCopy, PageId, Version};
-use crate::recovery::lost::LostRedo;
-use crate::{Error, Event, Instance};
+use crate::context::Context;
+use crate::error::Error;
+use crate::file::{DataFile, offset_of};
+use crate::locks::{Job, Loaded, Locks, Source};
+use crate::page::{self, Apply, BLANK, Block, FORMAT, PageCopy, PageId, Version};
 
 /// The most pages in one read.
 const READ_PAGES_MAX: u64 = 32;
@@ -19,33 +19,30 @@ const GAP_PAGES_MAX: u64 = 3;
 /// The pause before a page is read again, when the disks may yet come up with a sound copy.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-/// Where a page comes from if no cache has it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Source {
-    AnyCopy,
-    /// Nowhere: it is known never to have been changed.
-    Blank,
-    /// The copies are known to differ.
-    BestCopy,
+pub(crate) struct Loader {
+    context: Context,
+    file: Arc<DataFile>,
+    locks: Arc<Locks>,
+    apply: Apply,
 }
 
-pub(crate) enum Job {
-    /// Fill the page's frame.
-    Load(Source),
-    /// Fill it after applying these entries from the logs.
-    Rebuild(LostRedo),
-    Borrow(oneshot::Sender<PageCopy>),
-}
+impl Loader {
+    pub fn start(context: &Context, file: &Arc<DataFile>, locks: &Arc<Locks>, apply: Apply) {
+        context.spawn(
+            Arc::new(Self {
+                context: context.clone(),
+                file: file.clone(),
+                locks: locks.clone(),
+                apply,
+            })
+            .start_reads(),
+        );
+    }
 
-pub(crate) fn offset_of(page: PageId) -> u64 {
-    page.0 * BLOCK_SIZE as u64
-}
-
-impl Instance {
     /// Starts the reads that have been asked for, joining those of neighbouring pages.
-    pub(crate) async fn start_reads(self: Arc<Self>) -> Result<(), Error> {
+    async fn start_reads(self: Arc<Self>) -> Result<(), Error> {
         loop {
-            let mut jobs = self.loads.take().await;
+            let mut jobs = self.locks.disk_work().next_loads().await;
             self.rebuild_from_standby_copies(&mut jobs);
             jobs.sort_by_key(|&(page, _)| page);
             let mut jobs = jobs.into_iter().peekable();
@@ -58,7 +55,7 @@ impl Instance {
                     last = job.0.0;
                     run.push(job);
                 }
-                self.spawn(|instance| instance.read_run(run));
+                self.context.spawn(self.clone().read_run(run));
             }
         }
     }
@@ -72,14 +69,15 @@ impl Instance {
         let mut copied = jobs.extract_if(.., |(_, job)| standby_copy_of(job).is_some()).peekable();
         while copied.peek().is_some() {
             let some = Vec::from_iter(copied.by_ref().take(READ_PAGES_MAX as usize));
-            self.runtime.probe("pages: a lost page was rebuilt from its standby copy");
-            self.spawn(|instance| async move {
+            self.context.runtime.probe("pages: a lost page was rebuilt from its standby copy");
+            let loader = self.clone();
+            self.context.spawn(async move {
                 for (page, job) in some {
                     let standby_copy =
                         standby_copy_of(&job).expect("it was chosen for its standby copy");
                     let PageCopy { version, body, .. } =
                         standby_copy.copy.as_ref().expect("it is seeded");
-                    instance.finish(page, job, Loaded { version: *version, body, is_dirty: true });
+                    loader.finish(page, job, Loaded { version: *version, body, is_dirty: true });
                 }
                 Ok(())
             });
@@ -89,22 +87,23 @@ impl Instance {
     async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
         let (first, last) = (run[0].0, run[run.len() - 1].0);
         let length = (offset_of(last.next()) - offset_of(first)) as usize;
-        let blocks = self.file.read_soonest(offset_of(first), length, Priority::Read).await;
-        self.counters.pages_read.add(run.len());
+        let blocks =
+            self.file.blocks().read_soonest(offset_of(first), length, Priority::Read).await;
+        self.context.counters.pages_read.add(run.len());
         for (page, job) in run {
             let start = (offset_of(page) - offset_of(first)) as usize;
             match blocks.as_ref().map(|blocks| Block::parse(page, &blocks[start..][..BLOCK_SIZE])) {
                 Ok(Block::Sound(version, body)) if !matches!(job, Job::Load(Source::BestCopy)) => {
                     self.finish(page, job, Loaded { version, body, is_dirty: false });
                 }
-                _ => self.spawn(|instance| instance.read_all_copies(page, job)),
+                _ => self.context.spawn(self.clone().read_all_copies(page, job)),
             }
         }
         Ok(())
     }
 
     async fn read_all_copies(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
-        let copies = match self.copies_of(page).await {
+        let copies = match self.file.copies_of(page).await {
             Ok(copies) => copies,
             Err(conclave_storage::Error::Evicted) => return Err(Error::Evicted),
             Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
@@ -135,10 +134,10 @@ impl Instance {
         }
         if is_dirty && matches!(job, Job::Load(_)) {
             tracing::warn!(%page, "a copy of a page is damaged, and will be repaired");
-            self.runtime.probe("pages: a damaged copy was repaired");
-            self.counters.repaired_pages.add(1);
+            self.context.runtime.probe("pages: a damaged copy was repaired");
+            self.context.counters.repaired_pages.add(1);
             self.finish(page, job, Loaded { version, body, is_dirty });
-            self.overdue_writes.push(page);
+            self.locks.disk_work().write_soon(page);
         } else {
             self.finish(page, job, Loaded { version, body, is_dirty });
         }
@@ -148,16 +147,16 @@ impl Instance {
     fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>) {
         let copy = || PageCopy::new(page, loaded.version, loaded.body);
         match job {
-            Job::Load(_) => self.holder(page).finish_load(self, page, Ok(loaded)),
+            Job::Load(_) => self.locks.finish_load(page, Ok(loaded)),
             Job::Rebuild(ref redo) => {
                 let mut copy = copy();
                 if redo.replay(self.apply, &mut copy) {
-                    self.counters.rebuilt_pages.add(1);
+                    self.context.counters.rebuilt_pages.add(1);
                     // Dirty even if nothing was replayed: its owner may have died between mirrors.
                     let loaded = Loaded { version: copy.version, body: &copy.body, is_dirty: true };
-                    self.holder(page).finish_load(self, page, Ok(loaded));
+                    self.locks.finish_load(page, Ok(loaded));
                 } else {
-                    self.spawn(|it| it.rebuild_from_newest_copy(page, job, copy));
+                    self.context.spawn(self.clone().rebuild_from_newest_copy(page, job, copy));
                 }
             }
             Job::Borrow(borrower) => drop(borrower.send(copy())),
@@ -171,7 +170,7 @@ impl Instance {
         job: Job,
         stuck: PageCopy,
     ) -> Result<(), Error> {
-        let copies = match self.copies_of(page).await {
+        let copies = match self.file.copies_of(page).await {
             Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
             copies => copies?,
         };
@@ -186,18 +185,14 @@ impl Instance {
         }
     }
 
-    async fn copies_of(&self, page: PageId) -> Result<Copies, conclave_storage::Error> {
-        self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await
-    }
-
     /// A read error may pass, and a disk that is away may return. Giving a lost page up is for good,
     /// so that is done only once every copy has been seen.
     async fn retry(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
         if !matches!(job, Job::Borrow(_)) {
             tracing::error!(%page, "no sound copy of a page can be read just now; trying again");
-            self.runtime.probe("pages: a page was read again");
-            self.runtime.sleep(RETRY_PAUSE).await;
-            self.loads.push((page, job));
+            self.context.runtime.probe("pages: a page was read again");
+            self.context.runtime.sleep(RETRY_PAUSE).await;
+            self.locks.disk_work().load(page, job);
         }
         Ok(())
     }
@@ -213,15 +208,13 @@ impl Instance {
             return Ok(());
         }
         tracing::error!(%page, %error, "a page cannot be read");
-        self.runtime.probe("pages: a page has no sound copy");
+        self.context.runtime.probe("pages: a page has no sound copy");
         if matches!(job, Job::Rebuild(_)) {
             // Its redo is about to go, and then an old copy would pass for the current one.
             let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
-            let block = page::condemned_block(page, remains.version, &remains.body);
-            self.file.write(offset_of(page), block.into(), Priority::Read).await?;
-            self.observe(|| Event::Stored { page, version: Version(u64::MAX) });
+            self.file.condemn(&remains).await?;
         }
-        self.holder(page).finish_load(&self, page, Err(error));
+        self.locks.finish_load(page, Err(error));
         Ok(())
     }
 }

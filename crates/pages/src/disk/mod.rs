@@ -1,7 +1,10 @@
-//! The data file: reading pages (`load`), writing them (`write`), choosing which to drop (`evict`),
-//! and comparing their copies (`check`).
+//! Moving pages between the cache and the data file: reading those that the locks ask for (`load`),
+//! writing dirty ones (`write`), and choosing which to drop (`evict`).
 
-pub(crate) mod check;
-pub(crate) mod evict;
-pub(crate) mod load;
-pub(crate) mod write;
+mod evict;
+mod load;
+mod write;
+
+pub(crate) use self::evict::Evictor;
+pub(crate) use self::load::Loader;
+pub(crate) use self::write::PageWriter;

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use conclave_redo::Lsn;
 use conclave_types::{Epoch, HashMap, Member};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::cache::image;
-use crate::disk::load::Job;
+use crate::error::Error;
+use crate::event::Event;
+use crate::locks::{Job, Locks};
 use crate::page::{BLANK, Mode, PageCopy, PageId};
 use crate::peers::message::{Loan, Message, ToDirectory};
-use crate::{Error, Event, Instance, Pages};
 
 /// How often a borrower asks before it takes the page's lock instead, which also waits for recovery
 /// and repairs a damaged copy.
@@ -19,7 +19,7 @@ const ATTEMPTS: usize = 2;
 
 /// The loans that are being waited for. Dropping one makes its borrower try again.
 #[derive(Default)]
-pub(crate) struct Loans(Mutex<(u64, HashMap<u64, OpenLoan>)>);
+pub(super) struct Loans(Mutex<(u64, HashMap<u64, OpenLoan>)>);
 
 struct OpenLoan {
     page: PageId,
@@ -40,74 +40,64 @@ impl Loans {
     }
 }
 
-impl Pages {
-    /// A durable copy that was current at some instant during the call. As a rule it leaves the
-    /// page's lock where it is, and takes no room in the cache.
-    pub async fn borrow(&self, page: PageId) -> Result<PageCopy, Error> {
-        self.0.unless_blocked(self.borrow_patiently(page)).await
+impl Locks {
+    pub async fn borrow(self: &Arc<Self>, page: PageId) -> Result<PageCopy, Error> {
+        self.context.unless_blocked(self.borrow_patiently(page)).await
     }
 
-    async fn borrow_patiently(&self, page: PageId) -> Result<PageCopy, Error> {
-        let instance = &self.0;
+    async fn borrow_patiently(self: &Arc<Self>, page: PageId) -> Result<PageCopy, Error> {
         let mut claim = None;
         for attempt in 0.. {
-            if let Some((copy, logged_at)) = instance.copy(page) {
+            if let Some((copy, logged_at)) = self.cache.copy(page) {
                 drop(claim);
-                instance.redo.durable(logged_at).await?;
+                self.redo.durable(logged_at).await?;
                 return Ok(copy);
             }
             if attempt >= ATTEMPTS {
-                instance.runtime.probe("pages: a borrower took the lock");
+                self.context.runtime.probe("pages: a borrower took the lock");
                 let claim = claim.get_or_insert_with(|| self.claim(self.age_now()));
                 claim.acquire(&[(page, Mode::Shared)]).await?;
                 continue;
             }
             // The number comes first, so that a new generation either cancels it or is asked.
-            let (number, copy) = instance.loans.issue(page);
-            if instance.pins.is_closed() {
+            let (number, copy) = self.loans.issue(page);
+            if self.claims.pins.is_closed() {
                 return Err(Error::Evicted);
             }
-            let roster = instance.holder(page).roster().clone();
-            instance.post.send_to_directory(&roster, page, ToDirectory::Borrow { number });
+            let roster = self.holder(page).roster().clone();
+            self.post.send_to_directory(&roster, page, ToDirectory::Borrow { number });
             if let Ok(copy) = copy.await {
-                instance.counters.borrowed_pages.add(1);
+                self.context.counters.borrowed_pages.add(1);
                 return Ok(copy);
             }
         }
         unreachable!("time runs out first")
     }
-}
 
-impl Instance {
-    fn copy(&self, page: PageId) -> Option<(PageCopy, Lsn)> {
-        let frame = self.cache.find(page)?;
-        let contents = frame.read(page)?;
-        frame.touch();
-        Some((PageCopy::new(page, contents.version, contents.body()), contents.logged_at))
-    }
-
-    pub(crate) fn lend(self: &Arc<Self>, generation: Epoch, to: Member, number: u64, page: PageId) {
-        let Some((copy, logged_at)) = self.copy(page) else {
+    pub(super) fn lend(self: &Arc<Self>, generation: Epoch, to: Member, number: u64, page: PageId) {
+        let Some((copy, logged_at)) = self.cache.copy(page) else {
             let refusal = Message::ToBorrower(number, Loan::Refused);
             return self.post.send_to(generation, to, refusal, None);
         };
-        let send = move |instance: &Self| {
-            let (version, durable) = (copy.version, instance.redo.durable_position());
-            instance.observe(|| Event::Left { page, version, durable });
+        let send = move |locks: &Self| {
+            let (version, durable) = (copy.version, locks.redo.durable_position());
+            assert!(logged_at <= durable, "pages invariant 2: page {page} is lent before its redo");
+            locks.context.observe(|| Event::Left { page, version, durable });
             let loan = Message::ToBorrower(number, Loan::Copy(version));
-            instance.post.send_to(generation, to, loan, Some(copy.body()));
+            locks.post.send_to(generation, to, loan, Some(copy.body()));
         };
         if logged_at <= self.redo.durable_position() {
             return send(self);
         }
-        self.spawn(|instance| async move {
-            instance.redo.durable(logged_at).await?;
-            send(&instance);
+        let locks = self.clone();
+        self.context.spawn(async move {
+            locks.redo.durable(logged_at).await?;
+            send(&locks);
             Ok(())
         });
     }
 
-    pub(crate) fn receive_loan(&self, number: u64, loan: Loan, image: &[u8]) {
+    pub fn receive_loan(&self, number: u64, loan: Loan, image: &[u8]) {
         let Some(OpenLoan { page, borrower }) = self.loans.0.lock().1.remove(&number) else {
             return;
         };
@@ -119,7 +109,7 @@ impl Instance {
                 drop(borrower.send(copy));
             }
             // The disk was current then. A newer version found there was current at some time since.
-            Loan::OnDisk => self.loads.push((page, Job::Borrow(borrower))),
+            Loan::OnDisk => self.disk_work.load(page, Job::Borrow(borrower)),
             Loan::Refused => {}
         }
     }

@@ -8,23 +8,24 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::sync::Semaphore;
 
-use crate::disk::load::Source;
-use crate::locks::age::Age;
+use crate::age::{Age, Cohorts};
+use crate::error::Error;
 use crate::locks::interest::{Claimant, Interest, Interests, Pins, Removal, Wave};
+use crate::locks::{Locks, Source};
 use crate::page::{Mode, PageId};
-use crate::{Error, Instance, Pages};
 
 /// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
 /// `acquire`, and then the page must be acquired again. Never use or drop a claim under a latch.
 pub struct Claim {
-    instance: Arc<Instance>,
+    locks: Arc<Locks>,
     age: Age,
     /// Made at the first miss.
     claimant: Option<Arc<Claimant>>,
@@ -45,24 +46,59 @@ pub enum Delay {
     Recovery,
 }
 
-impl Pages {
-    /// A claim on nothing yet.
-    pub fn claim(&self, age: Age) -> Claim {
-        let instance = self.0.clone();
-        let (kept, last_delay) = Default::default();
-        Claim { instance, age, claimant: None, is_first_call: true, kept, last_delay }
+/// What all the claims of this instance share.
+pub(super) struct Claims {
+    /// Frames that waves may still pin. Closed by an eviction from the cluster.
+    pub pins: Arc<Semaphore>,
+    cohorts: Cohorts,
+    claimant_count: AtomicU64,
+    /// When the present generation came to serve every page, in nanoseconds, or else the most. It is
+    /// only reported.
+    recovered_at: AtomicU64,
+}
+
+impl Claims {
+    pub fn new(pin_limit: usize) -> Self {
+        let (cohorts, claimant_count) = Default::default();
+        let (pins, recovered_at) = (Arc::new(Semaphore::new(pin_limit)), AtomicU64::new(u64::MAX));
+        Self { pins, cohorts, claimant_count, recovered_at }
     }
 
-    pub(crate) fn claim_from(&self, source: Source) -> Claim {
+    pub fn note_new_generation(&self) {
+        self.recovered_at.store(u64::MAX, Ordering::Relaxed);
+    }
+}
+
+impl Locks {
+    pub fn age_now(&self) -> Age {
+        let (now, node) = (self.context.runtime.now(), self.context.me.node);
+        self.claims.cohorts.age_at(now, &self.post.clock, node)
+    }
+
+    /// Whether some pages may be blocked by a change of members.
+    pub fn is_recovering(&self) -> bool {
+        self.claims.recovered_at.load(Ordering::Relaxed) == u64::MAX
+    }
+
+    pub fn note_recovered(&self) {
+        self.claims.recovered_at.store(self.context.runtime.now().as_nanos(), Ordering::Relaxed);
+    }
+
+    pub fn claim(self: &Arc<Self>, age: Age) -> Claim {
+        let locks = self.clone();
+        let (kept, last_delay) = Default::default();
+        Claim { locks, age, claimant: None, is_first_call: true, kept, last_delay }
+    }
+
+    pub fn claim_from(self: &Arc<Self>, source: Source) -> Claim {
         let mut claim = self.claim(self.age_now());
         claim.claimant = Some(claim.new_claimant(source));
         claim
     }
 
-    /// Locks pages exclusively without reading the disk. They must never have been changed.
-    pub async fn acquire_blank(&self, pages: &[PageId]) -> Result<(), Error> {
+    pub async fn acquire_blank(self: &Arc<Self>, pages: &[PageId]) -> Result<(), Error> {
         let mut claim = self.claim_from(Source::Blank);
-        for wave in pages.chunks(self.0.cache.pin_limit()) {
+        for wave in pages.chunks(self.cache.frames().pin_limit()) {
             let wanted: Vec<_> = wave.iter().map(|&page| (page, Mode::Exclusive)).collect();
             claim.acquire(&wanted).await?;
         }
@@ -75,7 +111,7 @@ impl Claim {
     /// allowed. Pages of earlier calls stay kept, but are not fetched again if they were lost. If
     /// the first call finds everything here it keeps nothing, and costs almost nothing.
     pub async fn acquire(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
-        let cache = &self.instance.cache;
+        let cache = &self.locks.cache;
         let is_here = |&(page, mode)| cache.find(page).is_some_and(|it| it.allows(page, mode));
         if std::mem::take(&mut self.is_first_call) && wanted.iter().all(is_here) {
             return Ok(());
@@ -83,7 +119,7 @@ impl Claim {
         let mut wanted: SmallVec<[_; 8]> = SmallVec::from_slice(wanted);
         wanted.sort_unstable_by_key(|&(page, mode)| (page, std::cmp::Reverse(mode)));
         wanted.dedup_by_key(|(page, _)| *page);
-        if wanted.len() > self.instance.cache.pin_limit() {
+        if wanted.len() > self.locks.cache.frames().pin_limit() {
             return Err(Error::TooLarge);
         }
         let fetching = Fetching(self);
@@ -120,19 +156,20 @@ impl Claim {
         let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(Source::AnyCopy));
         self.claimant = Some(claimant.clone());
         self.note_kept(wanted);
-        let (instance, runtime) = (&self.instance, &self.instance.runtime);
+        let (locks, runtime) = (&self.locks, &self.locks.context.runtime);
         let started = runtime.now();
-        let deadline = started + instance.settings.blocked_limit;
+        let deadline = started + locks.context.settings.blocked_limit;
 
         // Waves pin their pages, so together they may have only part of the cache.
-        let pins = instance.pins.clone().acquire_many_owned(wanted.len() as u32);
+        let pins = locks.claims.pins.clone().acquire_many_owned(wanted.len() as u32);
         let pins = runtime.timeout_at(deadline, pins).await.map_err(|_| Error::Unavailable)?;
         let pins = Arc::new(pins.map_err(|_| Error::Evicted)?);
         loop {
             let patience = self.begin_wave(&claimant, wanted, &pins)?;
             if let Ok(result) = runtime.timeout(patience, claimant.end_of_wave()).await {
-                instance.cohorts.note_wait(runtime.now() - started);
-                let overlapped = instance.recovered_at.load(Ordering::Relaxed) > started.as_nanos();
+                locks.claims.cohorts.note_wait(runtime.now() - started);
+                let overlapped =
+                    locks.claims.recovered_at.load(Ordering::Relaxed) > started.as_nanos();
                 let delay = std::mem::take(&mut claimant.wave.lock().delay);
                 self.last_delay = if overlapped { Delay::Recovery } else { delay };
                 return result;
@@ -147,9 +184,9 @@ impl Claim {
     }
 
     fn new_claimant(&self, source: Source) -> Arc<Claimant> {
-        let patience = self.instance.settings.patience;
+        let patience = self.locks.context.settings.patience;
         let wave = Wave { patience, hold: patience, ..Wave::default() };
-        let rank = (self.age, self.instance.claimant_count.fetch_add(1, Ordering::Relaxed));
+        let rank = (self.age, self.locks.claims.claimant_count.fetch_add(1, Ordering::Relaxed));
         Arc::new(Claimant { rank, source, wave: Mutex::new(wave) })
     }
 
@@ -177,16 +214,16 @@ impl Claim {
         };
         for &(page, mode) in wanted {
             let interest = Interest { claimant: claimant.clone(), wave };
-            self.instance.holder(page).keep(&self.instance, page, mode, interest);
+            self.locks.holder(page).keep(&self.locks, page, mode, interest);
         }
         // An eviction closes the pins and then fails all interests, so one or the other is noticed.
-        if self.instance.pins.is_closed() { Err(Error::Evicted) } else { Ok(patience) }
+        if self.locks.claims.pins.is_closed() { Err(Error::Evicted) } else { Ok(patience) }
     }
 
     fn remove_interests(&self, claimant: &Claimant, removal: Removal) {
         for &page in &self.kept {
             let remove = |interests: &mut Interests| interests.remove(claimant.rank, removal);
-            self.instance.holder(page).with_interests(&self.instance, page, remove);
+            self.locks.holder(page).with_interests(&self.locks, page, remove);
         }
     }
 }
@@ -218,17 +255,5 @@ impl Drop for Fetching<'_> {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.release();
-    }
-}
-
-impl Instance {
-    /// Makes the requests that had to wait for earlier ones to be answered.
-    pub(crate) async fn release_throttled(self: Arc<Self>) -> Result<(), Error> {
-        loop {
-            for page in self.throttled.take().await {
-                drop(self.request_turns.acquire().await);
-                self.holder(page).unthrottle(&self, page);
-            }
-        }
     }
 }

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use conclave_types::{HashMap, HashSet, NodeId};
 use smallvec::SmallVec;
 
-use crate::locks::age::Age;
+use crate::age::Age;
 use crate::page::{Mode, PageId, Version};
 use crate::peers::message::{
-    Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToMember, ToPartition,
+    Demand, Holding, Loan, Message, Selection, ToDirectory, ToHolder, ToPartition, ToRecovery,
 };
 use crate::peers::roster::{NodeSet, Partition, Roster};
 
@@ -166,7 +166,7 @@ impl Directory {
     fn finish_transfer(&mut self, page: PageId, receiver: NodeId) {
         let operation = self.work.get_mut(&page).and_then(|work| work.operation.take());
         let request = operation.and_then(|it| it.transfer).expect("a transfer is under way");
-        assert_eq!(request.node, receiver, "page {page} went astray");
+        assert_eq!(request.node, receiver, "pages invariant 1: page {page} went astray");
         let holders = self.holders.entry(page).or_default();
         match request.mode {
             Mode::Shared => holders.all.insert(receiver),
@@ -242,6 +242,10 @@ impl Directory {
             let transfer = Some(Request { mode, ..request });
             return Some(Operation { recalled: NodeSet::of(supplier), age, transfer });
         }
+        assert!(
+            holds || !self.may_be_lost(page),
+            "pages invariant 4: page {page} is granted from disk while it is a suspect"
+        );
         // A sole reader gets the exclusive lock too: it costs nothing, and a write often follows.
         // No receipt is needed, as a later recall cannot overtake the grant.
         send(node, if holds { ToHolder::Upgrade } else { ToHolder::GrantFromDisk });
@@ -330,8 +334,8 @@ impl Directory {
         let Some(selection) = self.doubtful.selection() else { return };
         self.holders.retain(|&page, _| !self.doubtful.contains(page));
         for node in self.roster.nodes().iter() {
-            let query = ToMember::Query(self.partition, selection.clone());
-            outbox.send(&self.roster, node, Message::ToMember(query));
+            let query = ToRecovery::Query(self.partition, selection.clone());
+            outbox.send(&self.roster, node, Message::ToRecovery(query));
         }
     }
 
@@ -368,7 +372,11 @@ impl Directory {
         let holders = self.holders.entry(page).or_default();
         holders.all.insert(node);
         if is_owner {
-            assert_eq!(holders.owner.replace(node), None, "page {page} has two owners");
+            assert_eq!(
+                holders.owner.replace(node),
+                None,
+                "pages invariant 3: page {page} has two owners"
+            );
         }
     }
 

@@ -9,10 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::disk::load::Source;
-use crate::locks::age::Age;
+use crate::age::Age;
+use crate::error::Error;
+use crate::locks::{Delay, Source};
 use crate::page::Mode;
-use crate::{Delay, Error, Settings};
+use crate::settings::Settings;
 
 /// A wave's right to pin as many frames as it has pages.
 pub(crate) type Pins = Arc<OwnedSemaphorePermit>;

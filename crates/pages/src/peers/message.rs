@@ -7,14 +7,13 @@ use conclave_types::{Epoch, Member, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::age::Age;
+use crate::cache::Round;
 use crate::cache::image;
-use crate::checkpoint::coalesce::{Section, Tally};
-use crate::checkpoint::{Progress, Round, Stage, Usage};
 use crate::clock::Clock;
-use crate::locks::age::Age;
 use crate::page::{Body, Mode, PageId, Version};
+use crate::peers::report::{Cover, Progress, Section, Stage, Tally, Usage};
 use crate::peers::roster::{Partition, Roster};
-use crate::standby::Cover;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -33,7 +32,8 @@ pub(crate) enum Message {
     ToBorrower(u64, Loan),
     /// The pages that the receiver gave the sender for this section are on disk.
     ToDepositor(Round, Section),
-    ToMember(ToMember),
+    ToRecovery(ToRecovery),
+    ToCheckpointer(ToCheckpointer),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,9 +123,9 @@ pub(crate) enum Selection {
     Everything,
 }
 
-/// The steps of a generation, in their order.
+/// The steps of a lock reconfiguration and of the recovery after it, in their order.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ToMember {
+pub(crate) enum ToRecovery {
     /// Asks for the receiver's holdings among these pages.
     Query(Partition, Selection),
     /// The sender will send nothing more of an earlier generation, and has no more queries.
@@ -135,17 +135,16 @@ pub(crate) enum ToMember {
     /// Asks, in a numbered pass over the logs, for the redo of these pages.
     Want(u32, Partition, Selection),
     /// The sender wants no more in this pass.
-    Asked {
-        pass: u32,
-        needs_another: bool,
-        cover: Option<Cover>,
-    },
+    Asked { pass: u32, needs_another: bool, cover: Option<Cover> },
     /// To the standby that recovers this partition: what the reconfiguration found held of its suspects.
     Claimed(u32, Partition, Vec<Holding>),
     /// All that the sender found in its part of this pass has been delivered.
-    Scanned {
-        pass: u32,
-    },
+    Scanned { pass: u32 },
+}
+
+/// The steps of a checkpoint round, in their order.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToCheckpointer {
     /// To the coordinator, once the sender has rebuilt all its lost pages.
     Usage(Usage),
     /// From the coordinator: this round has begun, and this much of it should be done by now.
@@ -216,6 +215,6 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!(Envelope, Call, crate::standby::LogStatus);
+        conclave_simulator::fuzz_codec!(Envelope, Call, crate::peers::report::LogStatus);
     }
 }

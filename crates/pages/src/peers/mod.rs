@@ -1,5 +1,5 @@
-//! The other instances: who they are (`roster`), what they say (`message`), and who here hears it (`inbox`).
+//! The other instances: who they are (`roster`), and what they say (`message`, `report`).
 
-pub(crate) mod inbox;
 pub(crate) mod message;
+pub(crate) mod report;
 pub(crate) mod roster;

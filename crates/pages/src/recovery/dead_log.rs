@@ -5,18 +5,16 @@ use conclave_types::Member;
 use futures::{StreamExt, stream};
 
 use crate::cache::entry::{self, Entry};
-use crate::{Error, Instance, Pages};
+use crate::error::Error;
+use crate::recovery::Recovery;
 
-impl Pages {
-    /// The notes in the records of `dead`'s sealed log that end after `since`, or `None` if some of
-    /// those records have been discarded. Waits until `dead` has been evicted.
+impl Recovery {
     pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Vec<Vec<u8>>>, Error> {
-        let instance = &self.0;
-        let mut view = instance.membership.view();
+        let mut view = self.context.membership.view();
         while view.contains(dead) {
-            view = instance.membership.view_after(view.epoch).await?;
+            view = self.context.membership.view_after(view.epoch).await?;
         }
-        let logs = instance.redo.sealed_logs().await?;
+        let logs = self.redo.sealed_logs().await?;
         let Some(log) = logs.iter().find(|log| log.member == dead && log.start <= since) else {
             return Ok(None);
         };
@@ -26,23 +24,21 @@ impl Pages {
                 notes.push(note.to_vec());
             }
         };
-        match instance.read_dead_log(log, since, &mut keep).await {
+        match self.read_dead_log(log, since, &mut keep).await {
             Err(conclave_redo::Error::Cut) => Ok(None),
             outcome => Ok(outcome.map(|()| Some(notes))?),
         }
     }
-}
 
-impl Instance {
     /// Shows `look`, in order, the entries of the records that end after `since`.
-    pub(crate) async fn read_dead_log(
+    async fn read_dead_log(
         &self,
         log: &LogSpan,
         since: Lsn,
         look: &mut (impl FnMut(Entry) + Send),
     ) -> Result<(), conclave_redo::Error> {
         let span = LogSpan { start: since.min(log.end), ..*log };
-        let chunks: Vec<_> = span.chunks(self.settings.scan_chunk_bytes).collect();
+        let chunks: Vec<_> = span.chunks(self.context.settings.scan_chunk_bytes).collect();
         let reads = stream::iter(chunks).map(|chunk| self.redo.read(chunk));
         let mut reads = reads.buffered(self.scan_workers());
         while let Some(records) = reads.next().await {

@@ -10,36 +10,32 @@
 //! A start after every process died is the same thing with every partition suspect.
 
 mod dead_log;
-pub(crate) mod generation;
-pub(crate) mod handover;
-pub(crate) mod lost;
-pub(crate) mod scan;
+mod inbox;
+mod reconfigure;
+mod scan;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use conclave_redo::LogSpan;
-use conclave_types::NodeId;
+use conclave_redo::{LogSpan, Redo};
+use conclave_runtime::Watched;
+use conclave_types::{Epoch, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use crate::page::PageId;
-use crate::peers::message::{Message, Selection, ToMember, ToPartition};
+use crate::context::Context;
+use crate::error::Error;
+use crate::locks::Locks;
+use crate::peers::message::{Message, Post, Selection, ToRecovery};
+use crate::peers::report::Cover;
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
-use crate::recovery::generation::Reconfiguration;
-use crate::recovery::lost::LostRedo;
-use crate::standby::{Cover, Replica};
-use crate::{Error, Instance};
-
-/// The pause before a log that could not be read is tried again.
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+use crate::recovery::inbox::Inbox;
+use crate::recovery::reconfigure::Reconfiguration;
+use crate::replay::{Lost, LostRedo};
+use crate::standby::{Replica, Standby};
 
 /// How many lost pages a standby rebuilds at a time. Unchecked, it would use all its processors
 /// for that, and the backlog of transactions needs them more.
 const GENTLE_SWEEP_PAGES: usize = 32;
-
-type Lost = Vec<(PageId, LostRedo)>;
 
 /// One pass over the logs, as the members have agreed on it.
 struct Plan<'a> {
@@ -51,31 +47,71 @@ struct Plan<'a> {
     all_wanted: Vec<(Partition, Selection)>,
 }
 
-impl Instance {
+pub(crate) struct Recovery {
+    context: Context,
+    redo: Redo,
+    post: Arc<Post>,
+    locks: Arc<Locks>,
+    standby: Arc<Standby>,
+    inbox: Watched<Inbox>,
+    /// The last generation whose recovery got far enough for every page to be served.
+    last_opened: Watched<Option<Epoch>>,
+}
+
+impl Recovery {
+    pub fn new(
+        context: &Context,
+        redo: &Redo,
+        post: &Arc<Post>,
+        locks: &Arc<Locks>,
+        standby: &Arc<Standby>,
+    ) -> Arc<Self> {
+        let (inbox, last_opened) = Default::default();
+        Arc::new(Self {
+            context: context.clone(),
+            redo: redo.clone(),
+            post: post.clone(),
+            locks: locks.clone(),
+            standby: standby.clone(),
+            inbox,
+            last_opened,
+        })
+    }
+
+    pub fn adopt(&self, generation: Epoch) {
+        self.inbox.set(Inbox { generation, ..Inbox::default() });
+    }
+
+    pub fn receive(&self, generation: Epoch, from: NodeId, message: ToRecovery) {
+        self.inbox.update(|inbox| {
+            if inbox.generation == generation {
+                inbox.note(from, message);
+            }
+        });
+    }
+
+    /// Returns once every page can be served, in `generation` or a later one.
+    pub async fn opened(&self, generation: Epoch) {
+        self.last_opened.wait_until(|&opened| opened >= Some(generation)).await;
+    }
+
+    fn tell_all(&self, roster: &Roster, message: ToRecovery) {
+        self.post.broadcast(roster, Message::ToRecovery(message));
+    }
+
+    async fn await_inbox(&self, mut condition: impl FnMut(&Inbox) -> bool) {
+        self.inbox.wait_for(|inbox| condition(inbox).then_some(())).await;
+    }
+
     /// The sealed logs of those who are not in `roster`.
-    pub(crate) async fn dead_logs(&self, roster: &Roster) -> Result<Vec<LogSpan>, Error> {
-        let mut logs = self.persist(|| self.redo.sealed_logs()).await?;
+    pub async fn dead_logs(&self, roster: &Roster) -> Result<Vec<LogSpan>, Error> {
+        let mut logs = self.context.persist(|| self.redo.sealed_logs()).await?;
         logs.retain(|log| !roster.contains(log.member));
         Ok(logs)
     }
 
-    /// Without its redo no lost page can be served, so there is nothing to do but wait for it.
-    pub(crate) async fn persist<T, F: Future<Output = Result<T, conclave_redo::Error>>>(
-        &self,
-        attempt: impl Fn() -> F,
-    ) -> Result<T, Error> {
-        loop {
-            match attempt().await.map_err(Error::from) {
-                Err(Error::Evicted) => return Err(Error::Evicted),
-                Err(error) => tracing::error!(%error, "recovery cannot use a log, and will retry"),
-                Ok(value) => return Ok(value),
-            }
-            self.runtime.sleep(RETRY_PAUSE).await;
-        }
-    }
-
     /// Returns once every member has found its lost pages, and this one has rebuilt its own.
-    pub(crate) async fn recover(
+    pub async fn recover(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         Reconfiguration { started, mut suspects, mut live_logs }: Reconfiguration,
@@ -85,12 +121,12 @@ impl Instance {
         let logs = live_logs;
         let bytes: u64 = logs.iter().map(LogSpan::bytes).sum();
         let mut partitions_per_pass =
-            self.settings.recovery_bytes / (bytes / PARTITION_COUNT as u64).max(1);
-        if self.runtime.buggify("pages: recover in several passes") {
-            partitions_per_pass = self.runtime.random_in(64..512);
+            self.context.settings.recovery_bytes / (bytes / PARTITION_COUNT as u64).max(1);
+        if self.context.runtime.buggify("pages: recover in several passes") {
+            partitions_per_pass = self.context.runtime.random_in(64..512);
         }
 
-        let offer = self.offer_cover(roster, &logs).await;
+        let offer = self.standby.offer_cover(roster, &logs).await;
         for pass in 0.. {
             let count = suspects.len().min(partitions_per_pass.max(1) as usize);
             let wanted: Vec<_> = suspects.drain(..count).collect();
@@ -100,28 +136,31 @@ impl Instance {
             let (all_wanted, needs_another, cover) =
                 self.agree_on_pass(roster, pass, wanted, !suspects.is_empty(), cover).await;
             if !all_wanted.is_empty() {
-                let asked = self.runtime.now() - started;
+                let asked = self.context.runtime.now() - started;
                 let plan = Plan { roster, pass, logs: &logs, partitions, all_wanted };
                 let lost_pages = match cover {
                     Some(cover) => self.recover_on_standby(plan, cover, &offer).await?,
                     None => self.recover_on_masters(plan).await?,
                 };
-                let (opened, standby) = (self.runtime.now() - started, cover.map(|it| it.0.0));
+                let (opened, standby) =
+                    (self.context.runtime.now() - started, cover.map(|it| it.0.0));
                 tracing::info!(pass, bytes, lost_pages, standby, ?asked, ?opened, "read the logs");
             }
             if !needs_another {
                 break;
             }
-            self.runtime.probe("pages: recovery took another pass");
+            self.context.runtime.probe("pages: recovery took another pass");
             self.sweep(usize::MAX).await;
         }
         let sweep_pages = if offer.is_some() { GENTLE_SWEEP_PAGES } else { usize::MAX };
         drop(offer);
-        self.end_replica_of_departed(roster);
+        self.standby.end_replica_of_departed(roster);
         self.last_opened.set(Some(roster.generation));
-        self.recovered_at.store(self.runtime.now().as_nanos(), Ordering::Relaxed);
+        self.locks.note_recovered();
         if !dead_logs.is_empty() {
-            self.membership.note_recovery(roster.generation, self.runtime.now() - started);
+            self.context
+                .membership
+                .note_recovery(roster.generation, self.context.runtime.now() - started);
         }
         self.sweep(sweep_pages).await;
         Ok(())
@@ -137,9 +176,9 @@ impl Instance {
         cover: Option<Cover>,
     ) -> (Vec<(Partition, Selection)>, bool, Option<(NodeId, Cover)>) {
         for (partition, selection) in wanted {
-            self.tell_all(roster, ToMember::Want(pass, partition, selection));
+            self.tell_all(roster, ToRecovery::Want(pass, partition, selection));
         }
-        self.tell_all(roster, ToMember::Asked { pass, needs_another, cover });
+        self.tell_all(roster, ToRecovery::Asked { pass, needs_another, cover });
         let everyone = roster.nodes();
         self.await_inbox(|it| it.passes.get(&pass).is_some_and(|it| it.asked == everyone)).await;
         self.inbox.update(|inbox| {
@@ -153,11 +192,8 @@ impl Instance {
         let Plan { roster, pass, logs, partitions, all_wanted } = plan;
         self.scan(roster, pass, all_wanted, logs, None).await?;
         let generation = roster.generation;
-        let choose = move |instance: &Self, partition, (), mut redo: Lost| {
-            let directory = instance.directory(partition);
-            // Those that are kept stay blocked, and so without an owner, until `Recovered`.
-            redo.retain(|&(page, _)| directory.may_be_lost(page));
-            (directory.roster().generation == generation).then_some(redo)
+        let choose = move |locks: &Locks, partition, (), found| {
+            locks.lost_among(generation, partition, found)
         };
         self.open_partitions(
             roster,
@@ -176,23 +212,22 @@ impl Instance {
         offer: &Option<(Arc<Replica>, Cover)>,
     ) -> Result<usize, Error> {
         for partition in partitions {
-            let claimed =
-                ToMember::Claimed(pass, partition, self.directory(partition).take_claimed());
-            self.post.send(roster, standby, Message::ToMember(claimed));
+            let claimed = ToRecovery::Claimed(pass, partition, self.locks.take_claimed(partition));
+            self.post.send(roster, standby, Message::ToRecovery(claimed));
         }
-        let replica = offer.clone().filter(|_| standby == self.me.node);
+        let replica = offer.clone().filter(|_| standby == self.context.me.node);
         let suspects = if replica.is_some() { all_wanted.clone() } else { Vec::new() };
         let rest = Vec::from_iter(logs.iter().map(|&log| cover.rest_of(log)));
         self.scan(roster, pass, all_wanted, &rest, Some(standby)).await?;
         let Some((replica, _)) = replica else { return Ok(0) };
 
-        self.runtime.probe("pages: a standby recovered its primary");
+        self.context.runtime.probe("pages: a standby recovered its primary");
         let start = cover.start_among(logs);
         let mut claimed = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).claimed));
         let with_claimed = |(partition, suspects)| {
             (partition, (suspects, claimed.remove(&partition).expect("it comes before `Scanned`")))
         };
-        let choose = move |_: &Self, partition, (suspects, claimed), found| {
+        let choose = move |_: &Locks, partition, (suspects, claimed), found| {
             Some(replica.lost_pages((partition, suspects, claimed), found, start))
         };
         self.open_partitions(roster, pass, suspects.into_iter().map(with_claimed).collect(), choose)
@@ -206,15 +241,15 @@ impl Instance {
         roster: &Arc<Roster>,
         pass: u32,
         partitions: Vec<(Partition, T)>,
-        choose: impl Fn(&Self, Partition, T, Lost) -> Option<Lost> + Clone + Send + 'static,
+        choose: impl Fn(&Locks, Partition, T, Lost) -> Option<Lost> + Clone + Send + 'static,
     ) -> Result<usize, Error> {
         let mut found = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).found));
         let start = move |(partition, detail)| {
-            let (instance, roster, choose) = (self.clone(), roster.clone(), choose.clone());
+            let (locks, roster, choose) = (self.locks.clone(), roster.clone(), choose.clone());
             let runs = found.remove(&partition).unwrap_or_default();
-            self.runtime.spawn_owned(async move {
-                let lost = choose(&instance, partition, detail, LostRedo::by_page(runs));
-                lost.map_or(0, |lost| instance.open_partition(&roster, partition, lost))
+            self.context.runtime.spawn_owned(async move {
+                let lost = choose(&locks, partition, detail, LostRedo::by_page(runs));
+                lost.map_or(0, |lost| locks.inherit(&roster, partition, lost))
             })
         };
         let tasks = stream::iter(partitions).map(start).buffer_unordered(self.scan_workers());
@@ -222,51 +257,23 @@ impl Instance {
         total.await.map_err(|_| Error::Evicted)
     }
 
-    /// Makes this instance the owner of a partition's lost pages.
-    fn open_partition(
-        self: &Arc<Self>,
-        roster: &Roster,
-        partition: Partition,
-        redo: Lost,
-    ) -> usize {
-        let mut holder = self.holder_of(partition);
-        if holder.roster().generation != roster.generation {
-            return 0;
-        }
-        let pages: Vec<PageId> = redo.iter().map(|&(page, _)| page).collect();
-        let count = pages.len();
-        // Through the channel, behind anything that this instance has said about these pages before.
-        let master = roster.master(partition).expect("a roster has members");
-        self.post.send(
-            roster,
-            master,
-            Message::ToPartition(partition, ToPartition::Recovered(pages)),
-        );
-        redo.into_iter().for_each(|(page, redo)| holder.inherit(self, page, redo));
-        count
-    }
-
     /// Rebuilds every lost page that is owned here, in order so that neighbours are read together.
-    async fn sweep(self: &Arc<Self>, most_at_once: usize) {
-        let started = self.runtime.now();
-        let limit = self.settings.sweep_pages.min(most_at_once).min(self.cache.capacity() / 8);
+    async fn sweep(&self, most_at_once: usize) {
+        let started = self.context.runtime.now();
+        let settings = &self.context.settings;
+        let limit = settings.sweep_pages.min(most_at_once).min(settings.frame_count() as usize / 8);
         let permits = Arc::new(Semaphore::new(limit));
-        let mut pages: Vec<_> =
-            Partition::all().flat_map(|it| self.holder_of(it).backlog()).collect();
+        let mut pages = self.locks.backlog();
         pages.sort_unstable();
         for run in pages.chunk_by(|&a, &b| Partition::of(a) == Partition::of(b)) {
             for run in run.chunks(limit) {
                 let all = permits.clone().acquire_many_owned(run.len() as u32).await;
-                let mut all = all.expect("it is never closed");
-                let mut holder = self.holder(run[0]);
-                for &page in run {
-                    holder.sweep(self, page, all.split(1).expect("a permit for each page"));
-                }
+                self.locks.rebuild(run, all.expect("it is never closed"));
             }
         }
         drop(permits.acquire_many(limit as u32).await);
         if !pages.is_empty() {
-            let elapsed = self.runtime.now() - started;
+            let elapsed = self.context.runtime.now() - started;
             tracing::info!(pages = pages.len(), ?elapsed, "rebuilt the lost pages");
         }
     }

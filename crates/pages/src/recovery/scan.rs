@@ -9,10 +9,11 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::cache::entry;
+use crate::error::Error;
 use crate::page::{PageId, Version};
-use crate::peers::message::{Selection, ToMember};
+use crate::peers::message::{Selection, ToRecovery};
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
-use crate::{Error, Instance};
+use crate::recovery::Recovery;
 
 /// Chunks in progress at once: enough to overlap reading, sorting and sending.
 const WORKERS_MIN: usize = 4;
@@ -73,7 +74,7 @@ impl Filter {
 }
 
 struct Scan {
-    instance: Arc<Instance>,
+    recovery: Arc<Recovery>,
     roster: Arc<Roster>,
     pass: u32,
     /// Who gets all the findings, if not each partition's lock master.
@@ -90,14 +91,14 @@ struct Findings {
 
 impl Scan {
     async fn work(self: Arc<Self>) -> Result<(), Error> {
-        let limit = self.instance.settings.scan_chunk_bytes;
+        let limit = self.recovery.context.settings.scan_chunk_bytes;
         let mut findings = Findings { partitions: vec![Vec::new(); PARTITION_COUNT], bytes: 0 };
         // Reading backwards finds a hot page's last image before the changes that it replaces.
         let mut images: HashMap<PageId, Version> = HashMap::default();
         loop {
             let Some(chunk) = self.chunks.lock().pop() else { break };
             let Some(records) = self.read(chunk).await? else { continue };
-            self.instance.counters.scanned_bytes.add(records.buffer().len());
+            self.recovery.context.counters.scanned_bytes.add(records.buffer().len());
             for change in records.iter().rev().flat_map(|(_, record)| entry::changes(record)) {
                 let partition = Partition::of(change.page);
                 if !self.filter.wants(partition, change.page)
@@ -121,13 +122,13 @@ impl Scan {
 
     async fn read(&self, chunk: Chunk) -> Result<Option<Records>, Error> {
         let attempt = || async {
-            match self.instance.redo.read(chunk).await {
+            match self.recovery.redo.read(chunk).await {
                 // An earlier generation's checkpoint has just retired the whole log.
                 Err(conclave_redo::Error::Cut) if !self.roster.contains(chunk.member()) => Ok(None),
                 result => result.map(Some),
             }
         };
-        self.instance.persist(attempt).await
+        self.recovery.context.persist(attempt).await
     }
 
     /// A delivery is the generation and the pass, and then pairs of a partition and a run of entries.
@@ -144,7 +145,7 @@ impl Scan {
                     entries.clear();
                 }
             }
-            let (mesh, to) = (&self.instance.post.mesh, self.roster.member(node));
+            let (mesh, to) = (&self.recovery.post.mesh, self.roster.member(node));
             (message.len() > header_length).then(|| mesh.call(to, Channel::Recovery, &message))
         };
         let calls: Vec<_> = self.roster.nodes().iter().filter_map(deliver_to).collect();
@@ -156,13 +157,13 @@ impl Scan {
     }
 }
 
-impl Instance {
-    pub(crate) fn scan_workers(&self) -> usize {
-        self.runtime.parallelism().clamp(WORKERS_MIN, WORKERS_MAX)
+impl Recovery {
+    pub(super) fn scan_workers(&self) -> usize {
+        self.context.runtime.parallelism().clamp(WORKERS_MIN, WORKERS_MAX)
     }
 
     /// Returns once every member has read its part of `logs`, and delivered what is `wanted`.
-    pub(crate) async fn scan(
+    pub(super) async fn scan(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         pass: u32,
@@ -176,27 +177,27 @@ impl Instance {
         };
         let mut chunks = Vec::new();
         for log in logs {
-            let all = log.chunks(self.settings.scan_chunk_bytes).enumerate();
-            let mine = all.filter(|&(index, _)| reader(log, index) == self.me);
+            let all = log.chunks(self.context.settings.scan_chunk_bytes).enumerate();
+            let mine = all.filter(|&(index, _)| reader(log, index) == self.context.me);
             chunks.extend(mine.map(|(_, chunk)| chunk));
         }
 
-        let (instance, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
+        let (recovery, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
         let scan =
-            Arc::new(Scan { instance, roster: roster.clone(), pass, standby, filter, chunks });
-        let start = |_| self.runtime.spawn_owned(scan.clone().work());
+            Arc::new(Scan { recovery, roster: roster.clone(), pass, standby, filter, chunks });
+        let start = |_| self.context.runtime.spawn_owned(scan.clone().work());
         let workers: Vec<_> = (0..self.scan_workers()).map(start).collect();
         for worker in workers {
             worker.await.map_err(|_| Error::Evicted)??;
         }
 
-        self.tell_all(roster, ToMember::Scanned { pass });
+        self.tell_all(roster, ToRecovery::Scanned { pass });
         let everyone = roster.nodes();
         self.await_inbox(|inbox| inbox.passes[&pass].scanned == everyone).await;
         Ok(())
     }
 
-    pub(crate) fn receive_findings(&self, message: &[u8]) {
+    pub fn receive_findings(&self, message: &[u8]) {
         let ((generation, pass), mut rest): ((Epoch, u32), _) =
             codec::decode_prefix(message).expect("members speak one version of the protocol");
         let mut runs = Vec::new();

@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_redo::{LogSpan, Lsn, Records};
+use conclave_redo::{Lsn, Records};
 use conclave_types::{BLOCK_SIZE, Member};
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 
-use super::{Replica, UNSEEDED_PART};
+use super::{Replica, Standby, UNSEEDED_PART};
 use crate::cache::entry;
+use crate::error::Error;
+use crate::locks::Locks;
 use crate::page::PageId;
 use crate::peers::message::Call;
+use crate::peers::report::LogStatus;
 use crate::peers::roster::Partition;
-use crate::{Error, Instance, Pages};
 
 /// Tasks that absorb one chunk, each for its own partitions.
 const WORKERS_MAX: usize = 4;
@@ -35,17 +36,9 @@ const HASTE: u32 = 8;
 const REST: Duration = Duration::from_secs(1);
 const RESTS_WITHOUT_ROOM: u32 = 60;
 
-/// Where a primary's log stands.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct LogStatus {
-    durable: LogSpan,
-    pub(super) end: Lsn,
-    is_leaving: bool,
-}
-
-impl Instance {
-    pub(crate) fn log_status(&self) -> LogStatus {
-        let is_leaving = self.standby.is_leaving.load(Ordering::Relaxed);
+impl Standby {
+    pub fn log_status(&self) -> LogStatus {
+        let is_leaving = self.is_leaving.load(Ordering::Relaxed);
         LogStatus { durable: self.redo.span(), end: self.redo.end(), is_leaving }
     }
 
@@ -53,8 +46,8 @@ impl Instance {
         self.post.call(primary, &Call::LogStatus).await
     }
 
-    pub(crate) async fn follow_primaries(self: Arc<Self>) -> Result<(), Error> {
-        let current = &self.standby.replica;
+    pub async fn follow_primaries(self: Arc<Self>, locks: Arc<Locks>) -> Result<(), Error> {
+        let current = &self.replica;
         loop {
             let replica = current.wait_for(Option::clone).await;
             let is_replaced =
@@ -63,7 +56,7 @@ impl Instance {
                 tokio::select! {
                     biased;
                     () = self.follow(&replica) => {}
-                    () = self.seed(&replica) => {}
+                    () = self.seed(&locks, &replica) => {}
                 }
                 std::future::pending().await
             };
@@ -81,40 +74,41 @@ impl Instance {
         while let Some(log_status) = self.ask_for_log_status(replica.primary).await {
             // Every page that a leaving primary changes after the last look has to be sent whole.
             let haste = if log_status.is_leaving { HASTE } else { 1 };
-            let tick = self.runtime.sleep(self.settings.follow_interval / haste);
+            let tick = self.context.runtime.sleep(self.context.settings.follow_interval / haste);
             if std::mem::take(&mut is_first) {
                 // Every round that has already been let through began before this.
                 let mut state = replica.state.lock();
                 state.trusted_after = state.trusted_after.max(log_status.end);
-                state.watching_since = self.runtime.now();
+                state.watching_since = self.context.runtime.now();
             }
             let Some(behind) = self.read_on(replica, log_status).await else { return };
             if !self.make_room(replica, log_status.durable.start) {
                 return self.rest_without_room(replica).await;
             }
             let (size, chunk_bytes) = (replica.size(), self.follow_chunk_bytes() as u64);
-            let watched_for = self.runtime.now() - replica.state.lock().watching_since;
-            let is_ready = watched_for >= self.settings.follow_interval * INTERVALS_BEFORE_READY
+            let watched_for = self.context.runtime.now() - replica.state.lock().watching_since;
+            let is_ready = watched_for
+                >= self.context.settings.follow_interval * INTERVALS_BEFORE_READY
                 && behind <= CHUNKS_BEHIND_MAX * chunk_bytes
                 && size.unseeded * UNSEEDED_PART <= size.pages;
             if !std::mem::replace(&mut replica.state.lock().is_ready, is_ready) && is_ready {
-                self.runtime.probe("pages: a standby became ready");
+                self.context.runtime.probe("pages: a standby became ready");
                 tracing::info!(primary = %replica.primary, pages = size.pages, "ready to stand in");
             }
             if behind == 0 {
                 tick.await;
             }
             // Entries that wait for their pages take memory, so the seeding must keep up.
-            while replica.size().pending_bytes as u64 > self.settings.recovery_bytes / 4
-                && self.membership.view().is_on_duty(replica.primary)
+            while replica.size().pending_bytes as u64 > self.context.settings.recovery_bytes / 4
+                && self.context.membership.view().is_on_duty(replica.primary)
             {
-                self.runtime.sleep(self.settings.follow_interval).await;
+                self.context.runtime.sleep(self.context.settings.follow_interval).await;
             }
         }
     }
 
     fn follow_chunk_bytes(&self) -> usize {
-        self.settings.scan_chunk_bytes / 2
+        self.context.settings.scan_chunk_bytes / 2
     }
 
     /// Absorbs a few chunks. Returns how much of the log is left, unless a recovery has taken over.
@@ -130,10 +124,10 @@ impl Instance {
             && rest.bytes() > CHUNKS_BEHIND_MAX * self.follow_chunk_bytes() as u64
         {
             // A drain needs only the pages that are in use, which the end of the log will show.
-            self.runtime.probe("pages: a standby skipped to the end of the log");
+            self.context.runtime.probe("pages: a standby skipped to the end of the log");
             {
                 let mut state = replica.state.lock();
-                (state.has_holes, state.watching_since) = (true, self.runtime.now());
+                (state.has_holes, state.watching_since) = (true, self.context.runtime.now());
             }
             *replica.followed_to.lock().await.as_mut()? = rest.end;
             return Some(0);
@@ -145,7 +139,7 @@ impl Instance {
                 Err(conclave_redo::Error::Evicted) => return None,
                 Err(error) => {
                     tracing::debug!(%error, "the primary's log cannot be followed just now");
-                    self.runtime.sleep(REST).await;
+                    self.context.runtime.sleep(REST).await;
                     return Some(rest.bytes());
                 }
             };
@@ -164,36 +158,40 @@ impl Instance {
         replica: &Arc<Replica>,
         records: &Arc<Records>,
     ) -> Option<()> {
-        let workers = self.runtime.parallelism().div_ceil(2).min(WORKERS_MAX);
+        let workers = self.context.runtime.parallelism().div_ceil(2).min(WORKERS_MAX);
         let start = |worker| {
-            let (instance, replica, records) = (self.clone(), replica.clone(), records.clone());
-            self.runtime.spawn_owned(async move {
+            let (standby, replica, records) = (self.clone(), replica.clone(), records.clone());
+            self.context.runtime.spawn_owned(async move {
                 let mut count = 0_usize;
                 for (end, record) in records.iter() {
                     for change in entry::changes(record) {
                         let partition = Partition::of(change.page);
                         if partition.index() % workers == worker {
                             count += 1;
-                            if replica.partition(partition).absorb(instance.apply, change, end) {
+                            if replica.partition(partition).absorb(standby.apply, change, end) {
                                 replica.unseeded.push(change.page);
                             }
                         }
                     }
                     if count >= CHANGES_PER_YIELD {
                         count = 0;
-                        instance.runtime.yield_now().await;
+                        standby.context.runtime.yield_now().await;
                     }
                 }
             })
         };
-        self.counters.followed_bytes.add(records.buffer().len());
+        self.context.counters.followed_bytes.add(records.buffer().len());
         join_all((0..workers).map(start)).await.into_iter().all(|it| it.is_ok()).then_some(())
     }
 
     /// Standby copies get the memory of frames that have never been used, less some for the cache to grow
     /// into. Those whose entries have been cut go first. Returns whether the rest fit.
     fn make_room(&self, replica: &Replica, cut: Lsn) -> bool {
-        let room = self.cache.never_used_count().saturating_sub(self.cache.capacity() / 8);
+        let room = self
+            .cache
+            .frames()
+            .never_used_count()
+            .saturating_sub(self.cache.frames().capacity() / 8);
         let used = || {
             let size = replica.size();
             size.pages + size.pending_bytes / BLOCK_SIZE
@@ -201,7 +199,7 @@ impl Instance {
         if used() <= room {
             return true;
         }
-        self.runtime.probe("pages: old standby copies were dropped");
+        self.context.runtime.probe("pages: old standby copies were dropped");
         Partition::all().for_each(|partition| replica.partition(partition).forget_until(cut));
         used() <= room - room / 16
     }
@@ -218,44 +216,47 @@ impl Instance {
         }
         Partition::all()
             .for_each(|partition| replica.partition(partition).forget_until(Lsn(u64::MAX)));
-        self.runtime.sleep(REST * RESTS_WITHOUT_ROOM).await;
+        self.context.runtime.sleep(REST * RESTS_WITHOUT_ROOM).await;
         if self.replica().is_some_and(|current| Arc::ptr_eq(&current, replica)) {
             self.set_replica(None);
         }
     }
 
-    async fn seed(self: &Arc<Self>, replica: &Replica) {
-        let (pages, mut waiting) = (Pages(self.clone()), Vec::new());
+    async fn seed(&self, locks: &Arc<Locks>, replica: &Replica) {
+        let mut waiting = Vec::new();
         loop {
             if waiting.is_empty() {
                 waiting = replica.unseeded.take().await;
                 waiting.reverse();
             }
-            let (is_hurried, began) = (replica.state.lock().is_hurried, self.runtime.now());
+            let (is_hurried, began) = (replica.state.lock().is_hurried, self.context.runtime.now());
             let count = if is_hurried { HURRIED_SEED_PAGES } else { SEED_PAGES };
             let wave = waiting.split_off(waiting.len().saturating_sub(count));
-            if !self.membership.view().is_on_duty(replica.primary) {
+            if !self.context.membership.view().is_on_duty(replica.primary) {
                 // Its pages are on their way here, or lost.
-                self.runtime.sleep(REST).await;
+                self.context.runtime.sleep(REST).await;
                 waiting.extend(wave);
                 continue;
             }
             let outcomes =
-                join_all(wave.into_iter().map(|it| pages.seed_standby_copy(replica, it))).await;
+                join_all(wave.into_iter().map(|it| self.seed_copy(locks, replica, it))).await;
             if outcomes.iter().any(Result::is_err) {
-                self.runtime.sleep(REST).await;
+                self.context.runtime.sleep(REST).await;
             } else if !is_hurried {
                 // At most half of the time, so that it fills no link.
-                self.runtime.sleep((self.runtime.now() - began).min(REST)).await;
+                self.context.runtime.sleep((self.context.runtime.now() - began).min(REST)).await;
             } else {
-                self.runtime.yield_now().await;
+                self.context.runtime.yield_now().await;
             }
         }
     }
-}
 
-impl Pages {
-    async fn seed_standby_copy(&self, replica: &Replica, page: PageId) -> Result<(), Error> {
+    async fn seed_copy(
+        &self,
+        locks: &Arc<Locks>,
+        replica: &Replica,
+        page: PageId,
+    ) -> Result<(), Error> {
         let partition = Partition::of(page);
         if replica
             .partition(partition)
@@ -266,7 +267,7 @@ impl Pages {
             return Ok(());
         }
         let outcome =
-            self.borrow(page).await.map(|it| replica.partition(partition).seed(self.0.apply, it));
+            locks.borrow(page).await.map(|it| replica.partition(partition).seed(self.apply, it));
         if outcome != Ok(false) {
             replica.unseeded.push(page);
         }

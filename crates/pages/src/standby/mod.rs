@@ -20,37 +20,27 @@
 //! is still there. The other standby copies are merely compared with the disk's copy.
 
 mod follow;
-mod standby_copy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use conclave_redo::{LogSpan, Lsn};
+use conclave_redo::{LogSpan, Lsn, Redo};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_types::{HashMap, HashSet, Member};
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 
-#[cfg(test)]
-pub(crate) use self::follow::LogStatus;
-pub(crate) use self::standby_copy::StandbyCopy;
-use self::standby_copy::{Size, StandbyCopies};
-use crate::page::PageId;
-use crate::peers::message::{Holding, Selection};
+use crate::cache::BufferCache;
+use crate::context::Context;
+use crate::locks::UnlockedCopies;
+use crate::page::{Apply, PageId};
+use crate::peers::message::{Holding, Post, Selection};
+use crate::peers::report::Cover;
 use crate::peers::roster::{Partition, Roster};
 use crate::queue::Queue;
-use crate::recovery::lost::LostRedo;
-use crate::{Instance, Pages};
+use crate::replay::{LostRedo, Size, StandbyCopies, StandbyCopy};
 
 /// A standby is ready while at most one standby copy in so many lacks its page.
 const UNSEEDED_PART: usize = 16;
-
-/// This member as a standby, and as a primary.
-#[derive(Default)]
-pub(crate) struct Standby {
-    replica: Watched<Option<Arc<Replica>>>,
-    is_leaving: AtomicBool,
-}
 
 /// All that has been learnt of one primary.
 pub(crate) struct Replica {
@@ -79,46 +69,53 @@ struct State {
     frozen_at: Option<Lsn>,
 }
 
-/// A standby's word that its standby copies stand for a dead member's log up to a position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cover {
-    member: Member,
-    until: Lsn,
+/// This member as a standby, and as a primary.
+pub(crate) struct Standby {
+    context: Context,
+    cache: Arc<BufferCache>,
+    redo: Redo,
+    post: Arc<Post>,
+    apply: Apply,
+    replica: Watched<Option<Arc<Replica>>>,
+    is_leaving: AtomicBool,
 }
 
-impl Cover {
-    /// Where the covered log begins.
-    pub fn start_among(self, logs: &[LogSpan]) -> Lsn {
-        logs.iter().find(|log| log.member == self.member).expect("it was offered for these").start
+impl Standby {
+    pub fn new(
+        context: &Context,
+        cache: &Arc<BufferCache>,
+        redo: &Redo,
+        post: &Arc<Post>,
+        apply: Apply,
+    ) -> Arc<Self> {
+        let (replica, is_leaving) = Default::default();
+        Arc::new(Self {
+            context: context.clone(),
+            cache: cache.clone(),
+            redo: redo.clone(),
+            post: post.clone(),
+            apply,
+            replica,
+            is_leaving,
+        })
     }
 
-    /// What is left to be read of `log`.
-    pub fn rest_of(self, log: LogSpan) -> LogSpan {
-        let is_covered = log.member == self.member;
-        LogSpan { start: if is_covered { log.start.max(self.until) } else { log.start }, ..log }
-    }
-}
-
-impl Pages {
-    /// Follows `primary` from now on, or nobody. Returns whether this member is ready to take its
-    /// place. A primary that has died or is draining is kept until its pages have been passed on.
     pub fn stand_by_for(&self, primary: Option<Member>) -> bool {
-        let (view, current) = (self.0.membership.view(), self.0.replica());
-        let primary = primary.filter(|&it| it != self.0.me && view.is_on_duty(it));
+        let (view, current) = (self.context.membership.view(), self.replica());
+        let primary = primary.filter(|&it| it != self.context.me && view.is_on_duty(it));
         match current {
             Some(replica) if Some(replica.primary) == primary => {
                 return replica.state.lock().is_ready;
             }
             Some(replica) if !view.is_on_duty(replica.primary) => {}
             None if primary.is_none() => {}
-            _ => self.0.set_replica(primary.map(Replica::new)),
+            _ => self.set_replica(primary.map(Replica::new)),
         }
         false
     }
 
-    /// Asks this member's standby, if it has one, to get ready as fast as it can.
     pub fn hurry_standby(&self) {
-        self.0.standby.is_leaving.store(true, Ordering::Relaxed);
+        self.is_leaving.store(true, Ordering::Relaxed);
     }
 }
 
@@ -181,35 +178,19 @@ impl Replica {
     }
 }
 
-impl Instance {
+impl Standby {
     fn replica(&self) -> Option<Arc<Replica>> {
-        self.standby.replica.get()
+        self.replica.get()
     }
 
     fn set_replica(&self, replica: Option<Arc<Replica>>) {
         // The last one may hold a whole cache, which is not to be freed under the lock.
-        let last = self.standby.replica.update(|current| std::mem::replace(current, replica));
-        self.runtime.spawn(async move { drop(last) });
-    }
-
-    /// The standby copy that a request for `page` can name.
-    pub(crate) fn standby_copy_of(&self, page: PageId) -> Option<Arc<StandbyCopy>> {
-        let replica = self.replica()?;
-        let mut standby_copies = replica.partition(Partition::of(page));
-        let standby_copy = standby_copies.all.get(&page).filter(|it| it.copy.is_some()).cloned()?;
-        // The pages of a draining primary are coming to stay, and must not be kept twice.
-        if self.membership.view().draining.contains(&replica.primary) {
-            let mut state = replica.state.lock();
-            if state.frozen_at.is_none() {
-                state.has_holes = true;
-                standby_copies.remove(page);
-            }
-        }
-        Some(standby_copy)
+        let last = self.replica.update(|current| std::mem::replace(current, replica));
+        self.context.runtime.spawn(async move { drop(last) });
     }
 
     /// To be called in each round, once all members are known to have begun it.
-    pub(crate) async fn note_round_begun(&self) {
+    pub async fn note_round_begun(&self) {
         let Some(replica) = self.replica() else { return };
         // Without an answer the primary has gone, and this round is about to be cancelled.
         let end = self.ask_for_log_status(replica.primary).await.map_or(Lsn(u64::MAX), |it| it.end);
@@ -217,9 +198,9 @@ impl Instance {
     }
 
     /// To be called before this member lets a round cut the logs.
-    pub(crate) fn note_round_ending(&self) {
+    pub fn note_round_ending(&self) {
         if let Some(replica) =
-            self.replica().filter(|_| !self.runtime.planted(Bug::TrustOldStandbyCopies))
+            self.replica().filter(|_| !self.context.runtime.planted(Bug::TrustOldStandbyCopies))
         {
             let mut state = replica.state.lock();
             state.trusted_after = state.trusted_after.max(state.next_trusted_after);
@@ -227,7 +208,7 @@ impl Instance {
     }
 
     /// Offers to recover all lost pages here, if that saves time and what is left of `logs` fits.
-    pub(crate) async fn offer_cover(
+    pub async fn offer_cover(
         &self,
         roster: &Roster,
         logs: &[LogSpan],
@@ -241,19 +222,37 @@ impl Instance {
         let cover = Cover { member: replica.primary, until: state.frozen_at? };
         let is_whole = !state.has_holes;
         let left: u64 = logs.iter().map(|&log| cover.rest_of(log).bytes()).sum();
-        let saves_time = state.is_ready && left <= self.settings.recovery_bytes / 2;
+        let saves_time = state.is_ready && left <= self.context.settings.recovery_bytes / 2;
         drop(state);
-        let is_offered = saves_time || self.runtime.buggify("pages: an unready standby recovers");
+        let is_offered =
+            saves_time || self.context.runtime.buggify("pages: an unready standby recovers");
         (is_whole && is_offered).then_some((replica, cover))
     }
 
     /// Frees the standby copies of a primary whose pages have been recovered.
-    pub(crate) fn end_replica_of_departed(&self, roster: &Roster) {
-        let view = self.membership.view();
+    pub fn end_replica_of_departed(&self, roster: &Roster) {
+        let view = self.context.membership.view();
         let has_departed =
             |it: &Arc<Replica>| !roster.contains(it.primary) && view.has_evicted(it.primary);
         if self.replica().filter(has_departed).is_some() {
             self.set_replica(None);
         }
+    }
+}
+
+impl UnlockedCopies for Standby {
+    fn copy_of(&self, page: PageId) -> Option<Arc<StandbyCopy>> {
+        let replica = self.replica()?;
+        let mut standby_copies = replica.partition(Partition::of(page));
+        let standby_copy = standby_copies.all.get(&page).filter(|it| it.copy.is_some()).cloned()?;
+        // The pages of a draining primary are coming to stay, and must not be kept twice.
+        if self.context.membership.view().draining.contains(&replica.primary) {
+            let mut state = replica.state.lock();
+            if state.frozen_at.is_none() {
+                state.has_holes = true;
+                standby_copies.remove(page);
+            }
+        }
+        Some(standby_copy)
     }
 }

@@ -13,17 +13,19 @@ use conclave_types::{Epoch, HashMap};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use self::visit::Visit;
+use crate::age::Age;
 use crate::cache::FrameId;
-use crate::checkpoint::Round;
-use crate::locks::age::Age;
+use crate::cache::Round;
+use crate::error::Error;
+use crate::locks::Locks;
 use crate::locks::interest::{Interest, Interests, Pins};
 use crate::locks::recall::Recall;
-use crate::page::{Body, Mode, PageId, Version};
+use crate::locks::{Delay, Loaded};
+use crate::page::{Mode, PageId};
 use crate::peers::message::{ToDirectory, ToHolder};
 use crate::peers::roster::Roster;
-use crate::recovery::lost::LostRedo;
-use crate::standby::StandbyCopy;
-use crate::{Delay, Error, Instance};
+use crate::replay::LostRedo;
+use crate::replay::StandbyCopy;
 
 /// A page that is held here, or wanted.
 #[derive(Default)]
@@ -74,14 +76,6 @@ struct Request {
     standby_copy: Option<Arc<StandbyCopy>>,
 }
 
-/// A page that has been read from disk.
-pub(crate) struct Loaded<'a> {
-    pub version: Version,
-    pub body: &'a Body,
-    /// Whether the disk's copies may differ from this.
-    pub is_dirty: bool,
-}
-
 pub(crate) struct Holder {
     roster: Arc<Roster>,
     slots: HashMap<PageId, Slot>,
@@ -102,13 +96,13 @@ impl Holder {
     /// Notes a fact about `page`, and then does whatever has become possible.
     fn update<R>(
         &mut self,
-        instance: &Arc<Instance>,
+        locks: &Locks,
         page: PageId,
         note: impl FnOnce(&mut Visit<'_>, &mut Activity) -> R,
     ) -> R {
         let slot = self.slots.entry(page).or_default();
         let activity = slot.activity.get_or_insert_default();
-        let mut visit = Visit { instance, roster: &self.roster, page, held: &mut slot.held };
+        let mut visit = Visit { locks, roster: &self.roster, page, held: &mut slot.held };
         let result = note(&mut visit, activity);
         visit.advance(activity, self.backlog.get(&page));
 
@@ -121,89 +115,85 @@ impl Holder {
         result
     }
 
-    pub fn advance(&mut self, instance: &Arc<Instance>, page: PageId) {
+    pub fn advance(&mut self, locks: &Locks, page: PageId) {
         if self.slots.get(&page).is_some_and(|slot| slot.activity.is_some()) {
-            self.update(instance, page, |_, _| {});
+            self.update(locks, page, |_, _| {});
         }
     }
 
     pub fn handle(
         &mut self,
-        instance: &Arc<Instance>,
+        locks: &Arc<Locks>,
         generation: Epoch,
         page: PageId,
         message: ToHolder,
         image: &[u8],
     ) {
-        if matches!(message, ToHolder::Recall(..)) && instance.runtime.buggify("pages: evict early")
+        if matches!(message, ToHolder::Recall(..))
+            && locks.context.runtime.buggify("pages: evict early")
         {
-            self.try_evict(instance, page);
+            self.try_evict(locks, page);
         }
         // A page on its way from an earlier generation is taken in, so that it is not lost.
         let is_current = generation == self.roster.generation;
         match message {
             ToHolder::Recall(..) | ToHolder::Urge(_) | ToHolder::Lend { .. } if !is_current => {}
             ToHolder::Lend { number, borrower } => {
-                instance.lend(generation, self.roster.member(borrower), number, page);
+                locks.lend(generation, self.roster.member(borrower), number, page);
             }
-            ToHolder::Recall(demand, age) => self.update(instance, page, |_, activity| {
+            ToHolder::Recall(demand, age) => self.update(locks, page, |_, activity| {
                 activity.interests.grant_turns();
                 let previous = activity.recall.replace(Recall::new(demand, age));
-                assert!(previous.is_none(), "page {page} is recalled twice");
+                assert!(previous.is_none(), "pages invariant 1: page {page} is recalled twice");
             }),
-            ToHolder::Urge(age) => self.update(instance, page, |_, activity| {
+            ToHolder::Urge(age) => self.update(locks, page, |_, activity| {
                 activity.recall.iter_mut().for_each(|recall| recall.urge(age));
             }),
-            grant => self.update(instance, page, |visit, activity| {
+            grant => self.update(locks, page, |visit, activity| {
                 visit.accept(activity, generation, grant, image);
             }),
         }
     }
 
-    pub fn keep(&mut self, instance: &Arc<Instance>, page: PageId, mode: Mode, interest: Interest) {
-        self.update(instance, page, |_, activity| activity.interests.insert(mode, interest));
+    pub fn keep(&mut self, locks: &Locks, page: PageId, mode: Mode, interest: Interest) {
+        self.update(locks, page, |_, activity| activity.interests.insert(mode, interest));
     }
 
     /// Changes the page's interests, if it has any.
     pub fn with_interests(
         &mut self,
-        instance: &Arc<Instance>,
+        locks: &Locks,
         page: PageId,
         change: impl FnOnce(&mut Interests),
     ) {
         if self.slots.get(&page).is_some_and(|slot| slot.activity.is_some()) {
-            self.update(instance, page, |_, activity| change(&mut activity.interests));
+            self.update(locks, page, |_, activity| change(&mut activity.interests));
         }
     }
 
     /// Looks again at a recall that was put off.
-    pub fn reconsider(&mut self, instance: &Arc<Instance>, page: PageId) {
-        self.update(instance, page, |_, activity| {
+    pub fn reconsider(&mut self, locks: &Locks, page: PageId) {
+        self.update(locks, page, |_, activity| {
             activity.recall.iter_mut().for_each(Recall::reconsider);
         });
     }
 
     /// Tries again to find the page a frame.
-    pub fn feed(&mut self, instance: &Arc<Instance>, page: PageId) {
-        self.update(instance, page, |_, activity| activity.is_starved = false);
+    pub fn feed(&mut self, locks: &Locks, page: PageId) {
+        self.update(locks, page, |_, activity| activity.is_starved = false);
     }
 
     /// Tries again to make the page's request.
-    pub fn unthrottle(&mut self, instance: &Arc<Instance>, page: PageId) {
-        self.update(instance, page, |_, activity| activity.is_throttled = false);
+    pub fn unthrottle(&mut self, locks: &Locks, page: PageId) {
+        self.update(locks, page, |_, activity| activity.is_throttled = false);
     }
 
-    pub fn finish_load(
-        &mut self,
-        instance: &Arc<Instance>,
-        page: PageId,
-        loaded: Result<Loaded<'_>, Error>,
-    ) {
+    pub fn finish_load(&mut self, locks: &Locks, page: PageId, loaded: Result<Loaded<'_>, Error>) {
         let was_lost = self.backlog.remove(&page).is_some();
         if was_lost && self.backlog.is_empty() {
             self.backlog.shrink_to_fit();
         }
-        self.update(instance, page, |visit, activity| {
+        self.update(locks, page, |visit, activity| {
             assert!(std::mem::take(&mut activity.is_loading), "page {page} was not being loaded");
             activity.interests.delay = if was_lost { Delay::Recovery } else { Delay::Disk };
             match loaded {
@@ -225,13 +215,13 @@ impl Holder {
     }
 
     /// Drops the page if it is clean and nobody is waiting with it.
-    pub fn try_evict(&mut self, instance: &Arc<Instance>, page: PageId) -> bool {
+    pub fn try_evict(&mut self, locks: &Locks, page: PageId) -> bool {
         let Some(slot) = self.slots.get_mut(&page) else { return false };
         let is_pinned = |it: &Activity| it.is_under_way() || it.interests.pins().is_some();
         if slot.held.lock.is_none() || slot.activity.as_deref().is_some_and(is_pinned) {
             return false;
         }
-        let mut visit = Visit { instance, roster: &self.roster, page, held: &mut slot.held };
+        let mut visit = Visit { locks, roster: &self.roster, page, held: &mut slot.held };
         let frame = visit.frame();
         match frame.contents.try_write() {
             Some(mut contents) if frame.unwritten_since().is_none() => visit.unlock(&mut contents),
@@ -242,7 +232,7 @@ impl Holder {
         if slot.activity.is_none() {
             self.slots.remove(&page);
         }
-        self.advance(instance, page);
+        self.advance(locks, page);
         true
     }
 

@@ -5,19 +5,19 @@ use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Held, Holder};
-use crate::Instance;
-use crate::checkpoint::Round;
+use crate::cache::Round;
+use crate::locks::Locks;
 use crate::page::PageId;
 use crate::peers::message::{Holding, Selection};
 use crate::peers::roster::Roster;
-use crate::recovery::lost::LostRedo;
+use crate::replay::LostRedo;
 
 impl Holder {
     /// Enters a new generation. Recalls are forgotten, so no page leaves on an old one's behalf.
-    pub fn adopt(&mut self, instance: &Arc<Instance>, roster: Arc<Roster>) {
+    pub fn adopt(&mut self, locks: &Locks, roster: Arc<Roster>) {
         self.roster = roster;
         for page in self.active_pages() {
-            self.update(instance, page, |visit, activity| {
+            self.update(locks, page, |visit, activity| {
                 if activity.recall.take().is_some() && visit.access().is_some() {
                     visit.set_access(&mut visit.frame().contents.write(), visit.held.lock);
                 }
@@ -31,12 +31,12 @@ impl Holder {
     }
 
     /// Repeats the requests of earlier generations, once no answer to them can arrive.
-    pub fn renew_requests(&mut self, instance: &Arc<Instance>) {
+    pub fn renew_requests(&mut self, locks: &Locks) {
         let generation = self.roster.generation;
         for page in self.active_pages() {
-            self.update(instance, page, |_, activity| {
+            self.update(locks, page, |_, activity| {
                 if activity.request.take_if(|request| request.generation < generation).is_some() {
-                    instance.runtime.probe("pages: a request was repeated");
+                    locks.context.runtime.probe("pages: a request was repeated");
                 }
             });
         }
@@ -61,20 +61,27 @@ impl Holder {
     }
 
     /// Becomes the owner of a lost page, whose entries in the logs are `redo`.
-    pub fn inherit(&mut self, instance: &Arc<Instance>, page: PageId, redo: LostRedo) {
+    pub fn inherit(&mut self, locks: &Locks, page: PageId, redo: LostRedo) {
         match self.slots.get_mut(&page).map(|slot| &mut slot.held) {
             // A shared copy is current. Only the duty to write it was lost.
             Some(held @ Held { lock: Some(_), .. }) => {
-                assert!(!std::mem::replace(&mut held.is_owner, true), "page {page} was not lost");
-                let frame = instance.cache.frame(held.frame.expect("a locked page has a frame"));
+                assert!(
+                    !std::mem::replace(&mut held.is_owner, true),
+                    "pages invariant 4: page {page} was not lost"
+                );
+                let frame =
+                    locks.cache.frames().get(held.frame.expect("a locked page has a frame"));
                 let _latch = frame.contents.write();
                 frame.mark_dirty(Round::BEFORE_ALL);
-                instance.runtime.probe("pages: a lost page was still cached");
+                locks.context.runtime.probe("pages: a lost page was still cached");
             }
             _ => {
-                assert!(self.backlog.insert(page, redo).is_none(), "page {page} was not lost");
-                instance.runtime.probe("pages: a lost page was inherited");
-                self.advance(instance, page);
+                assert!(
+                    self.backlog.insert(page, redo).is_none(),
+                    "pages invariant 4: page {page} was not lost"
+                );
+                locks.context.runtime.probe("pages: a lost page was inherited");
+                self.advance(locks, page);
             }
         }
     }
@@ -84,9 +91,9 @@ impl Holder {
     }
 
     /// Rebuilds the page if it still needs it, and drops `permit` when that is done.
-    pub fn sweep(&mut self, instance: &Arc<Instance>, page: PageId, permit: OwnedSemaphorePermit) {
+    pub fn sweep(&mut self, locks: &Locks, page: PageId, permit: OwnedSemaphorePermit) {
         if self.backlog.contains_key(&page) {
-            self.update(instance, page, |_, activity| activity.sweep = Some(permit));
+            self.update(locks, page, |_, activity| activity.sweep = Some(permit));
         }
     }
 }

@@ -1,26 +1,24 @@
 //! Advancing one page: finding it a frame, asking for its lock, and taking it in.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-
 use conclave_redo::Lsn;
+use conclave_runtime::Bug;
 use conclave_types::Epoch;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Activity, Held, Request};
+use crate::age::Age;
+use crate::cache::Round;
 use crate::cache::{Contents, Frame, image};
-use crate::checkpoint::Round;
-use crate::disk::load::{Job, Source};
-use crate::locks::age::Age;
+use crate::event::Event;
+use crate::locks::{Job, Locks, Source};
 use crate::page::{BLANK, Body, Mode, PageId, Version};
 use crate::peers::message::{ToDirectory, ToHolder};
 use crate::peers::roster::Roster;
-use crate::recovery::lost::LostRedo;
-use crate::{Event, Instance};
+use crate::replay::LostRedo;
 
 /// One page, while its partition's holder is locked.
 pub(crate) struct Visit<'a> {
-    pub instance: &'a Arc<Instance>,
+    pub locks: &'a Locks,
     pub roster: &'a Roster,
     pub page: PageId,
     pub held: &'a mut Held,
@@ -28,7 +26,7 @@ pub(crate) struct Visit<'a> {
 
 impl<'a> Visit<'a> {
     pub fn frame(&self) -> &'a Frame {
-        self.instance.cache.frame(self.held.frame.expect("a locked page has a frame"))
+        self.locks.cache.frames().get(self.held.frame.expect("a locked page has a frame"))
     }
 
     pub(super) fn access(&self) -> Option<Mode> {
@@ -36,20 +34,30 @@ impl<'a> Visit<'a> {
     }
 
     pub fn set_access(&self, contents: &mut Contents, access: Option<Mode>) {
-        self.frame().set_access(contents, access);
         let (page, version) = (self.page, contents.version);
-        self.instance.observe(|| Event::Access { page, access, version });
+        assert!(
+            access <= self.held.lock,
+            "pages invariant 1: page {page} is opened beyond its lock"
+        );
+        self.frame().set_access(contents, access);
+        self.locks.context.observe(|| Event::Access { page, access, version });
     }
 
     /// Gives up the lock. The frame is freed by the next advance, unless it is needed again.
     pub fn unlock(&mut self, contents: &mut Contents) {
+        let (page, frame) = (self.page, self.frame());
+        assert!(
+            !frame.is_writing() || self.locks.context.runtime.planted(Bug::ShipWhileWriting),
+            "pages invariant 3: page {page} is given up while it is written"
+        );
+        assert_eq!(frame.dirty_since(), None, "pages invariant 4: page {page} is given up dirty");
         self.set_access(contents, None);
         self.held.lock = None;
         self.held.is_owner = false;
     }
 
     pub fn tell_directory(&self, message: ToDirectory) {
-        self.instance.post.send_to_directory(self.roster, self.page, message);
+        self.locks.post.send_to_directory(self.roster, self.page, message);
     }
 
     /// Puts the page in its frame, and opens it to latches.
@@ -60,10 +68,17 @@ impl<'a> Visit<'a> {
         fill: impl FnOnce(&mut Body),
     ) {
         let mut contents = self.frame().contents.write();
+        assert!(
+            self.access().is_none() || contents.version == version,
+            "pages invariant 1: the copy of page {} that was held is not current",
+            self.page
+        );
         fill(contents.body_mut());
         contents.version = version;
         contents.logged_at = Lsn::default();
-        self.instance.arrivals.fetch_add((version > Version(0)).into(), Ordering::Relaxed);
+        if version > Version(0) {
+            self.locks.cache.note_arrival();
+        }
         if let Some(round) = dirty_since {
             self.frame().mark_dirty(round);
         }
@@ -73,17 +88,17 @@ impl<'a> Visit<'a> {
     /// Whether the page has a frame. If not, the evictor will call again.
     fn find_frame(&mut self, activity: &mut Activity) -> bool {
         if self.held.frame.is_none() && !activity.is_starved {
-            self.held.frame = self.instance.bind_frame(self.page);
+            self.held.frame = self.locks.cache.bind_frame(self.page);
             activity.is_starved = self.held.frame.is_none();
         }
         self.held.frame.is_some()
     }
 
     fn find_turn(&self, activity: &mut Activity) -> Option<OwnedSemaphorePermit> {
-        let turn = self.instance.request_turns.clone().try_acquire_owned().ok();
+        let turn = self.locks.throttle.turns.clone().try_acquire_owned().ok();
         if turn.is_none() && !std::mem::replace(&mut activity.is_throttled, true) {
-            self.instance.runtime.probe("pages: a request waited for its turn");
-            self.instance.throttled.push(self.page);
+            self.locks.context.runtime.probe("pages: a request waited for its turn");
+            self.locks.throttle.waiting.push(self.page);
         }
         turn
     }
@@ -93,7 +108,7 @@ impl<'a> Visit<'a> {
             Source::Blank => self.install(Version(0), None, |body| *body = BLANK),
             source => {
                 activity.is_loading = true;
-                self.instance.loads.push((self.page, Job::Load(source)));
+                self.locks.disk_work.load(self.page, Job::Load(source));
             }
         }
     }
@@ -104,7 +119,7 @@ impl<'a> Visit<'a> {
             let mode = if redo.is_unshared { Mode::Exclusive } else { Mode::Shared };
             self.held.lock = Some(mode);
             self.held.is_owner = true;
-            self.instance.loads.push((self.page, Job::Rebuild(redo.clone())));
+            self.locks.disk_work.load(self.page, Job::Rebuild(redo.clone()));
         }
     }
 
@@ -120,10 +135,10 @@ impl<'a> Visit<'a> {
             && self.find_frame(activity)
         {
             let _pins = activity.interests.pins();
-            let standby_copy = self.instance.standby_copy_of(self.page);
+            let standby_copy = self.locks.unlocked.copy_of(self.page);
             let version = standby_copy.as_ref().and_then(|it| Some(it.copy.as_ref()?.version));
             activity.request = Some(Request { generation, age, _pins, _turn, standby_copy });
-            self.instance.counters.lock_requests.add(1);
+            self.locks.context.counters.lock_requests.add(1);
             let holds = self.held.lock.is_some();
             self.tell_directory(ToDirectory::Request { mode, age, holds, standby_copy: version });
         }
@@ -151,7 +166,7 @@ impl<'a> Visit<'a> {
 
     pub(super) fn free_frame(&mut self) {
         if let Some(frame) = self.held.frame.take() {
-            self.instance.unbind_frame(self.page, frame);
+            self.locks.cache.unbind_frame(self.page, frame);
         }
     }
 
@@ -163,11 +178,19 @@ impl<'a> Visit<'a> {
         image: &[u8],
     ) {
         let request = activity.request.take().expect("a lock is granted on request");
-        assert_eq!(request.generation, generation, "page {} was granted twice", self.page);
+        assert_eq!(
+            request.generation, generation,
+            "pages invariant 1: page {} was granted twice",
+            self.page
+        );
         let had_lock = self.held.lock.replace(Mode::Exclusive).is_some();
         match grant {
             ToHolder::GrantFromDisk => {
-                assert!(!had_lock, "the directory overlooked a holder of page {}", self.page);
+                assert!(
+                    !had_lock,
+                    "pages invariant 1: a holder of page {} was overlooked",
+                    self.page
+                );
                 self.begin_load(activity);
             }
             ToHolder::Upgrade if activity.is_loading => {}
@@ -177,6 +200,11 @@ impl<'a> Visit<'a> {
             // Only a failed rebuild drops a lock while a request is under way.
             ToHolder::Upgrade => self.begin_load(activity),
             ToHolder::Transfer { mode, version, dirty_since } => {
+                assert!(
+                    dirty_since.is_none() || mode == Mode::Exclusive,
+                    "pages invariant 3: the duty to write page {} came to a reader",
+                    self.page
+                );
                 self.held.lock = Some(mode);
                 let standby_copy = request
                     .standby_copy
@@ -187,11 +215,14 @@ impl<'a> Visit<'a> {
                     _ => image::unpack(image, body),
                 });
                 self.frame().give_credit();
-                self.instance.counters.transfers_in.add(1);
+                self.locks.context.counters.transfers_in.add(1);
                 if generation == self.roster.generation {
                     self.tell_directory(ToDirectory::Received);
                 } else {
-                    self.instance.runtime.probe("pages: a page arrived from an earlier generation");
+                    self.locks
+                        .context
+                        .runtime
+                        .probe("pages: a page arrived from an earlier generation");
                 }
             }
             other => unreachable!("{other:?} grants no lock"),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::sync::Notify;
 
-use crate::Pages;
+use crate::cache::BufferCache;
 
 #[derive(Default)]
 pub(crate) struct Holds {
@@ -31,11 +31,10 @@ impl Holds {
 /// While this lives, no room in the log is given out. Room given out earlier can still be used.
 pub struct Hold(Arc<Holds>);
 
-impl Pages {
-    /// Makes every commit here wait, so the hold must be short.
+impl BufferCache {
     pub fn hold_log(&self) -> Hold {
-        self.0.holds.count.fetch_add(1, Ordering::SeqCst);
-        Hold(self.0.holds.clone())
+        self.holds.count.fetch_add(1, Ordering::SeqCst);
+        Hold(self.holds.clone())
     }
 }
 

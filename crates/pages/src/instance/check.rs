@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_redo::Flaws as RingFlaws;
 use conclave_storage::Priority;
 use conclave_types::{BLOCK_SIZE, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,10 +12,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
-use crate::checkpoint::Round;
-use crate::disk::load::{Source, offset_of};
+use crate::cache::Round;
+use crate::error::Error;
+use crate::file::offset_of;
+use crate::instance::Pages;
+use crate::locks::Source;
 use crate::page::{Block, Mode, PageId, Version};
-use crate::{Error, Pages, RingFlaws};
 
 const READ_PAGES: u64 = 256;
 const READS_IN_FLIGHT: usize = 16;
@@ -130,7 +133,7 @@ impl Pages {
             blank.extend(survey.blank);
             let suspects = self.unchanged(survey.suspects).await?;
             if !suspects.is_empty() {
-                self.0.runtime.sleep(WRITE_PATIENCE).await;
+                self.0.context.runtime.sleep(WRITE_PATIENCE).await;
             }
             for Suspect { page, flaw, .. } in self.unchanged(suspects).await? {
                 report.note(Problem { page, flaw, is_repaired: self.repair(page).await? });
@@ -157,7 +160,7 @@ impl Pages {
     /// Compares and checksums every copy of every page. With `repair`, a flawed page is rewritten
     /// from a cache or from its best copy.
     pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {
-        let count = self.0.file.refresh().await? / BLOCK_SIZE as u64;
+        let count = self.0.file.blocks().refresh().await? / BLOCK_SIZE as u64;
         let mut report = CheckReport { pages_checked: count, ..CheckReport::default() };
         for start in (0..count).step_by(SECTION_PAGES as usize) {
             let end = count.min(start + SECTION_PAGES);
@@ -174,7 +177,7 @@ impl Pages {
     async fn suspects_in(&self, runs: Vec<(PageId, u64)>) -> Result<Vec<Suspect>, Error> {
         let start = |(first, count)| {
             let pages = self.clone();
-            self.0.runtime.spawn_owned(async move { pages.survey(first, count).await })
+            self.0.context.runtime.spawn_owned(async move { pages.survey(first, count).await })
         };
         let surveys = stream::iter(runs).map(start).buffered(READS_IN_FLIGHT);
         surveys.map(|survey| Ok(survey.map_err(|_| Error::Evicted)??.suspects)).try_concat().await
@@ -182,7 +185,8 @@ impl Pages {
 
     async fn survey(&self, first: PageId, count: u64) -> Result<Survey, Error> {
         let (offset, length) = (offset_of(first), count as usize * BLOCK_SIZE);
-        let copies = self.0.file.read_copies(offset, length, Priority::Background).await?.current;
+        let copies =
+            self.0.file.blocks().read_copies(offset, length, Priority::Background).await?.current;
         let mut survey = Survey::default();
         for (page, start) in (first.0..).map(PageId).zip((0..length).step_by(BLOCK_SIZE)) {
             let copies: SmallVec<[_; 3]> =
@@ -221,13 +225,13 @@ impl Pages {
     async fn repair(&self, page: PageId) -> Result<bool, Error> {
         let batches = Arc::new(Semaphore::new(1));
         for _ in 0..REPAIR_ATTEMPTS {
-            let mut claim = self.claim_from(Source::BestCopy);
+            let mut claim = self.0.locks.claim_from(Source::BestCopy);
             match claim.acquire(&[(page, Mode::Exclusive)]).await {
                 Err(Error::Corrupt(_)) => return Ok(false),
                 other => other?,
             }
             self.mark_for_repair(page).await?;
-            self.0.write_all(vec![page], Round::BEFORE_ALL.next(), &batches).await;
+            self.0.writer.write_all(vec![page], Round::BEFORE_ALL.next(), &batches).await;
             if self.survey(page, 1).await?.suspects.is_empty() {
                 return Ok(true);
             }
@@ -237,7 +241,7 @@ impl Pages {
 
     /// Makes the page dirty, after taking the best copy if the cache was filled from a worse one.
     async fn mark_for_repair(&self, page: PageId) -> Result<(), Error> {
-        let copies = self.0.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await?;
+        let copies = self.0.file.copies_of(page).await?;
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
         let Some(mut latch) = self.write(page) else { return Ok(()) };
         if let Some((version, body)) = Block::best(&blocks).filter(|it| it.0 > latch.version()) {

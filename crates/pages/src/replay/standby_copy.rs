@@ -55,7 +55,7 @@ impl StandbyCopy {
 
 /// How much a set of standby copies holds.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Size {
+pub(crate) struct Size {
     pub pages: usize,
     /// Those with pending entries, and how long these are.
     pub unseeded: usize,
@@ -74,7 +74,7 @@ impl std::iter::Sum for Size {
 
 /// The standby copies of one partition. Whoever has a clone of one keeps it as it was.
 #[derive(Default)]
-pub(super) struct StandbyCopies {
+pub(crate) struct StandbyCopies {
     pub all: HashMap<PageId, Arc<StandbyCopy>>,
     unseeded: usize,
     pending_bytes: usize,

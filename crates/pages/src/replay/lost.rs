@@ -8,7 +8,10 @@ use conclave_types::HashMap;
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId};
-use crate::standby::StandbyCopy;
+use crate::replay::StandbyCopy;
+
+/// Some lost pages of one partition.
+pub(crate) type Lost = Vec<(PageId, LostRedo)>;
 
 /// One partition's entries, left where they arrived: touching fresh memory is a recovery's main cost.
 #[derive(Default)]
@@ -108,7 +111,11 @@ impl LostRedo {
         }
         changes.sort_unstable_by_key(|change| change.version);
         for Change { version, bytes, .. } in changes {
-            assert_ne!(version, copy.version, "page {} has two versions {version}", copy.page);
+            assert_ne!(
+                version, copy.version,
+                "pages invariant 2: page {} has two versions {version}",
+                copy.page
+            );
             if version != copy.version.next() {
                 return false;
             }

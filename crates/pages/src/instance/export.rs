@@ -10,10 +10,10 @@ use conclave_types::BLOCK_SIZE;
 
 pub use crate::cache::entry::{Change, FORMAT, changes};
 use crate::cache::{entry, image};
-use crate::disk::load::offset_of;
-use crate::disk::write::join_neighbours;
+use crate::error::Error;
+use crate::file::{join_neighbours, offset_of};
+use crate::instance::Pages;
 use crate::page::{self, Apply, BLANK, Block, Body, PageCopy, PageId, Version};
-use crate::{Error, Pages};
 
 impl Pages {
     /// The logs, for reading.
@@ -23,13 +23,13 @@ impl Pages {
 
     /// How many pages exist, by the word of the control node.
     pub async fn page_count(&self) -> Result<u64, Error> {
-        Ok(self.0.file.refresh().await? / BLOCK_SIZE as u64)
+        Ok(self.0.file.blocks().refresh().await? / BLOCK_SIZE as u64)
     }
 
     /// Images of those of `pages` that were ever written, in order. Each has a durable version, and
     /// lacks no change that had been cut from the logs when the call began.
     pub async fn export(&self, pages: Range<u64>) -> Result<Vec<u8>, Error> {
-        let (file, priority) = (&self.0.file, Priority::Background);
+        let (file, priority) = (self.0.file.blocks(), Priority::Background);
         let offset = offset_of(PageId(pages.start));
         let length = (offset_of(PageId(pages.end)) - offset) as usize;
         let mut copies = vec![file.read(offset, length, priority).await?];
@@ -53,7 +53,10 @@ impl Pages {
                 _ if blocks.iter().all(|block| *block != Block::Damaged) => {}
                 // A cache or the logs may have what the disks have not.
                 _ => {
-                    self.0.runtime.probe("pages: a doubtful page was exported by way of its owner");
+                    self.0
+                        .context
+                        .runtime
+                        .probe("pages: a doubtful page was exported by way of its owner");
                     let copy = self.borrow(page).await?;
                     append_image(&mut entries, page, copy.version, &copy.body);
                 }

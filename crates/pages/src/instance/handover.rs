@@ -14,11 +14,13 @@ use conclave_types::{Member, NodeId};
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
+use crate::context::Context;
+use crate::error::Error;
+use crate::instance::{Instance, Pages};
 use crate::page::{Mode, PageId};
-use crate::peers::message::{Call, Selection};
+use crate::peers::message::Call;
 use crate::peers::roster::Partition;
 use crate::statistics::Counters;
-use crate::{Error, Instance, Pages};
 
 const OFFER_PAGES: usize = 96;
 
@@ -38,18 +40,18 @@ impl Pages {
         let instance = &self.0;
         let mut was_empty = false;
         loop {
-            let view = instance.membership.view();
-            instance.last_opened.wait_until(|&opened| opened >= Some(view.duties_since)).await;
+            let view = instance.context.membership.view();
+            instance.recovery.opened(view.duties_since).await;
             let pages = instance.owned_pages().await;
             if std::mem::replace(&mut was_empty, pages.is_empty()) && pages.is_empty() {
                 return Ok(());
             }
-            let mut heirs = Vec::from_iter(view.on_duty().filter(|&it| it != instance.me));
+            let mut heirs = Vec::from_iter(view.on_duty().filter(|&it| it != instance.context.me));
             heirs.sort_by_key(|&heir| Some(heir) == favourite);
             instance.part_with(&pages, heirs).await;
             // Whatever this member has said of its pages must arrive before it goes.
             self.call_roll().await?;
-            instance.runtime.sleep(QUIET).await;
+            instance.context.runtime.sleep(QUIET).await;
         }
     }
 
@@ -61,7 +63,7 @@ impl Pages {
     /// Frees the ring of a node that has left, once checkpoints have retired its logs. Returns
     /// false, and frees nothing, if the node is a member.
     pub async fn discard_ring(&self, node: NodeId) -> Result<bool, Error> {
-        while self.0.membership.view().member_on(node).is_none() {
+        while self.0.context.membership.view().member_on(node).is_none() {
             if self.0.redo.discard_ring(node).await? {
                 return Ok(true);
             }
@@ -72,10 +74,10 @@ impl Pages {
 
     /// Returns once every member has answered, or has been evicted.
     pub async fn call_roll(&self) -> Result<(), Error> {
-        let (instance, view) = (&self.0, self.0.membership.view());
+        let (instance, view) = (&self.0, self.0.context.membership.view());
         let answers = join_all(view.members.iter().map(|&member| instance.offer(member, &[])));
-        instance.unless_blocked(async { Ok(answers.await) }).await?;
-        if instance.membership.is_evicted() { Err(Error::Evicted) } else { Ok(()) }
+        instance.context.unless_blocked(async { Ok(answers.await) }).await?;
+        if instance.context.membership.is_evicted() { Err(Error::Evicted) } else { Ok(()) }
     }
 }
 
@@ -83,11 +85,10 @@ impl Instance {
     async fn owned_pages(&self) -> Vec<PageId> {
         let mut pages = Vec::new();
         for partition in Partition::all() {
-            let holdings = self.holder_of(partition).holdings(Selection::Everything);
-            let count = pages.len();
-            pages.extend(holdings.iter().filter(|it| it.is_owner).map(|it| it.page));
-            if pages.len() > count {
-                self.runtime.yield_now().await;
+            let owned = self.locks.owned_in(partition);
+            if !owned.is_empty() {
+                pages.extend(owned);
+                self.context.runtime.yield_now().await;
             }
         }
         pages.sort_unstable();
@@ -95,15 +96,15 @@ impl Instance {
     }
 
     /// Offers `pages` to each of `heirs`, from the last, until it is full.
-    async fn part_with(self: &Arc<Self>, pages: &[PageId], mut heirs: Vec<Member>) {
-        let Counters { transfers_out, lock_only_transfers_out, .. } = &self.counters;
+    async fn part_with(&self, pages: &[PageId], mut heirs: Vec<Member>) {
+        let Counters { transfers_out, lock_only_transfers_out, .. } = &*self.context.counters;
         let sent = || transfers_out.get().saturating_sub(lock_only_transfers_out.get());
         // Those that the traffic has fetched meanwhile are passed over.
         let mut left = pages.iter().copied().filter(|&page| self.cache.find(page).is_some());
         let (mut batch, deadline) =
-            (Vec::new(), self.runtime.now() + self.settings.handover_duration);
-        let (mut counted, mut counted_at) = (sent(), self.runtime.now());
-        while let Some(&heir) = heirs.last().filter(|_| self.runtime.now() < deadline) {
+            (Vec::new(), self.context.runtime.now() + self.context.settings.handover_duration);
+        let (mut counted, mut counted_at) = (sent(), self.context.runtime.now());
+        while let Some(&heir) = heirs.last().filter(|_| self.context.runtime.now() < deadline) {
             batch.extend(left.by_ref().take(OFFER_PAGES - batch.len()));
             if batch.is_empty() {
                 return;
@@ -112,31 +113,32 @@ impl Instance {
                 heirs.pop();
                 continue;
             }
-            self.runtime.probe("pages: a draining member's pages were taken");
+            self.context.runtime.probe("pages: a draining member's pages were taken");
             batch.clear();
             let count = sent().saturating_sub(counted);
-            let due = count as f64 / self.settings.handover_pages_per_second as f64;
+            let due = count as f64 / self.context.settings.handover_pages_per_second as f64;
             let due = counted_at + Duration::from_secs_f64(due).min(LONGEST_REST);
-            (counted, counted_at) = (counted + count, due.max(self.runtime.now()));
-            if due > self.runtime.now() {
-                self.runtime.sleep_until(due).await;
+            (counted, counted_at) = (counted + count, due.max(self.context.runtime.now()));
+            if due > self.context.runtime.now() {
+                self.context.runtime.sleep_until(due).await;
             }
         }
         batch.extend(left);
         self.write_and_drop(&batch).await;
     }
 
-    async fn write_and_drop(self: &Arc<Self>, pages: &[PageId]) {
-        let batches = Arc::new(Semaphore::new(self.settings.write_batches));
+    async fn write_and_drop(&self, pages: &[PageId]) {
+        let batches = Arc::new(Semaphore::new(self.context.settings.write_batches));
         // A step ends with its slowest write, so each has enough to keep the disks busy.
-        for step in pages.chunks(8 * self.settings.write_batches * self.settings.write_batch_pages)
-        {
-            self.runtime.probe("pages: a draining member's pages were written");
-            self.write_all(step.to_vec(), self.rounds.current().next(), &batches).await;
+        for step in pages.chunks(
+            8 * self.context.settings.write_batches * self.context.settings.write_batch_pages,
+        ) {
+            self.context.runtime.probe("pages: a draining member's pages were written");
+            self.writer.write_all(step.to_vec(), self.cache.round().next(), &batches).await;
             for &page in step {
-                self.holder(page).try_evict(self, page);
+                self.locks.try_evict(page);
             }
-            self.runtime.yield_now().await;
+            self.context.runtime.yield_now().await;
         }
     }
 
@@ -144,17 +146,15 @@ impl Instance {
     async fn offer(&self, heir: Member, pages: &[PageId]) -> bool {
         self.post.call(heir, &Call::Offer(pages.to_vec())).await == Some(true)
     }
-}
 
-impl Pages {
-    pub(crate) async fn take_offer(&self, pages: &[PageId]) -> bool {
-        let Instance { cache, membership, me, .. } = &*self.0;
+    pub(super) async fn take_offer(&self, pages: &[PageId]) -> bool {
+        let (cache, Context { membership, me, .. }) = (self.cache.frames(), &self.context);
         for wave in pages.chunks(cache.pin_limit().div_ceil(FREE_PART)) {
             let has_room = cache.free_count() >= wave.len() + cache.capacity() / FREE_PART;
             let wanted = Vec::from_iter(wave.iter().map(|&page| (page, Mode::Exclusive)));
             if !has_room
                 || membership.view().draining.contains(me)
-                || self.claim(self.age_now()).acquire(&wanted).await.is_err()
+                || self.locks.claim(self.locks.age_now()).acquire(&wanted).await.is_err()
             {
                 return false;
             }

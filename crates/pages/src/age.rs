@@ -9,10 +9,11 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use conclave_runtime::Instant;
 use conclave_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Pages;
+use crate::clock::Clock;
 
 /// A cohort stays open for the recent wait divided by this.
 const WAIT_PER_WINDOW: u64 = 2;
@@ -46,21 +47,18 @@ impl Cohorts {
         let wait = wait.min(WAIT_MAX).as_nanos() as u64;
         self.recent_wait_nanos.store(average - average / SMOOTHING + wait / SMOOTHING, Relaxed);
     }
-}
 
-impl Pages {
-    /// The age of work that begins now. No two are equal, in the whole cluster.
-    pub fn age_now(&self) -> Age {
-        let (cohorts, now) = (&self.0.cohorts, self.0.runtime.now().as_nanos());
-        let window = cohorts.recent_wait_nanos.load(Relaxed) / WAIT_PER_WINDOW;
-        let mut cohort = cohorts.current.load(Relaxed);
-        let tick = self.clock().tick();
-        if now >= cohorts.opened_at_nanos.load(Relaxed) + window {
+    pub fn age_at(&self, now: Instant, clock: &Clock, node: NodeId) -> Age {
+        let now = now.as_nanos();
+        let window = self.recent_wait_nanos.load(Relaxed) / WAIT_PER_WINDOW;
+        let mut cohort = self.current.load(Relaxed);
+        let tick = clock.tick();
+        if now >= self.opened_at_nanos.load(Relaxed) + window {
             cohort = tick;
-            cohorts.current.store(cohort, Relaxed);
-            cohorts.opened_at_nanos.store(now, Relaxed);
+            self.current.store(cohort, Relaxed);
+            self.opened_at_nanos.store(now, Relaxed);
         }
-        Age { cohort, node: self.0.me.node, place: tick - cohort }
+        Age { cohort, node, place: tick - cohort }
     }
 }
 

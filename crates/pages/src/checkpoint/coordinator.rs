@@ -1,0 +1,155 @@
+//! The coordinator's part: beginning each round, pacing it, and having the logs cut at its end.
+
+use std::time::Duration;
+
+use conclave_redo::LogSpan;
+
+use crate::cache::Round;
+use crate::checkpoint::Checkpointer;
+use crate::error::Error;
+use crate::event::Event;
+use crate::peers::message::ToCheckpointer;
+use crate::peers::report::{Progress, Stage, Usage};
+use crate::peers::roster::Roster;
+use crate::settings::Settings;
+
+/// When rounds begin, and how fast they go. Every round writes every dirty page, so they should be
+/// rare; but they bound the redo that a recovery reads, and must end before a log is full.
+struct Policy {
+    target_bytes: f64,
+    interval: Duration,
+    duration: Duration,
+}
+
+impl Policy {
+    /// A round begins at this part of the target, or of a log's capacity.
+    const BEGIN_AT: f64 = 0.6;
+    /// It is paced to end when this part of what was left has been used.
+    const END_AT: f64 = 0.7;
+
+    fn new(settings: &Settings, member_count: usize) -> Self {
+        Self {
+            target_bytes: settings.redo_target(member_count) as f64,
+            interval: settings.checkpoint_interval,
+            duration: settings.checkpoint_duration,
+        }
+    }
+
+    fn is_due(&self, logs: &[Usage], waited: Duration) -> bool {
+        let is_pressing = |log: &Usage| {
+            let is_filling = log.used as f64 >= Self::BEGIN_AT * log.capacity as f64;
+            log.is_urgent || log.has_news && (is_filling || waited >= self.interval)
+        };
+        let is_large = total(logs) >= Self::BEGIN_AT * self.target_bytes;
+        logs.iter().any(is_pressing) || is_large && logs.iter().any(|log| log.has_news)
+    }
+
+    fn progress(&self, at_start: &[Usage], logs: &[Usage], elapsed: Duration) -> Progress {
+        let of_log = |(before, log): (&Usage, &Usage)| {
+            let room = Self::END_AT * before.capacity.saturating_sub(before.used) as f64;
+            let growth = log.used.saturating_sub(before.used) as f64;
+            if log.is_urgent { 1.0 } else { growth / room.max(1.0) }
+        };
+        let room = (1.0 - Self::BEGIN_AT) * self.target_bytes;
+        let fractions = [
+            elapsed.div_duration_f64(self.duration),
+            (total(logs) - total(at_start)) / room,
+            // Rounds that changes of membership keep cancelling must hurry in the end.
+            (total(logs) - self.target_bytes) / room,
+        ];
+        Progress::of(at_start.iter().zip(logs).map(of_log).chain(fractions).fold(0.0, f64::max))
+    }
+}
+
+fn total(logs: &[Usage]) -> f64 {
+    logs.iter().map(|log| log.used as f64).sum()
+}
+
+impl Checkpointer {
+    pub(super) async fn coordinate(
+        &self,
+        roster: &Roster,
+        mut dead_logs: Vec<LogSpan>,
+    ) -> Result<(), Error> {
+        let policy = Policy::new(&self.context.settings, roster.members.len());
+        let usage = || self.inbox.read(|inbox| inbox.usage.values().copied().collect::<Vec<_>>());
+        let mut round = Round::start_of(roster.generation);
+        self.await_inbox(|inbox| inbox.usage.len() == roster.members.len()).await;
+        loop {
+            let idle_since = self.context.runtime.now();
+            while dead_logs.is_empty()
+                && !policy.is_due(&usage(), self.context.runtime.now() - idle_since)
+            {
+                self.context.runtime.sleep(self.context.settings.checkpoint_tick).await;
+            }
+
+            round = round.next();
+            let (started, at_start) = (self.context.runtime.now(), usage());
+            let mut progress = Progress(0);
+            while progress < Progress::ALL {
+                let elapsed = self.context.runtime.now() - started;
+                progress = progress.max(policy.progress(&at_start, &usage(), elapsed));
+                self.tell_all(roster, ToCheckpointer::Pace(round, progress));
+                if progress < Progress::ALL {
+                    self.context.runtime.sleep(self.context.settings.checkpoint_tick).await;
+                }
+            }
+            self.finish_round(roster, round, std::mem::take(&mut dead_logs)).await?;
+            let (elapsed, bytes) = (self.context.runtime.now() - started, total(&at_start));
+            tracing::info!(bytes, ?elapsed, "finished a checkpoint");
+        }
+    }
+
+    async fn finish_round(
+        &self,
+        roster: &Roster,
+        round: Round,
+        dead_logs: Vec<LogSpan>,
+    ) -> Result<(), Error> {
+        self.await_stage(roster, round, Stage::Written).await;
+        // Once the redo is gone, a disk that comes back without these writes must be recognised.
+        self.writer.file().raise_stamp().await?;
+        // Before the cut, since a log that shares its ring with older ones frees nothing until then.
+        for log in dead_logs {
+            self.context.runtime.probe("pages: a dead log was retired");
+            self.context.observe(|| Event::Cut { log: log.member, end: log.end });
+            self.context.persist(|| self.redo.retire(log.member)).await?;
+        }
+        self.tell_all(roster, ToCheckpointer::Cut(round));
+        self.await_inbox(|inbox| inbox.usage.values().all(|usage| usage.finished == round)).await;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn policy() -> Policy {
+        Policy { target_bytes: 1000.0, interval: 100 * SECOND, duration: 10 * SECOND }
+    }
+
+    fn log(used: u64, capacity: u64) -> Usage {
+        Usage { used, capacity, has_news: used > 0, ..Usage::default() }
+    }
+
+    #[test]
+    fn a_round_is_due_by_volume_by_a_filling_log_or_by_age() {
+        assert!(!policy().is_due(&[log(290, 9000), log(290, 9000)], SECOND));
+        assert!(policy().is_due(&[log(310, 9000), log(310, 9000)], SECOND));
+        assert!(policy().is_due(&[log(0, 100), log(61, 100)], SECOND));
+        assert!(policy().is_due(&[log(1, 9000)], 100 * SECOND));
+        assert!(!policy().is_due(&[log(0, 9000)], 100 * SECOND));
+    }
+
+    #[test]
+    fn a_round_ends_before_the_target_or_a_log_is_reached() {
+        let progress = |before, after| policy().progress(&[before], &[after], Duration::ZERO);
+        assert_eq!(progress(log(600, 9000), log(800, 9000)), Progress(5000));
+        assert_eq!(progress(log(600, 9000), log(1000, 9000)), Progress::ALL);
+        assert_eq!(progress(log(60, 100), log(90, 100)), Progress::ALL);
+        assert_eq!(progress(log(1, 100), Usage { is_urgent: true, ..log(1, 100) }), Progress::ALL);
+    }
+}

@@ -1,0 +1,34 @@
+//! What the members have said of the present generation's rounds.
+
+use std::collections::BTreeMap;
+
+use conclave_types::{Epoch, NodeId};
+
+use crate::cache::Round;
+use crate::peers::message::ToCheckpointer;
+use crate::peers::report::{Progress, Stage, Tally, Usage};
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    pub generation: Epoch,
+    pub usage: BTreeMap<NodeId, Usage>,
+    pub pace: (Round, Progress),
+    pub tallies: BTreeMap<NodeId, Tally>,
+    pub stages: BTreeMap<NodeId, (Round, Stage)>,
+    pub cut: Round,
+}
+
+impl Inbox {
+    pub fn note(&mut self, from: NodeId, message: ToCheckpointer) {
+        match message {
+            ToCheckpointer::Usage(usage) => drop(self.usage.insert(from, usage)),
+            ToCheckpointer::Pace(round, progress) => self.pace = (round, progress),
+            ToCheckpointer::Tally(tally) => drop(self.tallies.insert(from, tally)),
+            ToCheckpointer::Reached(round, stage) => drop(self.stages.insert(from, (round, stage))),
+            ToCheckpointer::Cut(round) => {
+                assert_eq!(self.pace.0, round, "pages invariant 5: a round cuts before it begins");
+                self.cut = round;
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What every part of this crate is given: who it is, its clock and tasks, and where it reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::Membership;
+use conclave_runtime::Runtime;
+use conclave_types::Member;
+
+use crate::error::Error;
+use crate::event::{Event, Observation};
+use crate::settings::Settings;
+use crate::statistics::Counters;
+
+/// The pause before a log that could not be read is tried again.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Nothing in it changes but the counters, so no part can steer another through it.
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub runtime: Runtime,
+    pub settings: Settings,
+    pub me: Member,
+    pub membership: Membership,
+    pub counters: Arc<Counters>,
+}
+
+impl Context {
+    pub fn new(runtime: &Runtime, membership: &Membership, settings: Settings) -> Self {
+        let (runtime, membership) = (runtime.clone(), membership.clone());
+        Self { runtime, settings, me: membership.me(), membership, counters: Arc::default() }
+    }
+
+    /// Starts a task that ends quietly on eviction. The layers below ride out every other failure.
+    pub fn spawn(&self, task: impl Future<Output = Result<(), Error>> + Send + 'static) {
+        self.runtime.spawn(async move {
+            match task.await {
+                Ok(()) | Err(Error::Evicted) => {}
+                Err(error) => panic!("the page cache cannot go on: {error}"),
+            }
+        });
+    }
+
+    pub async fn unless_blocked<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let result = self.runtime.timeout(self.settings.blocked_limit, work).await;
+        result.unwrap_or(Err(Error::Unavailable))
+    }
+
+    /// Without its redo no lost page can be served, so there is nothing to do but wait for it.
+    pub async fn persist<T, F: Future<Output = Result<T, conclave_redo::Error>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        loop {
+            match attempt().await.map_err(Error::from) {
+                Err(Error::Evicted) => return Err(Error::Evicted),
+                Err(error) => tracing::error!(%error, "recovery cannot use a log, and will retry"),
+                Ok(value) => return Ok(value),
+            }
+            self.runtime.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub fn observe(&self, event: impl FnOnce() -> Event) {
+        self.runtime.observe(|| Observation { member: self.me, event: event() });
+    }
+}

@@ -1,0 +1,131 @@
+//! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
+
+use bytes::Bytes;
+use conclave_storage::{Copies, DiskGroup, File, Options, Priority};
+use conclave_types::BLOCK_SIZE;
+
+use crate::context::Context;
+use crate::error::Error;
+use crate::event::Event;
+use crate::page::{self, PageCopy, PageId, Version};
+
+/// The file of the disk group in which page `n` is block `n`.
+pub const DATA_FILE: &str = "db/pages";
+
+/// The most pages in one write. A disk lets redo go ahead only between writes.
+const WRITE_PAGES_MAX: usize = 32;
+
+/// Makes an empty data file in a new disk group.
+pub async fn format(group: &DiskGroup) -> Result<(), Error> {
+    group.create(DATA_FILE, group.extent_size(), Options::database()).await?;
+    Ok(())
+}
+
+pub(crate) fn offset_of(page: PageId) -> u64 {
+    page.0 * BLOCK_SIZE as u64
+}
+
+/// One write for each run of neighbouring pages.
+pub(crate) fn join_neighbours(pages: &[PageId], mut blocks: Bytes) -> Vec<(u64, Bytes)> {
+    let runs = pages.chunk_by(|a, b| a.next() == *b).flat_map(|run| run.chunks(WRITE_PAGES_MAX));
+    runs.map(|run| (offset_of(run[0]), blocks.split_to(run.len() * BLOCK_SIZE))).collect()
+}
+
+pub(crate) struct DataFile {
+    context: Context,
+    group: DiskGroup,
+    file: File,
+    growing: tokio::sync::Mutex<()>,
+}
+
+impl DataFile {
+    pub async fn open(context: &Context, group: &DiskGroup) -> Result<Self, Error> {
+        let file = group.open_file(DATA_FILE).await?;
+        Ok(Self {
+            context: context.clone(),
+            group: group.clone(),
+            file,
+            growing: Default::default(),
+        })
+    }
+
+    /// For reading. All writes go through this type.
+    pub fn blocks(&self) -> &File {
+        &self.file
+    }
+
+    pub async fn copies_of(&self, page: PageId) -> Result<Copies, conclave_storage::Error> {
+        self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await
+    }
+
+    /// Puts the blocks of `pages`, which are in order, on every mirror.
+    pub async fn store(
+        &self,
+        pages: &[PageId],
+        blocks: Vec<u8>,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        let blocks = Bytes::from(blocks);
+        let writes = join_neighbours(pages, blocks.clone());
+        self.context.counters.disk_writes.add(writes.len());
+        self.context.counters.pages_written.add(pages.len());
+        self.file.write_many(writes, priority).await?;
+        for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
+            self.context.observe(|| Event::Stored { page, version });
+        }
+        Ok(())
+    }
+
+    /// Gives a page up for lost, so that no copy of it passes for sound again.
+    pub async fn condemn(&self, PageCopy { page, version, body }: &PageCopy) -> Result<(), Error> {
+        let block = page::condemned_block(*page, *version, body);
+        self.file.write(offset_of(*page), block.into(), Priority::Read).await?;
+        self.context.observe(|| Event::Stored { page: *page, version: Version(u64::MAX) });
+        Ok(())
+    }
+
+    /// Lets a disk that comes back without the writes so far be recognised.
+    pub async fn raise_stamp(&self) -> Result<(), Error> {
+        self.group.raise_stamp().await?;
+        Ok(())
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.file.size() / BLOCK_SIZE as u64
+    }
+
+    pub fn has_grown_beyond(&self, page_count: u64) -> bool {
+        let ample = self.ample_size(offset_of(PageId(page_count)));
+        self.file.size() > ample.next_multiple_of(self.group.extent_size())
+    }
+
+    pub async fn ensure_capacity(&self, page_count: u64) -> Result<(), Error> {
+        let needed = offset_of(PageId(page_count));
+        if needed <= self.file.size() {
+            return Ok(());
+        }
+        self.context.unless_blocked(self.grow_file(needed)).await
+    }
+
+    fn ample_size(&self, needed: u64) -> u64 {
+        needed + (needed / 4).min(self.context.settings.growth_bytes)
+    }
+
+    async fn grow_file(&self, needed: u64) -> Result<(), Error> {
+        let _alone = self.growing.lock().await;
+        for size in [self.ample_size(needed), needed] {
+            if needed <= self.file.size() {
+                return Ok(());
+            }
+            let size = size.next_multiple_of(self.group.extent_size());
+            match self.group.extend(DATA_FILE, size).await {
+                // Another instance may have been quicker, or a smaller step may still fit.
+                Ok(_) | Err(conclave_storage::Error::WouldShrink { .. }) => {}
+                Err(conclave_storage::Error::NoSpace { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+            self.file.refresh().await?;
+        }
+        if needed <= self.file.size() { Ok(()) } else { Err(Error::NoSpace) }
+    }
+}

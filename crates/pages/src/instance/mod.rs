@@ -1,0 +1,352 @@
+//! The parts put together, behind one handle. This is the only module that knows them all.
+//!
+//! `dispatch` hands each message to its part, and `generation` leads the parts through each change of
+//! members. Draining (`handover`), `check` and `export` are built on the parts, and keep no state.
+
+pub(crate) mod check;
+mod dispatch;
+pub mod export;
+mod generation;
+mod handover;
+
+use std::sync::Arc;
+
+use conclave_cluster::Membership;
+use conclave_redo::{Lsn, Redo, Reservation};
+use conclave_runtime::Runtime;
+use conclave_storage::DiskGroup;
+use conclave_types::Member;
+
+use self::dispatch::Gate;
+use crate::age::Age;
+use crate::cache::hold::Hold;
+use crate::cache::latch::{ReadLatch, WriteLatch};
+use crate::cache::record::Record;
+use crate::cache::{BufferCache, Frames};
+use crate::checkpoint::Checkpointer;
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::disk::{Evictor, Loader, PageWriter};
+use crate::error::Error;
+use crate::file::DataFile;
+use crate::locks::{Claim, Locks};
+use crate::page::{Apply, Mode, PageCopy, PageId};
+use crate::peers::message::Post;
+use crate::peers::roster::Roster;
+use crate::recovery::Recovery;
+use crate::settings::Settings;
+use crate::standby::Standby;
+use crate::statistics::Statistics;
+
+/// The frames of a cache. Making those of a large one takes a good part of a second, for which the
+/// other members must not be kept waiting.
+pub struct EmptyCache(Frames);
+
+impl EmptyCache {
+    pub fn new(settings: &Settings) -> Self {
+        Self(Frames::new(settings.frame_count()))
+    }
+}
+
+/// One incarnation's view of the database's pages. A cheap handle.
+#[derive(Clone)]
+pub struct Pages(Arc<Instance>);
+
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
+struct Instance {
+    context: Context,
+    redo: Redo,
+    file: Arc<DataFile>,
+    cache: Arc<BufferCache>,
+    post: Arc<Post>,
+    locks: Arc<Locks>,
+    writer: Arc<PageWriter>,
+    standby: Arc<Standby>,
+    recovery: Arc<Recovery>,
+    checkpointer: Arc<Checkpointer>,
+    gate: Gate,
+}
+
+impl Instance {
+    /// Makes the parts from the bottom up, and starts their tasks.
+    fn assemble(
+        context: Context,
+        redo: Redo,
+        file: DataFile,
+        frames: Frames,
+        apply: Apply,
+    ) -> Self {
+        let file = Arc::new(file);
+        let cache = BufferCache::new(&context, frames, &redo, apply);
+        let post =
+            Arc::new(Post { mesh: context.membership.mesh().clone(), clock: Clock::default() });
+        let standby = Standby::new(&context, &cache, &redo, &post, apply);
+        let locks = Locks::start(&context, &cache, &redo, &post, standby.clone());
+        let writer = PageWriter::start(&context, &cache, &redo, &file, &locks);
+        Loader::start(&context, &file, &locks, apply);
+        Evictor::start(&context, &cache, &locks, &writer);
+        context.spawn(standby.clone().follow_primaries(locks.clone()));
+        let recovery = Recovery::new(&context, &redo, &post, &locks, &standby);
+        let checkpointer =
+            Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer, &standby);
+        let gate = Gate::default();
+        Self {
+            context,
+            redo,
+            file,
+            cache,
+            post,
+            locks,
+            writer,
+            standby,
+            recovery,
+            checkpointer,
+            gate,
+        }
+    }
+
+    fn join(self: &Arc<Self>, roster: Arc<Roster>) {
+        self.adopt(&roster);
+        self.serve();
+        let (instance, closer) = (self.clone(), CloseOnDrop(self.locks.clone()));
+        self.context.spawn(async move {
+            let _closer = closer;
+            instance.follow_membership(roster).await
+        });
+    }
+}
+
+/// Fails everyone who waits for a page, when the instance is evicted or its scope is dropped.
+struct CloseOnDrop(Arc<Locks>);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Pages {
+    /// Starts this incarnation's log and joins the lock protocol, then waits for any recovery that is
+    /// under way. Every member must call it soon after it joins: a partition of the directory waits for it.
+    pub async fn open(
+        runtime: &Runtime,
+        membership: &Membership,
+        group: &DiskGroup,
+        settings: Settings,
+        apply: Apply,
+    ) -> Result<Self, Error> {
+        Self::open_with(runtime, membership, group, EmptyCache::new(&settings), settings, apply)
+            .await
+    }
+
+    /// The same, with a cache that was made for these `settings` before the member joined.
+    pub async fn open_with(
+        runtime: &Runtime,
+        membership: &Membership,
+        group: &DiskGroup,
+        EmptyCache(frames): EmptyCache,
+        settings: Settings,
+        apply: Apply,
+    ) -> Result<Self, Error> {
+        let redo =
+            Redo::open(runtime.clone(), membership.clone(), group.clone(), settings.redo.clone());
+        let context = Context::new(runtime, membership, settings);
+        let (redo, file) = tokio::join!(biased; redo, DataFile::open(&context, group));
+        let (file, redo, view) = (file?, redo?, membership.view());
+        if !view.contains(context.me) {
+            return Err(Error::Evicted);
+        }
+        let instance = Arc::new(Instance::assemble(context, redo, file, frames, apply));
+        instance.join(Arc::new(Roster::of(&view)));
+        tokio::select! {
+            biased;
+            () = membership.evicted() => Err(Error::Evicted),
+            () = instance.recovery.opened(view.duties_since) => Ok(Self(instance.clone())),
+        }
+    }
+
+    /// Confirms that this instance was still a member at some instant after the call began.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        Ok(self.0.context.membership.confirm().await?)
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.0.post.clock
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.0.context.membership
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        &self.0.context.runtime
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let (frames, redo) = (self.0.cache.frames(), self.0.redo.usage());
+        Statistics {
+            cache_capacity: frames.capacity() as u64,
+            cached_pages: (frames.capacity() - frames.free_count()) as u64,
+            redo_bytes: redo.used,
+            redo_capacity: redo.capacity,
+            redo_writes: redo.writes,
+            is_recovering: self.0.locks.is_recovering(),
+            ..self.0.context.counters.read()
+        }
+    }
+}
+
+/// Latches are taken in rising order of page, each page once. While a thread holds any, it must not
+/// await, nor use or drop a [`Claim`].
+impl Pages {
+    /// Whether `page` seems to be cached here in `mode`. If so, the processor starts to load the
+    /// first `bytes` of it, so that the misses of several pages overlap.
+    pub fn warm(&self, page: PageId, mode: Mode, bytes: usize) -> bool {
+        self.0.cache.warm(page, mode, bytes)
+    }
+
+    /// Latches `page` for reading, if it is cached here under a global lock.
+    pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
+        self.0.cache.read(page)
+    }
+
+    /// Latches `page` for writing, if it is cached here under the exclusive global lock.
+    pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
+        self.0.cache.write(page)
+    }
+
+    /// Like [`Pages::write`], but gives up if the page is latched, so it may be called in any order.
+    pub fn try_write(&self, page: PageId) -> Option<WriteLatch<'_>> {
+        self.0.cache.try_write(page)
+    }
+
+    /// Grows before any page that is new to this cache, and not blank, can be latched.
+    pub fn arrivals(&self) -> u64 {
+        self.0.cache.arrivals()
+    }
+}
+
+/// Changing pages, and the log.
+impl Pages {
+    /// Room in the log, if there is some now. May be called under latches. See [`record_size`](crate::record_size).
+    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        self.0.cache.try_reserve(bytes)
+    }
+
+    /// Waits for room in the log.
+    pub async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
+        self.0.cache.reserve(bytes).await
+    }
+
+    pub fn record(&self, reservation: Reservation) -> Record<'_> {
+        self.0.cache.record(reservation)
+    }
+
+    /// Makes every commit here wait, so the hold must be short.
+    pub fn hold_log(&self) -> Hold {
+        self.0.cache.hold_log()
+    }
+
+    /// Waits until the log is durable up to `position`. After an error, whether it is is unknown.
+    pub async fn durable(&self, position: Lsn) -> Result<(), Error> {
+        Ok(self.0.redo.durable(position).await?)
+    }
+
+    /// Has the log up to `position` written at once, at the cost of a smaller group of commits.
+    pub fn hurry(&self, position: Lsn) {
+        self.0.redo.hurry(position);
+    }
+
+    /// How far the log is durable now.
+    pub fn durable_position(&self) -> Lsn {
+        self.0.redo.durable_position()
+    }
+
+    /// The end of the last record appended.
+    pub fn log_end(&self) -> Lsn {
+        self.0.redo.end()
+    }
+}
+
+/// The size of the data file.
+impl Pages {
+    /// How many pages exist, as far as this instance has heard.
+    pub fn capacity(&self) -> u64 {
+        self.0.file.capacity()
+    }
+
+    /// Whether somebody has asked for more than `page_count` pages, as far as the size shows.
+    pub fn has_grown_beyond(&self, page_count: u64) -> bool {
+        self.0.file.has_grown_beyond(page_count)
+    }
+
+    /// Makes sure that the pages below `page_count` exist.
+    pub async fn ensure_capacity(&self, page_count: u64) -> Result<(), Error> {
+        self.0.file.ensure_capacity(page_count).await
+    }
+}
+
+/// Getting pages that are not here.
+impl Pages {
+    /// The age of work that begins now. No two are equal, in the whole cluster.
+    pub fn age_now(&self) -> Age {
+        self.0.locks.age_now()
+    }
+
+    /// A durable copy that was current at some instant during the call. As a rule it leaves the
+    /// page's lock where it is, and takes no room in the cache.
+    pub async fn borrow(&self, page: PageId) -> Result<PageCopy, Error> {
+        self.0.locks.borrow(page).await
+    }
+
+    /// A claim on nothing yet.
+    pub fn claim(&self, age: Age) -> Claim {
+        self.0.locks.claim(age)
+    }
+
+    /// Locks pages exclusively without reading the disk. They must never have been changed.
+    pub async fn acquire_blank(&self, pages: &[PageId]) -> Result<(), Error> {
+        self.0.locks.acquire_blank(pages).await
+    }
+}
+
+/// Checkpoints, and being ready for another member's death.
+impl Pages {
+    /// Follows `primary` from now on, or nobody. Returns whether this member is ready to take its
+    /// place. A primary that has died or is draining is kept until its pages have been passed on.
+    pub fn stand_by_for(&self, primary: Option<Member>) -> bool {
+        self.0.standby.stand_by_for(primary)
+    }
+
+    /// Asks this member's standby, if it has one, to get ready as fast as it can.
+    pub fn hurry_standby(&self) {
+        self.0.standby.hurry_standby();
+    }
+
+    /// The notes in the records of `dead`'s sealed log that end after `since`, or `None` if some of
+    /// those records have been discarded. Waits until `dead` has been evicted.
+    pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Vec<Vec<u8>>>, Error> {
+        self.0.recovery.notes_of(dead, since).await
+    }
+
+    /// Returns once everything that this instance has logged is on disk, and cut from its log.
+    pub async fn checkpoint(&self) -> Result<(), Error> {
+        self.0.checkpointer.checkpoint().await
+    }
+}
+
+#[cfg(feature = "testing")]
+impl Pages {
+    /// For how long the simulator keeps pages from moving when it has a checkpoint dawdle.
+    pub fn dawdle(&self) -> std::time::Duration {
+        self.0.context.settings.dawdle()
+    }
+
+    /// Every other part holds the cache or the file, so these are the last to go.
+    pub(crate) fn watch_memory(&self) -> impl Fn() -> bool + use<> {
+        let Instance { cache, file, .. } = &*self.0;
+        let (whole, cache, file) =
+            (Arc::downgrade(&self.0), Arc::downgrade(cache), Arc::downgrade(file));
+        move || whole.strong_count() + cache.strong_count() + file.strong_count() == 0
+    }
+}

@@ -1,0 +1,109 @@
+//! The locks' side of each step of a change of members, in their order. `recovery` takes the steps.
+
+use std::sync::Arc;
+
+use conclave_types::{Epoch, NodeId};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::locks::Locks;
+use crate::page::PageId;
+use crate::peers::message::{Holding, Message, Selection, ToPartition};
+use crate::peers::roster::{Partition, Roster};
+use crate::replay::Lost;
+
+impl Locks {
+    /// Forgets the recalls and loans of the last generation, and asks about the pages in doubt.
+    pub fn adopt(&self, roster: &Arc<Roster>) {
+        self.claims.note_new_generation();
+        self.recalls.reopen();
+        for partition in Partition::all() {
+            self.directory(partition).adopt(roster.clone(), &mut &*self.post);
+            self.holder_of(partition).adopt(self, roster.clone());
+        }
+        self.loans.cancel_all();
+    }
+
+    /// Repeats the requests of earlier generations, once no answer to them can arrive.
+    pub fn renew_requests(&self) {
+        Partition::all().for_each(|it| self.holder_of(it).renew_requests(self));
+    }
+
+    /// Tells `master` which of `pages` are held here.
+    pub fn answer_query(
+        &self,
+        roster: &Roster,
+        master: NodeId,
+        partition: Partition,
+        pages: Selection,
+    ) {
+        // Sent under the lock, so that a later eviction cannot overtake the answer.
+        let holder = self.holder_of(partition);
+        let holdings = holder.holdings(pages);
+        if !holdings.is_empty() {
+            let answer = Message::ToPartition(partition, ToPartition::Holdings(holdings));
+            self.post.send(roster, master, answer);
+        }
+    }
+
+    /// Every member has answered. Returns the pages that must be looked for in the logs.
+    pub fn end_reconfiguration(&self) -> Vec<(Partition, Selection)> {
+        let end = |it| Some((it, self.directory(it).end_reconfiguration(&mut &*self.post)?));
+        Partition::all().filter_map(end).collect()
+    }
+
+    /// What the members said that they hold of the partition's suspects.
+    pub fn take_claimed(&self, partition: Partition) -> Vec<Holding> {
+        self.directory(partition).take_claimed()
+    }
+
+    /// Those of `found` that have no owner, unless `generation` is over. They stay blocked, and so
+    /// without one, until they are inherited.
+    pub fn lost_among(
+        &self,
+        generation: Epoch,
+        partition: Partition,
+        mut found: Lost,
+    ) -> Option<Lost> {
+        let directory = self.directory(partition);
+        found.retain(|&(page, _)| directory.may_be_lost(page));
+        (directory.roster().generation == generation).then_some(found)
+    }
+
+    /// Makes this instance the owner of a partition's lost pages, and returns how many they are.
+    pub fn inherit(&self, roster: &Roster, partition: Partition, redo: Lost) -> usize {
+        let mut holder = self.holder_of(partition);
+        if holder.roster().generation != roster.generation {
+            return 0;
+        }
+        let pages: Vec<PageId> = redo.iter().map(|&(page, _)| page).collect();
+        let count = pages.len();
+        // Through the channel, behind anything that this instance has said about these pages before.
+        let master = roster.master(partition).expect("a roster has members");
+        self.post.send(
+            roster,
+            master,
+            Message::ToPartition(partition, ToPartition::Recovered(pages)),
+        );
+        redo.into_iter().for_each(|(page, redo)| holder.inherit(self, page, redo));
+        count
+    }
+
+    /// The lost pages that are owned here, and have yet to be rebuilt.
+    pub fn backlog(&self) -> Vec<PageId> {
+        Partition::all().flat_map(|it| self.holder_of(it).backlog()).collect()
+    }
+
+    /// Rebuilds some pages of one partition, and gives back one of `permits` as each is done.
+    pub fn rebuild(&self, pages: &[PageId], mut permits: OwnedSemaphorePermit) {
+        let mut holder = self.holder(pages[0]);
+        for &page in pages {
+            holder.sweep(self, page, permits.split(1).expect("a permit for each page"));
+        }
+    }
+
+    /// The pages of `partition` that would be suspects if this instance left now.
+    pub fn owned_in(&self, partition: Partition) -> Vec<PageId> {
+        let holdings = self.holder_of(partition).holdings(Selection::Everything);
+        holdings.iter().filter(|it| it.is_owner).map(|it| it.page).collect()
+    }
+}

@@ -1,0 +1,80 @@
+//! What members report to each other of their logs, their checkpoints and their standby copies.
+
+use conclave_redo::{LogSpan, Lsn};
+use conclave_types::{Member, number_type};
+use serde::{Deserialize, Serialize};
+
+use crate::cache::Round;
+
+number_type! {
+    /// How much of a round should be done, in ten-thousandths.
+    Progress(u16)
+}
+
+impl Progress {
+    pub const ALL: Self = Self(10_000);
+
+    pub fn of(fraction: f64) -> Self {
+        Self((fraction.clamp(0.0, 1.0) * f64::from(Self::ALL.0)) as u16)
+    }
+}
+
+/// How far a member has got in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// It has written the sections that it was to coalesce.
+    Coalesced,
+    /// It will send on no more pages that were dirty before the round.
+    Closed,
+    /// It has no such pages left.
+    Written,
+}
+
+/// A member's report on its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    /// The last round for which it has cut its log.
+    pub finished: Round,
+    pub used: u64,
+    pub capacity: u64,
+    /// Whether it has logged anything since that round began.
+    pub has_news: bool,
+    /// Whether somebody is waiting for a checkpoint.
+    pub is_urgent: bool,
+}
+
+number_type! {
+    /// A run of `section_pages` pages.
+    Section(u64)
+}
+
+/// How many of a section's pages a member has to write.
+pub(crate) type Tally = Vec<(Section, u64)>;
+
+/// A standby's word that its standby copies stand for a dead member's log up to a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cover {
+    pub member: Member,
+    pub until: Lsn,
+}
+
+impl Cover {
+    /// Where the covered log begins.
+    pub fn start_among(self, logs: &[LogSpan]) -> Lsn {
+        logs.iter().find(|log| log.member == self.member).expect("it was offered for these").start
+    }
+
+    /// What is left to be read of `log`.
+    pub fn rest_of(self, log: LogSpan) -> LogSpan {
+        let is_covered = log.member == self.member;
+        LogSpan { start: if is_covered { log.start.max(self.until) } else { log.start }, ..log }
+    }
+}
+
+/// Where a primary's log stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LogStatus {
+    pub durable: LogSpan,
+    pub end: Lsn,
+    pub is_leaving: bool,
+}

@@ -1,0 +1,44 @@
+//! Lock reconfiguration: each lock master learns who holds the pages that it is unsure of.
+
+use conclave_redo::LogSpan;
+use conclave_runtime::Instant;
+
+use crate::peers::message::{Selection, ToRecovery};
+use crate::peers::roster::{Partition, Roster};
+use crate::recovery::Recovery;
+
+/// What the reconfiguration leaves for recovery.
+pub(crate) struct Reconfiguration {
+    pub(super) started: Instant,
+    /// The pages of this instance's partitions that may be lost.
+    pub(super) suspects: Vec<(Partition, Selection)>,
+    /// Each member's log, as far as it can hold changes to pages that the member has passed on.
+    pub(super) live_logs: Vec<LogSpan>,
+}
+
+impl Recovery {
+    /// Promises that this member will send nothing more of an earlier generation.
+    pub fn say_begun(&self, roster: &Roster) {
+        self.tell_all(roster, ToRecovery::Begun);
+    }
+
+    /// `settled_log` gives this member's log, once no cut and no write for another member is under way.
+    pub async fn reconfigure(
+        &self,
+        roster: &Roster,
+        settled_log: impl Future<Output = LogSpan>,
+    ) -> Reconfiguration {
+        let (started, everyone) = (self.context.runtime.now(), roster.nodes());
+        self.await_inbox(|inbox| inbox.begun == everyone).await;
+        self.locks.renew_requests();
+        for (master, partition, pages) in self.inbox.update(|it| std::mem::take(&mut it.queries)) {
+            self.locks.answer_query(roster, master, partition, pages);
+        }
+        self.tell_all(roster, ToRecovery::Answered(settled_log.await));
+
+        self.await_inbox(|inbox| inbox.answered == everyone).await;
+        let suspects = self.locks.end_reconfiguration();
+        let live_logs = self.inbox.read(|inbox| inbox.live_logs.clone());
+        Reconfiguration { started, suspects, live_logs }
+    }
+}

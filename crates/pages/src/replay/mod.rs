@@ -1,0 +1,7 @@
+//! Bringing a copy of a page up to date from entries of the logs. It does no I/O.
+
+mod lost;
+mod standby_copy;
+
+pub(crate) use self::lost::{Lost, LostRedo};
+pub(crate) use self::standby_copy::{Size, StandbyCopies, StandbyCopy};
