@@ -12,6 +12,7 @@ use super::Binder;
 use super::scalar::types_of;
 use super::scope::Scope;
 use crate::Field;
+use crate::catalog::relation_name;
 use crate::catalog::{Object, Routine};
 use crate::plan::{Builtin, Call, Expression, Node, Operation, Series, Task};
 use crate::stop::{error, fail, unsupported};
@@ -44,6 +45,8 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
 /// What a call of a function comes to.
 pub(super) enum Called {
     Value(Expression),
+    /// The value of a routine, and the name of its column.
+    Named(String, Expression),
     /// Rows, and the names and values of their columns.
     Rows(Node, Vec<(String, Expression)>),
 }
@@ -63,7 +66,7 @@ impl Binder<'_> {
             return self.aggregate(call);
         }
         match self.plain_function(call)? {
-            Called::Value(value) => Ok(value),
+            Called::Value(value) | Called::Named(_, value) => Ok(value),
             Called::Rows(node, mut columns) => {
                 if columns.len() != 1 {
                     unsupported!("a function that returns a record, outside FROM,");
@@ -118,6 +121,12 @@ impl Binder<'_> {
         };
         Ok(Called::Value(match BUILTINS.iter().find(fits) {
             Some(&(_, parameters, result, builtin)) => {
+                if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue)
+                    && types[0] == Type::Unknown
+                    && let Some(Value::Text(name)) = arguments[0].as_constant()
+                {
+                    self.sequences.push(relation_name(name).into_owned());
+                }
                 let arguments = self.convert_all(arguments, parameters)?;
                 self.task(Task::Builtin(builtin), arguments, result)
             }
@@ -225,9 +234,9 @@ impl Binder<'_> {
         }
         let call = self.routine_call(&candidate, given)?;
         let results = routine.results();
-        if let (false, [(_, base)]) = (routine.returns_set, &results[..]) {
+        if let (false, [(name, base)]) = (routine.returns_set, &results[..]) {
             let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
-            return Ok(Called::Value(self.task(task, call.arguments, *base)));
+            return Ok(Called::Named(name.clone(), self.task(task, call.arguments, *base)));
         }
         self.volatile_count += usize::from(routine.volatile);
         let slots = self.allocate(results.len());

@@ -319,6 +319,7 @@ impl Binder<'_> {
             self.within(Scope::default(), "functions in FROM", |b| b.plain_function(call))?;
         let (node, mut columns) = match called {
             Called::Value(value) => (Node::Once, vec![(call.name.clone(), value)]),
+            Called::Named(name, value) => (Node::Once, vec![(name, value)]),
             Called::Rows(node, columns) => (node, columns),
         };
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)

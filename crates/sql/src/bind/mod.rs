@@ -50,6 +50,11 @@ pub(crate) struct Binder<'a> {
     is_in_view: bool,
     /// The literals of stored text whose meaning could depend on the time or the time zone.
     moments: Vec<Expression>,
+    /// The sequences that stored text names.
+    sequences: Vec<String>,
+    /// Set until the outermost query of a loop is reached; and then see [`Plan::locked`].
+    is_loop: bool,
+    locked: Vec<Arc<Table>>,
     depth: usize,
     relation_count: usize,
     part_count: usize,
@@ -123,6 +128,9 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             is_in_view: false,
             moments: Vec::new(),
+            sequences: Vec::new(),
+            is_loop: false,
+            locked: Vec::new(),
             depth: 0,
             relation_count: 0,
             part_count: 0,
@@ -133,9 +141,16 @@ impl<'a> Binder<'a> {
         Self { variables: Some(variables), ..Self::new(catalog, variables.types().to_vec()) }
     }
 
+    pub fn plan_loop(self, statement: &Statement) -> Result<Plan> {
+        Self { is_loop: matches!(statement, Statement::Query(_)), ..self }.plan(statement)
+    }
+
     pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
-        let (body, fields) = self.body(statement)?;
+        let (body, mut fields) = self.body(statement)?;
+        let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
+        fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
+        plan.locked = self.locked;
         if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
             fail!(
                 INDETERMINATE_DATATYPE,
@@ -168,6 +183,7 @@ impl<'a> Binder<'a> {
     /// PostgreSQL reads a stored literal once, when it is defined. We keep the text and always read
     /// it in the default context, which is the same only if its definer's `context` agrees.
     pub fn require_lasting(&self, context: &Context) -> Result<()> {
+        self.sequences.iter().try_for_each(|name| self.catalog.sequence(name).map(drop))?;
         let differs = |moment: &Expression| {
             moment.evaluate(&[], context) != moment.evaluate(&[], &Context::default())
         };

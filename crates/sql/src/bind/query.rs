@@ -42,9 +42,10 @@ impl Binder<'_> {
     /// Returns also the names of the outputs. An output's type may still be unknown.
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<(Query, Vec<String>)> {
         self.count_relation()?;
+        let is_loop = take(&mut self.is_loop);
         self.with(query.with.as_ref(), |binder| {
             let selection = match &query.body {
-                QueryBody::Select(select) => binder.select(select, query)?,
+                QueryBody::Select(select) => binder.select(select, query, is_loop)?,
                 _ if query.locking.is_some() => unsupported!("FOR UPDATE on this kind of query"),
                 QueryBody::Values(rows) => {
                     let (node, columns) = binder.values(rows)?;
@@ -59,11 +60,22 @@ impl Binder<'_> {
         })
     }
 
-    fn select(&mut self, select: &ast::Select, query: &ast::Query) -> Result<Selection> {
+    fn select(
+        &mut self,
+        select: &ast::Select,
+        query: &ast::Query,
+        is_loop: bool,
+    ) -> Result<Selection> {
         let (node, names) = self.relations(&select.from, query.locking.as_ref())?;
         self.scopes.push(Scope { named_windows: select.windows.clone(), ..Scope::new(names) });
+        let mut locked = Vec::new();
+        if let Some(locking) = query.locking.as_ref().filter(|_| is_loop) {
+            self.expose_locked(&node, locking, &mut locked);
+        }
         let node = node.filtered(self.filter(select.filter.as_ref())?);
-        let (outputs, names) = self.select_list(&select.items)?;
+        let (mut outputs, mut names) = self.select_list(&select.items)?;
+        outputs.extend(locked);
+        names.resize(outputs.len(), String::new());
         let mut selection = Selection::new(node, outputs, names);
         let keys = self.group_keys(&select.group_by, &mut selection)?;
         let bind_having =
@@ -94,6 +106,36 @@ impl Binder<'_> {
         selection.node = scope.windows.into_iter().fold(node, |input, window| window.over(input));
         selection.input = scope.names;
         Ok(selection)
+    }
+
+    /// Adds the row of each table that `node` locks to `outputs`, with nulls for all but its key.
+    fn expose_locked(
+        &mut self,
+        node: &Node,
+        locking: &ast::Locking,
+        outputs: &mut Vec<Expression>,
+    ) {
+        match node {
+            Node::Scan(scan) if scan.queues || !locking.exclusive => {
+                let table = &scan.table;
+                outputs.extend((0..table.width()).map(|at| match table.columns.get(at) {
+                    None => Expression::slot(scan.base + at, Type::Bytea),
+                    Some(column) if table.key.contains(&at) => {
+                        Expression::slot(scan.base + at, column.declared)
+                    }
+                    Some(column) => Expression::null(column.declared),
+                }));
+                let key = table.key.iter().copied().chain(table.columns.len()..table.width());
+                self.references.extend(key.map(|at| scan.base + at));
+                self.locked.push(table.clone());
+            }
+            Node::Join(join) => {
+                self.expose_locked(&join.left, locking, outputs);
+                self.expose_locked(&join.right, locking, outputs);
+            }
+            Node::Filter { input, .. } => self.expose_locked(input, locking, outputs),
+            _ => {}
+        }
     }
 
     pub(super) fn filter(&mut self, filter: Option<&ast::Expr>) -> Result<Vec<Expression>> {

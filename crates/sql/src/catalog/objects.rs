@@ -1,5 +1,6 @@
 //! What the catalog holds, besides tables. All of it is stored by the position of its fields.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -226,9 +227,13 @@ impl Routine {
     /// The names and types of a row of the result.
     pub fn results(&self) -> Vec<(String, Type)> {
         let outputs = self.parameters.iter().filter(|parameter| parameter.is_output).enumerate();
+        let is_single = !self.is_procedure && outputs.clone().count() == 1;
         let mut results: Vec<_> = outputs
             .map(|(position, parameter)| {
-                let fallback = || format!("column{}", position + 1);
+                let fallback = || match is_single {
+                    true => self.name.clone(),
+                    false => format!("column{}", position + 1),
+                };
                 (parameter.name.clone().unwrap_or_else(fallback), parameter.base)
             })
             .collect();
@@ -257,4 +262,16 @@ pub(crate) struct Hold {
     pub member: Member,
     /// Drawn at random by the transaction.
     pub token: u64,
+}
+
+/// The relation that a text such as `public."Orders"` names.
+pub(crate) fn relation_name(text: &str) -> Cow<'_, str> {
+    let name = text.strip_prefix("public.").unwrap_or(text);
+    match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
+        Some(quoted) => quoted.replace("\"\"", "\"").into(),
+        None if name.bytes().any(|byte| byte.is_ascii_uppercase()) => {
+            name.to_ascii_lowercase().into()
+        }
+        None => name.into(),
+    }
 }

@@ -30,6 +30,7 @@ impl Definer<'_, '_> {
                 | AlterAction::DropConstraint { cascade, .. } => {
                     let what = format!("a part of table {}", old.name);
                     self.drop_broken_views(&old.name, &what, *cascade).await?;
+                    self.drop_users_of_sequences(&old, &what, *cascade).await?;
                 }
                 _ => self.require_sound_views(&old.name)?,
             }

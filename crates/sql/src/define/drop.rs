@@ -7,8 +7,9 @@ use conclave_syntax::ast::{self, ObjectKind, ObjectName};
 use conclave_value::{Result, SqlError};
 
 use super::Definer;
+use super::table::validate_default;
 use crate::bind::bind_stored_view;
-use crate::catalog::{Catalog, ColumnDefault, Object, Path, Table, View};
+use crate::catalog::{Catalog, Column, ColumnDefault, Object, Path, Sequence, Table, View};
 use crate::stop::{Flow, error, fail, unsupported};
 
 pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
@@ -135,24 +136,10 @@ impl Definer<'_, '_> {
                 for referrer in self.catalog().referrers(table).to_vec() {
                     self.drop_referrer(&referrer, &what, cascade).await?;
                 }
+                self.drop_users_of_sequences(table, &what, cascade).await?;
             }
             Object::Sequence(sequence) => {
-                let Some((table, position)) = &sequence.owner else { return Ok(()) };
-                let mut table = Table::clone(self.catalog().table(table)?);
-                let column = &mut table.columns[*position];
-                match column.default {
-                    Some(ColumnDefault::Serial { .. }) if cascade => column.default = None,
-                    None | Some(ColumnDefault::Text(_)) => return Ok(()),
-                    _ => {
-                        return Err(depended_on(
-                            &what,
-                            &format!("column {} of table {}", column.name, table.name),
-                        )
-                        .into());
-                    }
-                }
-                self.executor.await_access(&table).await?;
-                self.put_table(table).await?;
+                self.drop_serial_default(sequence, &what, cascade).await?
             }
             Object::Role(role) => {
                 let mut objects = self.catalog().objects();
@@ -166,7 +153,31 @@ impl Definer<'_, '_> {
             }
             Object::View(_) | Object::Routine(_) | Object::Hold(_) => {}
         }
+        if matches!(object, Object::Sequence(_) | Object::Routine(_)) {
+            self.drop_broken_defaults(&what, cascade).await?;
+        }
         self.drop_broken_views(object.name(), &what, cascade).await
+    }
+
+    async fn drop_serial_default(
+        &mut self,
+        sequence: &Sequence,
+        what: &str,
+        cascade: bool,
+    ) -> Flow<()> {
+        let Some((table, position)) = &sequence.owner else { return Ok(()) };
+        let mut table = Table::clone(self.catalog().table(table)?);
+        let column = &mut table.columns[*position];
+        match column.default {
+            Some(ColumnDefault::Serial { .. }) if cascade => column.default = None,
+            None | Some(ColumnDefault::Text(_)) => return Ok(()),
+            _ => {
+                let column = format!("column {} of table {}", column.name, table.name);
+                return Err(depended_on(what, &column).into());
+            }
+        }
+        self.executor.await_access(&table).await?;
+        self.put_table(table).await
     }
 
     /// A view is kept as text, so it depends on whatever that text can no longer do without. Only
@@ -188,6 +199,54 @@ impl Definer<'_, '_> {
                 .is_ok_and(|found| types.eq(found))
         };
         users.into_values().filter(|view| !is_sound(view)).cloned().collect()
+    }
+
+    /// A default is kept as text too. It can depend on something only by calling a function.
+    fn broken_default(&self) -> Option<(Arc<Table>, usize)> {
+        let is_broken = |column: &Column| {
+            matches!(&column.default, Some(ColumnDefault::Text(text)) if text.contains('('))
+                && validate_default(self.catalog(), column, &Default::default()).is_err()
+        };
+        self.catalog().tables().find_map(|table| {
+            let (position, _) = table.live_columns().find(|(_, column)| is_broken(column))?;
+            Some((table.clone(), position))
+        })
+    }
+
+    /// Drops the defaults that needed `what`, which is gone.
+    async fn drop_broken_defaults(&mut self, what: &str, cascade: bool) -> Flow<()> {
+        while let Some((table, position)) = self.broken_default() {
+            let mut table = Table::clone(&table);
+            if !cascade {
+                let (column, table) = (&table.columns[position].name, &table.name);
+                let default = format!("default value for column {column} of table {table}");
+                return Err(depended_on(what, &default).into());
+            }
+            table.columns[position].default = None;
+            self.executor.await_access(&table).await?;
+            self.put_table(table).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops what used those of the sequences of `old` that went with it or with its columns.
+    pub(super) async fn drop_users_of_sequences(
+        &mut self,
+        old: &Table,
+        what: &str,
+        cascade: bool,
+    ) -> Flow<()> {
+        for column in &old.columns {
+            if let Some(
+                ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. },
+            ) = &column.default
+                && !self.catalog().is_name_taken(sequence)
+            {
+                self.drop_broken_defaults(what, cascade).await?;
+                self.drop_broken_views(sequence, what, cascade).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn drop_broken_views(

@@ -11,9 +11,11 @@ use ring::{digest, hmac, pbkdf2};
 use super::Definer;
 use super::drop::find_object;
 use crate::catalog::{Grants, Object, Role};
-use crate::stop::{Flow, fail};
+use crate::stop::{Flow, fail, unsupported};
 
 const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// A verifier is all that a role without grants can put in the catalog, which every instance keeps.
+const PASSWORD_BYTES_MAX: usize = 1024;
 
 impl Definer<'_, '_> {
     pub(super) async fn create_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
@@ -58,7 +60,9 @@ impl Definer<'_, '_> {
         if let Some(password) = &options.password {
             let salt = [(); 2].map(|()| self.executor.engine.runtime().random().to_le_bytes());
             let password = password.as_deref().filter(|password| !password.is_empty());
-            role.verifier = password.map(|password| scram_verifier(password, salt.as_flattened()));
+            role.verifier = password
+                .map(|password| scram_verifier(password, salt.as_flattened()))
+                .transpose()?;
         }
         self.executor.work.put_object(Object::Role(Arc::new(role))).await
     }
@@ -114,9 +118,16 @@ impl Definer<'_, '_> {
 
 /// What checks a password without holding it (RFC 5803), in PostgreSQL's notation. A client may
 /// send one in place of the password, as `psql`'s `\password` does.
-fn scram_verifier(password: &str, salt: &[u8]) -> String {
-    if password.starts_with("SCRAM-SHA-256$") {
-        return password.to_owned();
+fn scram_verifier(password: &str, salt: &[u8]) -> Result<String> {
+    if password.len() > PASSWORD_BYTES_MAX {
+        fail!(PROGRAM_LIMIT_EXCEEDED, "a password can have at most {PASSWORD_BYTES_MAX} bytes");
+    }
+    if is_verifier(password) {
+        return Ok(password.to_owned());
+    }
+    let is_hash = |rest: &str| rest.len() == 32 && rest.bytes().all(|it| it.is_ascii_hexdigit());
+    if password.strip_prefix("md5").is_some_and(is_hash) {
+        unsupported!("an MD5 password");
     }
     let prepared = stringprep::saslprep(password).unwrap_or(password.into());
     let mut salted = [0; 32];
@@ -132,5 +143,17 @@ fn scram_verifier(password: &str, salt: &[u8]) -> String {
         (digest::digest(&digest::SHA256, key(b"Client Key").as_ref()), key(b"Server Key"));
     let [salt, stored, server] =
         [salt, stored.as_ref(), server.as_ref()].map(|bytes| BASE64_STANDARD.encode(bytes));
-    format!("SCRAM-SHA-256${SCRAM_ITERATIONS}:{salt}${stored}:{server}")
+    Ok(format!("SCRAM-SHA-256${SCRAM_ITERATIONS}:{salt}${stored}:{server}"))
+}
+
+/// Anything else is a password, however it begins.
+fn is_verifier(text: &str) -> bool {
+    let length = |part: &str| BASE64_STANDARD.decode(part).map_or(0, |bytes| bytes.len());
+    matches!(
+        text.split(['$', ':']).collect::<Vec<_>>()[..],
+        ["SCRAM-SHA-256", iterations, salt, stored, server]
+            if iterations.parse::<NonZeroU32>().is_ok()
+                && length(salt) > 0
+                && [stored, server].map(length) == [digest::SHA256_OUTPUT_LEN; 2]
+    )
 }

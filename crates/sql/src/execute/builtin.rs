@@ -139,14 +139,15 @@ impl Executor<'_> {
             (&work.configuration, work.lasting.as_ref().unwrap_or(&work.configuration));
         let (current, lasting) = match name {
             // The one is for this transaction only, and the other for those after it.
-            "default_transaction_read_only" if !is_local => {
+            "default_transaction_read_only" => {
                 let mut after = Configuration::clone(&*changed(current)?);
                 after.is_read_only = current.is_read_only;
-                (Arc::new(after), changed(before)?)
+                (Arc::new(after), if is_local { before.clone() } else { changed(before)? })
             }
             _ if is_local || name == "transaction_read_only" => (changed(current)?, before.clone()),
             _ => (changed(current)?, changed(before)?),
         };
+        work.permit_mode(current.is_read_only)?;
         work.configure(current, Some(lasting));
         Ok(())
     }

@@ -198,6 +198,7 @@ impl<'a> Executor<'a> {
     /// Prepares for one of the client's statements. The catalog must have been read.
     pub fn begin_statement(&mut self) -> Flow<()> {
         assert!(self.work.has_read(), "invariant 3: a statement runs on a guessed catalog");
+        self.work.is_mode_fixed = true;
         let configuration = &self.work.configuration;
         self.deadline =
             configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);
@@ -223,6 +224,23 @@ impl<'a> Executor<'a> {
                 fail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", object.title())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Takes the values out of a violated constraint's error, unless the role could select them. A
+    /// `SECURITY DEFINER` routine does not lend its rights to the errors that leave it.
+    pub fn redact(&self, error: &mut SqlError) {
+        let (Some(role), Some(name)) = (&self.role, &error.table) else { return };
+        let readable = |name: &str| {
+            self.catalog().table(name).ok().filter(|it| it.grants.allow(role, Privilege::Select))
+        };
+        let is_readable = readable(name).is_some_and(|table| {
+            let mut keys = table.foreign_keys.iter();
+            let key = keys.find(|key| error.constraint.as_ref() == Some(&key.name));
+            key.is_none_or(|key| readable(&key.parent).is_some())
+        });
+        if !is_readable {
+            error.detail = None;
         }
     }
 

@@ -4,7 +4,6 @@
 //! Ranges are one value long while a sequence is cold, so that its values are dense and in order
 //! across the cluster, and they grow while it is hot.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::tape::Source;
 use super::{Executor, Origin, Work};
 use crate::Engine;
-use crate::catalog::{Catalog, ColumnDefault, Object, Sequence, SequenceId};
+use crate::catalog::{Catalog, ColumnDefault, Object, Sequence, SequenceId, relation_name};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 
 const ROW_KEY: &[u8] = &[0];
@@ -97,18 +96,6 @@ impl Stocks {
             let live: HashSet<_> = catalog.sequences().map(|sequence| sequence.tree).collect();
             stocks.retain(|tree, _| live.contains(tree));
         }
-    }
-}
-
-/// The relation that a text such as `public."Orders"` names.
-fn relation_name(text: &str) -> Cow<'_, str> {
-    let name = text.strip_prefix("public.").unwrap_or(text);
-    match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
-        Some(quoted) => quoted.replace("\"\"", "\"").into(),
-        None if name.bytes().any(|byte| byte.is_ascii_uppercase()) => {
-            name.to_ascii_lowercase().into()
-        }
-        None => name.into(),
     }
 }
 

@@ -14,7 +14,7 @@ use crate::answers::Answers;
 use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
 use crate::configuration::Configuration;
 use crate::memory::{Charge, GRAIN};
-use crate::stop::{Flow, Stop};
+use crate::stop::{Flow, Stop, fail};
 
 pub(crate) struct Work {
     pub transaction: Transaction,
@@ -56,6 +56,8 @@ pub(crate) struct Work {
     pub answered_steps: usize,
     /// The client has been asked for the data of a `COPY`.
     pub has_copied: bool,
+    /// It has run a statement or set a savepoint, so it can no longer cease to be read-only.
+    pub is_mode_fixed: bool,
     /// Counts the client's statements.
     pub statement: u32,
     /// The tables that have buffered writes, by the trees of their rows.
@@ -109,6 +111,7 @@ impl Work {
             step: 0,
             answered_steps: 0,
             has_copied: false,
+            is_mode_fixed: false,
             statement: 0,
             written: SmallVec::new(),
             fresh: Vec::new(),
@@ -147,7 +150,7 @@ impl Work {
         self.tape.rewind();
         self.configure(self.initial.clone(), None);
         (self.catalog, self.is_catalog_read) = (engine.latest_catalog(), false);
-        self.statement = 0;
+        (self.statement, self.is_mode_fixed) = (0, false);
         self.written.clear();
         self.portals.clear();
         self.drawn = Drawn::default();
@@ -173,6 +176,27 @@ impl Work {
     pub fn configure(&mut self, current: Arc<Configuration>, lasting: Option<Arc<Configuration>>) {
         self.context.zone = current.zone.clone();
         (self.configuration, self.lasting) = (current, lasting);
+    }
+
+    /// Sets the mode of this transaction alone.
+    pub fn set_read_only(&mut self, is_read_only: bool) {
+        if is_read_only != self.configuration.is_read_only {
+            let lasting = self.lasting.take().unwrap_or_else(|| self.configuration.clone());
+            let mut current = Configuration::clone(&self.configuration);
+            current.is_read_only = is_read_only;
+            self.configure(Arc::new(current), Some(lasting));
+        }
+    }
+
+    /// Must precede a client's change of the mode.
+    pub fn permit_mode(&self, is_read_only: bool) -> Flow<()> {
+        if self.is_mode_fixed && self.configuration.is_read_only && !is_read_only {
+            fail!(
+                ACTIVE_SQL_TRANSACTION,
+                "transaction read-write mode must be set before any query"
+            );
+        }
+        Ok(())
     }
 
     pub fn has_read(&self) -> bool {
@@ -249,6 +273,11 @@ impl Work {
             lasting: self.lasting.clone(),
             statement: self.statement,
         }
+    }
+
+    /// The mode, unlike any other setting, does not outlive the savepoint within which it was set.
+    pub fn release(&mut self, mark: &Mark) {
+        self.set_read_only(mark.configuration.is_read_only);
     }
 
     pub fn roll_back_to(&mut self, mark: &Mark) {

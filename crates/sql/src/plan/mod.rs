@@ -52,6 +52,8 @@ pub(crate) struct Plan {
     pub parameters: Vec<Type>,
     /// The result's columns, if it has rows.
     pub fields: Option<Vec<Field>>,
+    /// For a loop, the tables that its query locks. The row of each follows the result's columns.
+    pub locked: Vec<Arc<Table>>,
     pub slot_count: usize,
     pub uses: Uses,
     /// A guess.
@@ -173,6 +175,7 @@ impl Plan {
             preludes: Vec::new(),
             parameters: Vec::new(),
             fields,
+            locked: Vec::new(),
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,

@@ -283,10 +283,15 @@ impl Compiler<'_> {
     }
 
     pub fn plan(&self, statement: &Statement) -> Result<Box<Plan>> {
+        self.plan_for(statement, false)
+    }
+
+    pub fn plan_for(&self, statement: &Statement, is_loop: bool) -> Result<Box<Plan>> {
         if let Statement::Transaction(_) = statement {
             unsupported!("transaction control in a routine");
         }
-        let plan = Binder::in_routine(self.catalog, &self.variables).plan(statement)?;
+        let binder = Binder::in_routine(self.catalog, &self.variables);
+        let plan = if is_loop { binder.plan_loop(statement) } else { binder.plan(statement) }?;
         if plan.writes() && !self.routine.volatile {
             fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
         }
@@ -349,7 +354,7 @@ impl Compiler<'_> {
     fn sql_body(&mut self, statements: &[Statement]) {
         let is_void = self.routine.results().iter().all(|(_, base)| *base == Type::Void);
         let (last, others) = match statements.split_last() {
-            Some((last, others)) if !is_void => (Some(last), others),
+            Some((last, others)) if !is_void || self.gives_void(last) => (Some(last), others),
             _ => (None, statements),
         };
         for statement in others {
@@ -361,7 +366,9 @@ impl Compiler<'_> {
             self.push_or_fail(run);
         }
         match last {
-            None if is_void => self.emit_implicit_result(),
+            None if self.routine.is_procedure && is_void => {}
+            None if is_void && self.routine.returns_set => {}
+            None if is_void => _ = self.push(Instruction::Emit(vec![Expression::null(Type::Void)])),
             None => self.reject(error!(
                 INVALID_FUNCTION_DEFINITION,
                 "the function's body must end with a query"
@@ -377,6 +384,14 @@ impl Compiler<'_> {
                 self.push(Instruction::Emit(row.into_iter().map(Scalar::value).collect()));
             }
         }
+    }
+
+    /// A function that returns void returns null, unless its last statement gives it a void.
+    fn gives_void(&self, last: &Statement) -> bool {
+        let is_void =
+            |fields: &[Field]| matches!(fields, [only] if only.declared.base == Type::Void);
+        !self.routine.is_procedure
+            && self.plan(last).is_ok_and(|plan| plan.fields.as_deref().is_some_and(is_void))
     }
 
     /// The result of a routine whose `RETURN` has no value.

@@ -258,7 +258,7 @@ impl Compiler<'_> {
                 let into = |this: &mut Self, fields: Option<&[Field]>| {
                     this.targets(targets, fields.unwrap_or_default())
                 };
-                self.each_row(label, statement, into, run_body);
+                self.each_row(label, statement, false, into, run_body);
             }
         }
     }
@@ -354,16 +354,18 @@ impl Compiler<'_> {
         &mut self,
         label: Option<&str>,
         statement: &Statement,
+        is_returned: bool,
         into: impl FnOnce(&mut Self, Option<&[Field]>) -> Result<Targets>,
         body: impl FnOnce(&mut Self),
     ) {
         let has_turned = self.variables.allocate(Type::Bool);
-        let (name, plan) = (has_turned.slot, self.plan(statement));
+        let (name, plan) = (has_turned.slot, self.plan_for(statement, !is_returned));
         let into =
             plan.as_ref().map_err(Clone::clone).and_then(|plan| into(self, plan.fields.as_deref()));
         let shape =
             plan.as_ref().map_or(Vec::new(), |plan| plan.fields.clone().unwrap_or_default());
-        self.push_or_fail(plan.map(|plan| Instruction::Open { plan, name }));
+        let returned = into.clone().ok().filter(|_| is_returned);
+        self.push_or_fail(plan.map(|plan| Instruction::Open { plan, name, returned }));
         let fetch = into.map(|into| Instruction::Fetch { name, shape, into, exit: LATER });
         self.noted_turns(has_turned, label, fetch, body, None);
     }
@@ -374,6 +376,7 @@ impl Compiler<'_> {
         self.each_row(
             None,
             statement,
+            true,
             |this, fields| this.fill_result(&row, fields),
             |this| _ = this.push(emit),
         );

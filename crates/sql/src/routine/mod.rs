@@ -73,6 +73,8 @@ pub(crate) enum Instruction {
     Open {
         plan: Box<Plan>,
         name: Slot,
+        /// For `RETURN QUERY`, how a row becomes one of the result.
+        returned: Option<Targets>,
     },
     Fetch {
         name: Slot,

@@ -4,11 +4,12 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
+use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::BoxFuture;
 
 use super::{Instruction, Program, Protection, Raise, Source, Targets, dispatch};
-use crate::catalog::RoutineId;
+use crate::catalog::{RoutineId, Table};
 use crate::execute::{Executor, Frame, Mark, Outcome, RowStore};
 use crate::plan::{Body, Expression, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
@@ -51,6 +52,38 @@ struct Loop {
     shape: Vec<Field>,
     rows: RowStore,
     next: usize,
+    /// See [`Plan::locked`]; and the point at which the rows were read.
+    locked: Option<(Vec<Arc<Table>>, Savepoint)>,
+}
+
+impl Loop {
+    /// PostgreSQL skips a locked row that the loop has changed, or does not, as it has read ahead.
+    async fn require_unchanged(&self, executor: &mut Executor<'_>) -> Flow<()> {
+        let (Some((tables, opened)), Some(row)) = (&self.locked, self.rows.get(self.next - 1))
+        else {
+            return Ok(());
+        };
+        let (mut rest, mut key) = (&row[self.shape.len()..], Vec::new());
+        for table in tables {
+            let values = rest.split_off(..table.width()).expect("the plan gives them");
+            // An outer join found no row.
+            if values[*table.key.first().unwrap_or(&table.columns.len())].is_null() {
+                continue;
+            }
+            table.encode_key(values, &mut key);
+            let is_there =
+                executor.catalog().table(&table.name).is_ok_and(|it| it.tree == table.tree);
+            let mut read = async |as_of| -> Flow<_> {
+                Ok(executor.get(table, table.tree, &key, Intent::Read, as_of).await?.map(Vec::from))
+            };
+            if !is_there || read(None).await? != read(Some(*opened)).await? {
+                unsupported!(
+                    "changing a row that a loop with FOR UPDATE or FOR SHARE has yet to reach"
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Calls a routine with arguments from the caller's frame, and adds its result to `rows`.
@@ -144,7 +177,8 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             self.activation.position += 1;
             match self.execute(&program, position, frame, rows).await {
                 Ok(()) => {}
-                Err(Stop::Error(error)) => {
+                Err(Stop::Error(mut error)) => {
+                    self.executor.redact(&mut error);
                     rows.drop_unfinished();
                     self.catch(error, &program, position, frame)?;
                 }
@@ -187,6 +221,11 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 let outcome =
                     dispatch::run(self.executor, plan, frame, &mut result, enough).await?;
                 if let Some(targets) = into {
+                    let is_change = matches!(plan.body, Body::Modify(_));
+                    if result.len() > 1 && (*strict || is_change && !program.source.routine.is_sql)
+                    {
+                        fail!(TOO_MANY_ROWS, "query returned more than one row");
+                    }
                     self.take_result(plan, &result, targets, *strict, frame)?;
                 }
                 if let (Some(count), true) =
@@ -196,23 +235,12 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                     frame.slots[program.found + 1] = Value::Int(count as i64);
                 }
             }
-            Instruction::Open { plan, name } => {
-                Box::pin(self.open_loop(plan, *name, frame)).await?
+            Instruction::Open { plan, name, returned } => {
+                Box::pin(self.open_loop(plan, *name, returned.as_ref(), frame, rows)).await?
             }
             Instruction::Fetch { name, shape, into, exit } => {
-                let state = self
-                    .activation
-                    .loops
-                    .iter_mut()
-                    .find(|state| state.name == *name)
-                    .expect("it was opened");
-                if state.shape != *shape {
-                    unsupported!("changing the columns of a query within a loop over it");
-                }
-                state.next += 1;
-                match state.rows.get(state.next - 1) {
-                    Some(row) => store(self.executor, into, row, frame)?,
-                    None => (state.rows, self.activation.position) = (RowStore::default(), *exit),
+                if !self.fetch(*name, shape, into, frame).await? {
+                    self.activation.position = *exit;
                 }
             }
             Instruction::Emit(values) => self.executor.add_row(values, frame, rows).await?,
@@ -233,12 +261,58 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         Ok(())
     }
 
-    async fn open_loop(&mut self, plan: &Plan, name: Slot, frame: &mut Frame) -> Flow<()> {
+    async fn open_loop(
+        &mut self,
+        plan: &Plan,
+        name: Slot,
+        returned: Option<&Targets>,
+        frame: &mut Frame,
+        result: &mut RowStore,
+    ) -> Flow<()> {
         self.activation.loops.retain(|state| state.name < name);
         let (mut rows, shape) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
-        dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await?;
-        self.activation.loops.push(Loop { name, shape, rows, next: 0 });
+        let outcome = dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await;
+        if let (Err(Stop::Error(_)), Some(targets)) = (&outcome, returned) {
+            // If the error is caught, the rows before it are part of the result.
+            let Executor { work, engine, .. } = &*self.executor;
+            for row in (0..).map_while(|position| rows.get(position)) {
+                let values = targets.iter().map(|(_, value)| value.evaluate(row, &work.context));
+                result.push(values.collect::<Result<Vec<_>, _>>()?, engine)?;
+            }
+        }
+        outcome?;
+        let locked = (!plan.locked.is_empty())
+            .then(|| (plan.locked.clone(), self.executor.work.transaction.savepoint()));
+        self.activation.loops.push(Loop { name, shape, rows, next: 0, locked });
         Ok(())
+    }
+
+    /// Stores a loop's next row, if it has one.
+    async fn fetch(
+        &mut self,
+        name: Slot,
+        shape: &[Field],
+        into: &Targets,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let state = self
+            .activation
+            .loops
+            .iter_mut()
+            .find(|state| state.name == name)
+            .expect("it was opened");
+        if state.shape != shape {
+            unsupported!("changing the columns of a query within a loop over it");
+        }
+        state.next += 1;
+        if state.locked.is_some() {
+            Box::pin(state.require_unchanged(self.executor)).await?;
+        }
+        let Some(row) = state.rows.get(state.next - 1) else {
+            state.rows = RowStore::default();
+            return Ok(false);
+        };
+        store(self.executor, into, row, frame).map(|()| true)
     }
 
     fn take_result(
@@ -250,9 +324,6 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         frame: &mut Frame,
     ) -> Flow<()> {
         match result.get(0) {
-            Some(_) if result.len() > 1 && (strict || matches!(plan.body, Body::Modify(_))) => {
-                fail!(TOO_MANY_ROWS, "query returned more than one row")
-            }
             Some(row) => store(self.executor, targets, row, frame),
             None if strict => fail!(NO_DATA_FOUND, "query returned no rows"),
             None => store(

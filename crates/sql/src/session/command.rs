@@ -164,7 +164,7 @@ impl Block {
                         ),
                     )?;
                 }
-                set_modes(*modes, executor);
+                set_modes(*modes, executor)?;
                 if matches!(control, Begin(_)) { "BEGIN" } else { "START TRANSACTION" }
             }
             Commit | Rollback => {
@@ -178,19 +178,11 @@ impl Block {
                 self.verdict = Some(if commits { Ending::Committed } else { Ending::RolledBack });
                 if commits { "COMMIT" } else { "ROLLBACK" }
             }
-            Savepoint(_) if self.savepoints.len() == SAVEPOINTS_MAX => {
-                fail!(
-                    PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can have at most {SAVEPOINTS_MAX} savepoints"
-                )
-            }
-            Savepoint(name) => {
-                executor.work.read_catalog(executor.engine).await?;
-                self.savepoints.push((name.clone(), executor.work.mark()));
-                "SAVEPOINT"
-            }
+            Savepoint(name) => self.add_savepoint(name, executor).await.map(|()| "SAVEPOINT")?,
             Release(name) => {
-                self.savepoints.truncate(self.savepoint(name)?);
+                let position = self.savepoint(name)?;
+                executor.work.release(&self.savepoints[position].1);
+                self.savepoints.truncate(position);
                 "RELEASE"
             }
             RollbackTo(name) => {
@@ -202,7 +194,7 @@ impl Block {
             }
             SetModes(modes) => {
                 self.warn_if_implicit("SET TRANSACTION", executor)?;
-                set_modes(*modes, executor);
+                set_modes(*modes, executor)?;
                 "SET"
             }
             SetDefaultModes(modes) => {
@@ -216,6 +208,19 @@ impl Block {
                 "SET"
             }
         })
+    }
+
+    async fn add_savepoint(&mut self, name: &str, executor: &mut Executor<'_>) -> Flow<()> {
+        if self.savepoints.len() == SAVEPOINTS_MAX {
+            fail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a transaction can have at most {SAVEPOINTS_MAX} savepoints"
+            );
+        }
+        executor.work.read_catalog(executor.engine).await?;
+        executor.work.is_mode_fixed = true;
+        self.savepoints.push((name.to_owned(), executor.work.mark()));
+        Ok(())
     }
 
     fn savepoint(&self, name: &str) -> Flow<usize> {
@@ -238,18 +243,15 @@ impl Block {
 }
 
 /// Every transaction is serializable, so the level that it asks for changes nothing.
-fn set_modes(modes: TransactionModes, executor: &mut Executor) {
+fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
     let work = &mut *executor.work;
-    if let Some(is_read_only) =
-        modes.read_only.filter(|&wanted| wanted != work.configuration.is_read_only)
-    {
-        let lasting = work.lasting.take().unwrap_or_else(|| work.configuration.clone());
-        let mut current = Configuration::clone(&work.configuration);
-        current.is_read_only = is_read_only;
-        work.configure(Arc::new(current), Some(lasting));
+    if let Some(is_read_only) = modes.read_only {
+        work.permit_mode(is_read_only)?;
+        work.set_read_only(is_read_only);
     }
     // A report of several statements should never fail because the data has moved on.
     work.wants_snapshot |= work.configuration.is_read_only && work.is_interactive;
+    Ok(())
 }
 
 fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {

@@ -342,7 +342,8 @@ impl Script {
             };
             match outcome {
                 Ok(()) => {}
-                Err(Stop::Error(error)) => {
+                Err(Stop::Error(mut error)) => {
+                    executor.redact(&mut error);
                     executor.work.answers.put(&Response::Error(error))?;
                     self.block.is_failed = true;
                     if position >= self.first {

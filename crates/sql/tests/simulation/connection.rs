@@ -20,6 +20,8 @@ pub struct Connection {
 pub struct Inbox {
     rows: Vec<String>,
     error: Option<String>,
+    /// Of the last error.
+    pub detail: String,
     /// The tags of the last batch, and "suspended" for a portal that was.
     pub tags: Vec<String>,
     pub status: Option<TransactionStatus>,
@@ -44,6 +46,7 @@ impl Client for Inbox {
                     "a second error: {error}"
                 );
                 self.tags.push(error.to_string());
+                self.detail = error.detail.clone().unwrap_or_default();
             }
             _ => {}
         }

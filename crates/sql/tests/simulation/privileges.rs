@@ -50,3 +50,57 @@ fn a_role_reaches_tables_only_through_what_it_is_granted() {
         assert_eq!(bank.refusal("SELECT 1").await, "42501");
     });
 }
+
+#[test]
+fn an_error_shows_no_values_that_the_role_may_not_select() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let mut administrator = connect(&cluster, 1).await;
+        let setup =
+            "CREATE TABLE p (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0), u int UNIQUE);
+            CREATE TABLE c (p int REFERENCES p);
+            INSERT INTO p VALUES (7771, 0, 1), (7772, 0, 7772); INSERT INTO c VALUES (7771);
+            CREATE PROCEDURE fail(how int) LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN CASE how
+                WHEN 0 THEN UPDATE p SET n = -1; WHEN 1 THEN UPDATE p SET n = NULL;
+                WHEN 2 THEN UPDATE p SET u = 7772 WHERE u = 1; WHEN 3 THEN DELETE FROM p;
+                ELSE UPDATE c SET p = p + 5; END CASE; EXCEPTION WHEN OTHERS THEN RAISE; END';
+            CREATE USER bank";
+        administrator.run(setup).await;
+        let mut bank = Connection::new(cluster.next_life(1).await.layers, "bank", false);
+        for may_select in [false, true] {
+            for how in 0..5 {
+                let caught = format!(
+                    "DO 'DECLARE d text; BEGIN CALL fail({how}); EXCEPTION WHEN OTHERS THEN
+                     GET STACKED DIAGNOSTICS d = PG_EXCEPTION_DETAIL; RAISE ''x'' USING DETAIL = d; END'"
+                );
+                for text in [format!("CALL fail({how})"), caught] {
+                    bank.refusal(&text).await;
+                    assert_eq!(bank.inbox.detail.contains("777"), may_select, "{text}");
+                }
+            }
+            administrator.run("GRANT SELECT ON p, c TO bank").await;
+        }
+    });
+}
+
+#[test]
+fn a_role_stores_no_more_than_a_short_verifier() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        connect(&cluster, 1).await.run("CREATE USER bank").await;
+        let engine = cluster.next_life(1).await.layers;
+        let mut bank = Connection::new(engine.clone(), "bank", false);
+        let set = |password: &str| format!("ALTER ROLE bank PASSWORD '{password}'");
+        let stored = async || engine.login("bank").await.unwrap().unwrap().verifier;
+
+        bank.run(&set("SCRAM-SHA-256$ is how this password begins")).await;
+        let verifier = stored().await;
+        assert!(verifier.starts_with("SCRAM-SHA-256$4096:"));
+        bank.run(&set(&verifier)).await;
+        assert_eq!(stored().await, verifier);
+
+        let huge = format!("SCRAM-SHA-256${}", "x".repeat(100_000));
+        assert_eq!(bank.refusal(&set(&huge)).await, "54000");
+        assert_eq!(bank.refusal(&set(&format!("md5{}", "0".repeat(32)))).await, "0A000");
+    });
+}

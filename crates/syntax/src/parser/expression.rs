@@ -3,6 +3,7 @@
 use conclave_value::{Result, Type, Value};
 
 use super::Parser;
+use super::operand::string_literal;
 use crate::ast::{Expr, ExprKind, FunctionCall};
 use crate::lexer::{Kind, syntax_error};
 
@@ -263,8 +264,26 @@ impl Parser<'_> {
         if !matches!((symbol, all), ("=", false) | ("<>", true)) || !self.eat("( array [") {
             return Err(self.unsupported("ANY or ALL of an array"));
         }
-        let items = self.expressions()?;
-        self.expect("] )")?;
+        if self.at("[") {
+            return Err(self.unsupported("an array of arrays"));
+        }
+        let mut items = if self.at("]") { Vec::new() } else { self.expressions()? };
+        self.expect("]")?;
+        let element = self.after("::", Self::element_type)?;
+        if element.is_some_and(|_| !self.eat("[ ]")) || !self.eat(")") {
+            return Err(self.unsupported("ANY or ALL of this array"));
+        }
+        let position = left.position;
+        if items.is_empty() {
+            let Some(element) = element else { return Err(self.unsupported("an empty array")) };
+            let (array, element) = (Box::new(string_literal("{}", position)), Some(element.base));
+            let (left, symbol) = (Box::new(left.expr), symbol.into());
+            return Ok(ExprKind::QuantifiedArray { left, symbol, all, array, element });
+        }
+        if let Some(element) = element {
+            let cast = |item| Expr { kind: ExprKind::Cast(Box::new(item), element), position };
+            items = items.into_iter().map(cast).collect();
+        }
         Ok(negated_if(all, ExprKind::InList(Box::new(left.expr), items), left.position))
     }
 

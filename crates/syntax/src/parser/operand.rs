@@ -19,7 +19,7 @@ pub(crate) fn number_literal(text: &str) -> Result<(Value, Type)> {
     })
 }
 
-fn string_literal(text: &str, position: u32) -> Expr {
+pub(super) fn string_literal(text: &str, position: u32) -> Expr {
     Expr { kind: ExprKind::Literal(Value::text(text), Type::Unknown), position }
 }
 

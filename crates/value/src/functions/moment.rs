@@ -53,7 +53,7 @@ static FUNCTIONS: &[Function] = overloads! {
     "age"(at: TimestampTz) [context] -> Interval = time::age(context.zone.instant_of(midnight_of(today(context))?)?, at, &context.zone)?;
     "justify_hours"(span: Interval) -> Interval = span.justify_hours()?;
     "justify_days"(span: Interval) -> Interval = span.justify_days()?;
-    "justify_interval"(span: Interval) -> Interval = Interval::of_span(span.span())?;
+    "justify_interval"(span: Interval) -> Interval = span.justify()?;
     "make_date"(year: Int4, month: Int4, day: Int4) -> Date = time::checked_date(make_date(year, month, day)?.days())?;
     "make_timestamp"(year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8) -> Timestamp =
         UTC.to_universal(make_date(year, month, day)?.microseconds() + make_time(hour, minute, second)?)?;

@@ -135,9 +135,8 @@ fn split_point(text: &str, count: i64) -> usize {
     }
 }
 
-/// PostgreSQL cannot negate the least integer, and then skips nothing.
 fn right_start(text: &str, count: i64) -> usize {
-    if count == 0 { usize::MAX } else { split_point(text, (count as i32).wrapping_neg().into()) }
+    if count == 0 { usize::MAX } else { split_point(text, -count) }
 }
 
 fn overlay(text: &str, new: &str, from: i64, count: i64) -> Result<String> {

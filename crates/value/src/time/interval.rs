@@ -81,6 +81,14 @@ impl Interval {
         Self::checked(months, total / i128::from(DAY), total % i128::from(DAY))
     }
 
+    /// Turns hours into days, and days into months. As in PostgreSQL, the months must fit even before a
+    /// negative rest is borrowed from them.
+    pub(crate) fn justify(self) -> Result<Self> {
+        let [months, days, microseconds] = self.parts();
+        Self::checked(months + (days + microseconds / i128::from(DAY)) / 30, 0, 0)?;
+        Self::of_span(self.span())
+    }
+
     /// Turns each 30 days into a month.
     pub(crate) fn justify_days(self) -> Result<Self> {
         let [months, days, microseconds] = self.parts();

@@ -160,3 +160,29 @@ reset role; select a from t where id = 2
 set role nobody
 drop role clerk
 revoke all on names, u, "Q" from clerk; drop role clerk
+
+-- What defaults and views depend on
+create sequence counted; create function given() returns int language sql as 'select 7'
+create table depending (a int default nextval('counted') + 1, b int default given(), c serial)
+create table borrowing (a int default nextval('depending_c_seq'))
+create view counting as select nextval('counted')
+create table misled (a int default nextval('no_such_sequence'))
+drop sequence counted
+drop function given
+drop table depending
+alter table depending drop column c
+drop view counting; drop sequence counted
+set client_min_messages = warning
+drop sequence counted cascade; drop function given cascade; insert into depending default values returning *
+drop table depending cascade; insert into borrowing default values returning *
+select * from counting
+reset client_min_messages
+
+select justify_interval('2147483647 months 30 days')
+select justify_interval('2147483647 months 30 days -1 hour')
+select justify_interval('2147483647 days 24 hours'), justify_interval('2147483647 months 29 days')
+select 'a' = any(array['a']::text[]), 1 <> all(array['2', '3']::int[]), 2 = any(array[1.5, null]::int[]), 'a' = any(array['ab']::varchar(1)[])
+select 1 = any(array[]::int[]), null::int <> all(array[]::int[])
+select 1 = any(array['1']::text[])
+refused: select 1 = any(array[1] || array[2])
+refused: select 1 = any(array[[1], [2]])

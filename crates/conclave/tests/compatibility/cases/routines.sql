@@ -116,3 +116,31 @@ end $$
 insert into diagnosed values (1, 1)
 select diagnose(1, 1), diagnose(2, null), diagnose(2, 2)
 do $$ declare m text; begin get stacked diagnostics m = message_text; end $$
+
+-- The names and values of results
+create function named_out(a int, out doubled int) language sql as 'select a * 2'
+create function unnamed_out(a int, out int) language sql as 'select a * 2'
+create function unnamed_rows(out int) returns setof int language sql as 'select 1'
+select * from named_out(1), named_out(2) a, named_out(3) b(c), unnamed_out(4), unnamed_out(5) d, unnamed_rows()
+select named_out(1), unnamed_out(1)
+create table returned (id int primary key, n int)
+create function first_of_two() returns int language sql as 'insert into returned values (1, 1), (2, 2), (3, 3) returning id'
+select first_of_two()
+select * from returned
+create function nothing() returns void language sql as 'select 1'
+create function slept() returns void language sql as 'select pg_sleep(0)'
+create function nothings() returns setof void language sql as 'select 1'
+select nothing() is null, slept() is null, (select count(*) from nothings())
+
+-- Queries that are cut short, or overtaken by their own loop
+create function until_failure() returns setof int language plpgsql as $$
+begin return query select 6 / (3 - g) from generate_series(1, 4) g;
+exception when others then return next -1; end $$
+select * from until_failure()
+do $$ declare r record; begin for r in select * from returned order by n desc for update loop update returned set n = n + r.n where id = r.id; end loop; end $$
+do $$ declare r record; begin for r in select n from returned order by id for update loop update returned set n = n + 1 where id = 1; end loop; end $$
+create table keyless as select * from returned
+do $$ declare r record; begin for r in select k.* from returned join keyless k using (id) order by id for update loop raise notice 'said %', r.n; delete from keyless where id = r.id; end loop; end $$
+select * from returned
+refused: do $$ declare r record; begin for r in select n from returned for update loop update returned set n = n + 1; end loop; end $$
+refused: do $$ declare r record; begin for r in select n from returned order by n for share loop delete from returned; end loop; end $$

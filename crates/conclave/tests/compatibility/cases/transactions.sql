@@ -76,3 +76,19 @@ refused: set datestyle = 'German'
 refused: set client_encoding = 'LATIN1'
 refused: set bytea_output = escape
 refused: set intervalstyle = iso_8601
+
+-- A read-only transaction stays so
+begin read only; select 1; set transaction read write
+rollback
+begin read only; select 1; set transaction_read_only = off
+rollback
+begin read only; select 1; begin read write
+rollback
+begin read only; select set_config('transaction_read_only', 'off', true)
+rollback
+begin read only; savepoint a; set transaction read write
+rollback
+begin read only; select 1; set local default_transaction_read_only = off; show transaction_read_only
+rollback
+begin read only; set transaction read write; create table written_after_all (); commit
+begin; savepoint a; set transaction read only; release a; show transaction_read_only; commit
