@@ -105,3 +105,6 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [95. The whole stack in the simulator](95-the-whole-stack-in-the-simulator.md)
 - [97. Attacking leases, the understudy and work on the hub](97-attacking-the-hub.md)
 - [98. An independent review of the lower layers](98-a-review-of-the-lower-layers.md)
+- [145. Three seeds that were left failing](145-three-seeds.md)
+- [146. Why `check` once ran for six minutes](146-the-slow-check.md)
+- [147. Emptying full disks](147-emptying-full-disks.md)

@@ -7,6 +7,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_transaction::{Cursor, Error, Transaction, TreeId};
 use conclave_value::{Context, Result, Value};
@@ -19,6 +20,9 @@ use crate::stop::{Flow, Stop, fail};
 
 /// A snapshot is given up when the membership changes.
 const ATTEMPTS_MAX: usize = 10;
+
+/// So that the log says where a long check spends its time.
+const WORTH_LOGGING: Duration = Duration::from_millis(500);
 
 /// Describes a set of entries, whatever their order.
 #[derive(Clone, Default, PartialEq)]
@@ -95,13 +99,17 @@ impl Visitor for RowCheck {
 pub(crate) async fn check(engine: &Engine) -> Flow<Vec<String>> {
     let mut problems = Vec::new();
     for table in engine.current_catalog().await?.tables() {
-        let mut attempts = 1..=ATTEMPTS_MAX;
+        let (mut attempts, started) = (1..=ATTEMPTS_MAX, engine.runtime().now());
         problems.extend(loop {
             match check_table(engine, &table.name).await {
                 Err(Stop::Conflict) if attempts.next().is_some() => {}
                 other => break other?,
             }
         });
+        let took = engine.runtime().now() - started;
+        if took >= WORTH_LOGGING {
+            tracing::info!(table = %table.name, ?took, "checked");
+        }
     }
     Ok(problems)
 }

@@ -325,7 +325,10 @@ impl Transaction {
             let (mut reader, high) = (self.database.begin(), keys.get(index + 1));
             reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
             let high = high.map(Vec::as_slice);
-            parts.push((reader, Cursor::new(tree, low, high, Direction::Forward, Intent::Read)));
+            let mut cursor = Cursor::new(tree, low, high, Direction::Forward, Intent::Read);
+            // All of it will be read, and each batch costs rounds of messages.
+            cursor.read_ahead = cursor.max_read_ahead;
+            parts.push((reader, cursor));
         }
         Ok((parts, forest.check_tasks()))
     }
