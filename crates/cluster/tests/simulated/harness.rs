@@ -9,6 +9,7 @@ use conclave_cluster::{
     Change, DiskEvent, DiskState, Event, Evicted, Membership, Published, Reason,
 };
 use conclave_disk::{DataClient, Durability, Priority};
+use conclave_mesh::{Channel, Gone};
 use conclave_runtime::Runtime;
 use conclave_simulator::World;
 use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Member};
@@ -36,10 +37,17 @@ pub async fn start(world: &World, shape: Shape) -> Cluster {
     let open = move |runtime: Runtime, membership: Membership| {
         runtime.spawn(keep_writing(runtime.clone(), membership.clone()));
         runtime.spawn(keep_confirming(runtime.clone(), membership.clone(), newest.clone()));
+        membership.mesh().serve_calls(ECHO, |_, request| async move { request.to_vec() });
         runtime.spawn(keep_resyncing(runtime.clone(), membership));
         async { Ok::<(), Evicted>(()) }
     };
     Cluster::start(world, shape, format, open).await
+}
+
+const ECHO: Channel = Channel::Storage;
+
+pub async fn echo(membership: &Membership, to: Member) -> Result<Bytes, Gone> {
+    membership.mesh().call(to, ECHO, b"echo").await
 }
 
 /// The epoch and the members of the newest view that anyone was given.

@@ -2,6 +2,7 @@
 
 mod disks;
 mod harness;
+mod lasting;
 mod nodes;
 mod operations;
 mod random;
