@@ -6,8 +6,8 @@ use std::time::Duration;
 use conclave_types::{DiskId, Epoch, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::Timing;
 use crate::record::{Seat, Token};
+use crate::{Settings, Timing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -39,6 +39,12 @@ pub(crate) struct Contact {
     pub closed: bool,
     /// The last answer is recent, and came quickly.
     pub prompt: bool,
+}
+
+impl Contact {
+    pub fn is_lost(&self, settings: &Settings) -> bool {
+        self.closed || self.silence >= settings.suspicion
+    }
 }
 
 impl Report {

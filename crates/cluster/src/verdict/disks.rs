@@ -92,6 +92,26 @@ pub(super) fn reopens_a_mirror(view: &View, moves: &[Move]) -> bool {
     moves.iter().any(|it| it.event == DiskEvent::Reopened && is_mirror(&it.disk))
 }
 
+/// Whether `disk` has restarted with no mirror of it seen to have kept running. Only a cold start can
+/// take it back, so every member must go, including one that cannot see why.
+pub(super) fn awaits_cold_start(view: &View, evidence: &DiskEvidence, disk: DiskId) -> bool {
+    let condition = |id| evidence.condition(id, &view.disks[&id]);
+    view.is_online(disk)
+        && condition(disk) == Some(Condition::Restarted)
+        && !view.is_covered(disk, |mirror| condition(mirror) == Some(Condition::Unchanged))
+}
+
+/// Whether a disk that the judge has lost would still be in the group after `moves`.
+pub(super) fn keeps_a_lost_disk(
+    view: &View,
+    evidence: &DiskEvidence,
+    moves: &[Move],
+    settings: &Settings,
+) -> bool {
+    let leaves = |id| moves.iter().any(|it| it.disk == id && it.state == DiskState::Offline);
+    view.group().any(|(id, _)| evidence.sighting(id).contact.is_lost(settings) && !leaves(id))
+}
+
 struct Review<'a> {
     view: &'a View,
     evidence: &'a DiskEvidence,
@@ -149,7 +169,7 @@ impl Review<'_> {
         let suspicion = self.settings.suspicion;
         let witnesses = self.members.iter().filter(|node| node.vote_silence < suspicion);
         let contacts = witnesses.clone().map(|node| node.disk(id));
-        let lost = contacts.filter(|contact| contact.closed || contact.silence >= suspicion);
+        let lost = contacts.filter(|contact| contact.is_lost(self.settings));
         lost.count() >= majority(witnesses.count())
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use conclave_types::Member;
 
+use super::disks::awaits_cold_start;
 use crate::evidence::{Evidence, NodeEvidence};
 use crate::record::{FORMATTER, Record};
 use crate::{Reason, Settings};
@@ -137,7 +138,11 @@ impl Court<'_> {
             // When a disk returns, the judge may merely be the first to notice.
             let reached_for = self.evidence.disks.sighting(disk).reached_for;
             let silence = self.believed(node.disk(disk).silence).min(reached_for);
-            (silence >= self.settings.cut_timeout).then_some((Reason::CutFromDisk(disk), silence))
+            let limit = match awaits_cold_start(&self.base.view, &self.evidence.disks, disk) {
+                true => self.settings.suspicion,
+                false => self.settings.cut_timeout,
+            };
+            (silence >= limit).then_some((Reason::CutFromDisk(disk), silence))
         })
     }
 

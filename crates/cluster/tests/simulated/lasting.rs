@@ -96,7 +96,8 @@ fn harm_for_good(cluster: &Cluster, node: &Process) {
     }
 }
 
-/// One node is spared, and at most one disk is lost. The others may restart, in any number.
+/// One node is spared. Any disks restart, or else one is lost and all or none of the others restart:
+/// a cold start with one disk lost and another behind its mirror waits, by invariant 9.
 #[test]
 fn whatever_else_stays_broken_one_sound_node_is_enough() {
     simulate(0..64, |world| async move {
@@ -105,14 +106,16 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
         settle_in(&cluster).await;
         let (mut nodes, mut disks) = (cluster.nodes(), cluster.disks());
         nodes.remove(world.random_in(0..nodes.len() as u64) as usize);
+        let mut shares = &[0.0, 0.3, 0.7, 1.0][..];
         if world.chance(0.3) {
+            shares = &[0.0, 1.0];
             let lost = disks.remove(world.random_in(0..disks.len() as u64) as usize);
             world.choose(&[Process::kill, Process::cut_power, Process::pause])(&lost);
         }
         nodes.iter().for_each(|node| harm_for_good(&cluster, node));
         let longest = *world.choose(&[millis(1), seconds(3)]);
         world.sleep(world.random_duration(Duration::ZERO..longest)).await;
-        let share = *world.choose(&[0.0, 0.3, 0.7, 1.0]);
+        let share = *world.choose(shares);
         disks.iter().filter(|_| world.chance(share)).for_each(|disk| drop(disk.restart()));
         demand_service(&cluster).await;
     });
