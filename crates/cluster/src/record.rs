@@ -221,17 +221,40 @@ impl Record {
     /// Stops the process unless this record may follow `base`.
     pub fn assert_follows(&self, base: &Self) {
         let view = &self.view;
-        assert_eq!(view.epoch, base.epoch().next());
+        assert_eq!(view.epoch, base.epoch().next(), "invariant 1: decided by the epoch before");
         assert!(view.members.is_sorted_by(|a, b| a.node < b.node), "one life of each node");
         assert!(view.contains(view.control), "the control node is a member");
-        assert!(view.control == base.view.control || !view.contains(base.view.control));
+        assert!(
+            view.control == base.view.control || !view.contains(base.view.control),
+            "invariant 7: the control node keeps its role while it is a member"
+        );
         for &member in &view.members {
             let is_new = member == base.next_life(member.node);
-            assert!(is_new || base.view.contains(member), "{member} was evicted before");
+            assert!(
+                is_new || base.view.contains(member),
+                "invariant 2: {member} was evicted before"
+            );
         }
         for set in &view.mirror_sets {
-            assert!(set.iter().any(|&disk| view.is_online(disk)), "{set:?} has no online disk");
+            let has_online_disk = set.iter().any(|&disk| view.is_online(disk));
+            assert!(has_online_disk, "invariant 4: {set:?} has no online disk");
         }
+        for id in self.reopened_since(base) {
+            let is_current = view.disks[&id].held >= base.view.disks[&id].floor;
+            assert!(is_current, "invariant 6: disk {id} is blank or old, and cannot be online");
+        }
+    }
+
+    /// The disks that have restarted since `base`, and are online all the same.
+    pub fn reopened_since<'a>(&'a self, base: &'a Self) -> impl Iterator<Item = DiskId> + 'a {
+        let has_restarted = |id: &DiskId| {
+            base.view.disks.get(id).is_some_and(|it| it.boot != self.view.disks[id].boot)
+        };
+        self.view
+            .disks
+            .keys()
+            .copied()
+            .filter(move |id| self.view.is_online(*id) && has_restarted(id))
     }
 }
 

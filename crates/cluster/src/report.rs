@@ -20,6 +20,8 @@ pub(crate) struct Report {
     /// That view's members. A node that is cut from the disks learns of its eviction from these.
     pub members: Vec<Member>,
     pub leaving: bool,
+    /// Its ordinary tasks have lately waited long for a thread, so its mesh may well be stalled.
+    pub overloaded: bool,
     /// Since a majority of the vote disks last answered.
     pub vote_silence: Duration,
     /// How long a majority of the vote disks took to answer the last heartbeat.

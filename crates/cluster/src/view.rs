@@ -96,6 +96,10 @@ impl View {
         self.mirror_sets.iter().filter(|set| set.contains(&disk)).all(|set| set.iter().any(covers))
     }
 
+    pub(crate) fn is_mirrored(&self, disk: DiskId) -> bool {
+        self.mirror_sets.iter().any(|set| set.contains(&disk))
+    }
+
     pub fn is_online(&self, disk: DiskId) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.state == DiskState::Online)
     }

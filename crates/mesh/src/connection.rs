@@ -93,7 +93,11 @@ async fn greet(mesh: &Mesh, stream: Stream) -> Result<(), Error> {
 /// The one long-lived task of a link. It ends when the peer is gone.
 pub(crate) async fn maintain(mesh: Mesh, link: Arc<Link>) {
     let work = mesh.0.runtime.spawn_owned(work(mesh.clone(), link.clone()));
-    mesh.0.roster.wait_for(|roster| roster.is_gone(link.peer).then_some(())).await;
+    tokio::select! {
+        biased;
+        () = mesh.0.roster.wait_for(|roster| roster.is_gone(link.peer).then_some(())) => {}
+        never = delivery::deliver_when_relieved(mesh.clone(), link.clone()) => match never {},
+    }
     drop(work);
 }
 
@@ -120,8 +124,8 @@ async fn loop_back(mesh: &Mesh, link: &Arc<Link>) -> Infallible {
         link.wait_for_work(false).await;
         link.take_batch(&mut buffer);
         batch::finish(&mut buffer, link.counts.received.load(Ordering::Relaxed), 0);
-        if delivery::receive(mesh, link, &Batch::from_own(&buffer)).is_err() {
-            return std::future::pending().await;
+        while delivery::receive(mesh, link, &Batch::from_own(&buffer)).is_err() {
+            mesh.0.runtime.sleep(link.settings.tick).await;
         }
         // A handler that keeps sending to itself must not keep the thread.
         mesh.0.runtime.yield_now().await;
@@ -255,6 +259,7 @@ impl Driver {
         let counts = &self.link.counts;
         let (number, has_entries) = (counts.sent.load(Ordering::Relaxed), !buffer.is_empty());
         let outstanding = (number - counts.acknowledged.load(Ordering::Relaxed)) as usize;
+        assert!(outstanding <= self.unacknowledged.len(), "invariant 1: kept until acknowledged");
         self.unacknowledged.drain(..self.unacknowledged.len() - outstanding);
         let received = counts.received.load(Ordering::Relaxed);
         batch::finish(buffer, number, received);

@@ -1,6 +1,7 @@
 //! From batches that have arrived to their handlers.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -36,19 +37,23 @@ impl Handlers {
 
 #[derive(Default)]
 pub(crate) struct Inbox {
-    /// Messages and requests that wait for a handler, or behind one that does. Replies never wait,
-    /// so a layer may make calls before it serves them.
+    /// What waits for a handler or for room on the link, or behind something that does.
     kept: VecDeque<(Kind, Bytes)>,
     kept_bytes: usize,
+    /// Whether the first that is kept waits for a handler. Only then may replies pass it, so that a
+    /// layer may make calls before it serves them.
+    lacks_handler: bool,
     bytes_since_nudge: usize,
 }
 
-/// The peer broke the protocol, or this link can take no more.
+/// The peer broke the protocol, or nothing more can be kept for a missing handler. The connection is
+/// dropped, and the peer sends the batch again.
 #[derive(Debug)]
 pub(crate) struct Undeliverable;
 
 pub(crate) fn receive(mesh: &Mesh, link: &Arc<Link>, batch: &Batch) -> Result<(), Undeliverable> {
     let mut inbox = link.inbox.lock();
+    // Invariant 3: the inbox of a member that is gone has been taken, under this lock.
     let inbox = inbox.as_mut().ok_or(Undeliverable)?;
     let expected = link.counts.received.load(Ordering::Relaxed);
     if batch.acknowledged > link.counts.sent.load(Ordering::Relaxed)
@@ -65,10 +70,10 @@ pub(crate) fn receive(mesh: &Mesh, link: &Arc<Link>, batch: &Batch) -> Result<()
         mesh.0.runtime.probe("mesh: a batch arrives twice");
         return Ok(());
     }
-    if inbox.kept_bytes > link.settings.queue_limit_bytes {
-        link.report_overflow();
+    if inbox.lacks_handler && inbox.kept_bytes > link.settings.queue_limit_bytes {
         return Err(Undeliverable);
     }
+    assert_eq!(batch.number, expected, "invariant 1: batches are delivered in order, once");
     link.counts.received.store(expected + 1, Ordering::Relaxed);
     link.activity.notify_one();
     inbox.bytes_since_nudge += batch.body.len();
@@ -86,16 +91,30 @@ fn deliver(mesh: &Mesh, link: &Arc<Link>, inbox: &mut Inbox, batch: &Batch) {
     let dispatcher = Dispatcher { mesh, link, handlers: handlers.get(&link.channel) };
     dispatcher.drain(inbox);
     for (kind, payload) in batch.entries() {
-        let may_pass = inbox.kept.is_empty() || matches!(kind, Kind::Reply(_));
+        let may_pass = match kind {
+            Kind::Reply(_) => inbox.kept.is_empty() || inbox.lacks_handler,
+            _ => inbox.kept.is_empty() && !link.is_full(),
+        };
         if !(may_pass && dispatcher.dispatch(kind, &batch.body, payload)) {
-            mesh.0.runtime.probe("mesh: a message waits for its handler");
+            inbox.lacks_handler |= may_pass;
+            mesh.0.runtime.probe(match inbox.lacks_handler {
+                true => "mesh: a message waits for its handler",
+                false => "mesh: a message waits for room to answer it",
+            });
             inbox.kept_bytes += payload.len() + size_of::<(Kind, Bytes)>();
             inbox.kept.push_back((kind, Bytes::copy_from_slice(payload)));
         }
     }
 }
 
-/// Hands over what was waiting for a handler.
+pub(crate) async fn deliver_when_relieved(mesh: Mesh, link: Arc<Link>) -> Infallible {
+    loop {
+        link.relieved.notified().await;
+        deliver_kept(&mesh, &link);
+    }
+}
+
+/// Hands over what was waiting for a handler, or for room.
 pub(crate) fn deliver_kept(mesh: &Mesh, link: &Arc<Link>) {
     if let Some(inbox) = link.inbox.lock().as_mut() {
         Dispatcher { mesh, link, handlers: mesh.0.handlers.load().get(&link.channel) }.drain(inbox);
@@ -110,10 +129,18 @@ struct Dispatcher<'a> {
 
 impl Dispatcher<'_> {
     fn drain(&self, inbox: &mut Inbox) {
-        while let Some((_, payload)) =
-            inbox.kept.pop_front_if(|(kind, payload)| self.dispatch(*kind, payload, payload))
+        inbox.lacks_handler = false;
+        // Keeping more would only move the queue, and the link must go on being read.
+        let limit = self.link.settings.queue_limit_bytes;
+        while let Some((kind, payload)) = inbox.kept.front()
+            && (!self.link.is_full() || inbox.kept_bytes > limit)
         {
+            if !self.dispatch(*kind, payload, payload) {
+                inbox.lacks_handler = true;
+                return;
+            }
             inbox.kept_bytes -= payload.len() + size_of::<(Kind, Bytes)>();
+            inbox.kept.pop_front();
         }
     }
 

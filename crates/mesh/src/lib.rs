@@ -16,7 +16,10 @@
 //!    it removed. Handlers run under a lock of their link, which removal takes.
 //! 4. Traffic with a member that has not been heard of here waits, rather than being dropped, since
 //!    members learn of each other at different times.
-//! 5. Memory is bounded. A link whose queue overflows takes nothing more, and is reported broken.
+//! 5. A full link slows its senders, and is never reported broken for that. Sending cannot wait, so
+//!    it is the causes of sending that do: what arrives on a full link is held back from its
+//!    handlers, which would answer it, and new work waits for [`Mesh::uncongested`]. A link is read
+//!    however full it is, and only so much is held back, so two ends cannot wait for each other.
 
 mod batch;
 mod connection;
@@ -37,7 +40,7 @@ use serde::{Deserialize, Serialize};
 
 use batch::Kind;
 use delivery::Handlers;
-use link::Link;
+use link::{Congestion, Link};
 pub use roster::Peer;
 use roster::Roster;
 
@@ -73,7 +76,8 @@ pub struct Settings {
     /// [`Mesh::room`] waits while a link has this much unsent. A receiver also acknowledges at once
     /// after this much.
     pub window_bytes: usize,
-    /// A link overflows beyond this much unsent, or this much received with no handler to take it.
+    /// A link is full from this much unsent until half of it has left. A receiver keeps at most as much
+    /// back from its handlers.
     pub queue_limit_bytes: usize,
     /// How long an acknowledgement waits for a message to ride on. Stalls are timed in these ticks,
     /// so that a pause of this process does not count against its peers.
@@ -89,7 +93,7 @@ impl Default for Settings {
         Self {
             batch_bytes: 128 << 10,
             window_bytes: 1 << 20,
-            queue_limit_bytes: 128 << 20,
+            queue_limit_bytes: 32 << 20,
             tick: Duration::from_millis(50),
             reconnect_after: Duration::from_secs(1),
             broken_after: Duration::from_secs(10),
@@ -111,15 +115,17 @@ struct Shared {
     links: ArcSwap<HashMap<(Member, Channel), Arc<Link>>>,
     /// Likewise.
     handlers: ArcSwap<HashMap<Channel, Handlers>>,
+    congestion: Arc<Congestion>,
 }
 
 impl Mesh {
     /// A mesh that knows only of `me`. It closes when the scope of `runtime` is dropped.
     pub fn new(runtime: Runtime, credentials: Credentials, me: Member, settings: Settings) -> Self {
         let roster = Watched::new(Roster::new(me));
-        let (links, handlers) = Default::default();
-        let mesh =
-            Self(Arc::new(Shared { runtime, credentials, me, settings, roster, links, handlers }));
+        let (links, handlers, congestion) = Default::default();
+        let shared =
+            Shared { runtime, credentials, me, settings, roster, links, handlers, congestion };
+        let mesh = Self(Arc::new(shared));
         let closer = CloseOnDrop(mesh.clone());
         mesh.0.runtime.spawn(async move {
             let closer = closer;
@@ -151,7 +157,7 @@ impl Mesh {
         self.change_roster(Roster::close);
     }
 
-    /// The members with which a link has overflowed or has long made no progress, in order.
+    /// The members with which a link has long made no progress, in order.
     pub fn broken_links(&self) -> Vec<Member> {
         let links = self.0.links.load();
         let broken = links.values().filter(|link| link.is_broken());
@@ -184,6 +190,16 @@ impl Mesh {
         if let Some(link) = self.with_link(to, channel, Arc::clone) {
             link.room().await;
         }
+    }
+
+    /// Whether some link is full. It costs one load, so every request may ask.
+    pub fn is_congested(&self) -> bool {
+        self.0.congestion.has_full_links()
+    }
+
+    /// Waits until no link is full. For whoever begins work that may send to anyone.
+    pub async fn uncongested(&self) {
+        self.0.congestion.relief().await;
     }
 
     /// Sets the handler of a channel's messages. Those that came earlier have been kept for it.
@@ -247,7 +263,12 @@ impl Mesh {
             let mut links = HashMap::clone(&self.0.links.load());
             let link = links.entry((peer, channel)).or_insert_with(|| {
                 is_new = true;
-                Arc::new(Link::new(peer, channel, self.0.settings.clone()))
+                Arc::new(Link::new(
+                    peer,
+                    channel,
+                    self.0.settings.clone(),
+                    self.0.congestion.clone(),
+                ))
             });
             let link = link.clone();
             self.0.links.store(Arc::new(links));

@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::mem;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -29,7 +30,9 @@ pub(crate) struct Link {
     /// `None` once the link is closed, as is `calls`.
     pub(crate) inbox: Mutex<Option<Inbox>>,
     calls: Mutex<Option<Slab<oneshot::Sender<Bytes>>>>,
-    overflowed: AtomicBool,
+    /// Changed only under the lock of `outbox`.
+    is_full: AtomicBool,
+    congestion: Arc<Congestion>,
     pub(crate) counts: Counts,
     /// For how long something has been waiting to be acknowledged, with no progress.
     pub(crate) stall: Watched<Duration>,
@@ -38,6 +41,31 @@ pub(crate) struct Link {
     /// Wakes the link's clock, which stops while there is nothing to time.
     pub(crate) activity: Notify,
     emptied: Notify,
+    /// Says that the link is no longer full.
+    pub(crate) relieved: Notify,
+}
+
+/// How many of a mesh's links are full.
+#[derive(Default)]
+pub(crate) struct Congestion {
+    full_links: AtomicUsize,
+    relieved: Notify,
+}
+
+impl Congestion {
+    pub(crate) fn has_full_links(&self) -> bool {
+        self.full_links.load(Ordering::Acquire) > 0
+    }
+
+    pub(crate) async fn relief(&self) {
+        loop {
+            let relieved = self.relieved.notified();
+            if !self.has_full_links() {
+                return;
+            }
+            relieved.await;
+        }
+    }
 }
 
 /// Numbers of batches. Each only rises.
@@ -57,8 +85,7 @@ struct Outbox {
     open: Vec<u8>,
     /// The writer should run even if there is no batch.
     nudged: bool,
-    /// Nothing more is queued, because the link has closed or overflowed.
-    shut: bool,
+    is_closed: bool,
     /// Set only while the writer is idle, so that a burst costs one wake-up.
     idle_writer: Option<Waker>,
 }
@@ -70,7 +97,12 @@ impl Outbox {
 }
 
 impl Link {
-    pub(crate) fn new(peer: Member, channel: Channel, settings: Settings) -> Self {
+    pub(crate) fn new(
+        peer: Member,
+        channel: Channel,
+        settings: Settings,
+        congestion: Arc<Congestion>,
+    ) -> Self {
         Self {
             peer,
             channel,
@@ -78,22 +110,20 @@ impl Link {
             outbox: Mutex::default(),
             inbox: Mutex::new(Some(Inbox::default())),
             calls: Mutex::new(Some(Slab::new())),
-            overflowed: AtomicBool::new(false),
+            is_full: AtomicBool::new(false),
+            congestion,
             counts: Counts::default(),
             stall: Watched::default(),
             offer: Watched::default(),
             activity: Notify::new(),
             emptied: Notify::new(),
+            relieved: Notify::new(),
         }
     }
 
     pub(crate) fn push(&self, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)) {
         self.change_outbox(|outbox| {
-            if outbox.bytes() > self.settings.queue_limit_bytes {
-                outbox.shut = true;
-                self.report_overflow();
-            }
-            if outbox.shut {
+            if outbox.is_closed {
                 return;
             }
             if outbox.open.len() >= self.settings.batch_bytes {
@@ -101,7 +131,26 @@ impl Link {
                 outbox.full.push_back(mem::take(&mut outbox.open));
             }
             batch::append(&mut outbox.open, kind, fill);
+            self.review_fullness(outbox);
         });
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full.load(Ordering::Relaxed)
+    }
+
+    fn review_fullness(&self, outbox: &Outbox) {
+        let (limit, was_full) = (self.settings.queue_limit_bytes, self.is_full());
+        if !was_full && outbox.bytes() >= limit {
+            self.is_full.store(true, Ordering::Relaxed);
+            self.congestion.full_links.fetch_add(1, Ordering::Release);
+        } else if was_full && outbox.bytes() <= limit / 2 {
+            self.is_full.store(false, Ordering::Relaxed);
+            let counted = self.congestion.full_links.fetch_sub(1, Ordering::Release);
+            assert!(counted > 0, "invariant 5: every full link holds new work back");
+            self.congestion.relieved.notify_waiters();
+            self.relieved.notify_one();
+        }
     }
 
     /// Queues a request, unless the link is closed.
@@ -159,6 +208,7 @@ impl Link {
         } else {
             mem::swap(buffer, &mut outbox.open);
         }
+        self.review_fullness(&outbox);
         drop(outbox);
         if was_crowded {
             self.emptied.notify_waiters();
@@ -172,19 +222,16 @@ impl Link {
             || acknowledged.load(Ordering::Relaxed) < sent.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn report_overflow(&self) {
-        if !self.overflowed.swap(true, Ordering::Relaxed) {
-            tracing::error!(peer = %self.peer, channel = ?self.channel, "a link's queue has overflowed");
-        }
-    }
-
     pub(crate) fn is_broken(&self) -> bool {
-        self.overflowed.load(Ordering::Relaxed) || self.stall.get() >= self.settings.broken_after
+        self.stall.get() >= self.settings.broken_after
     }
 
     pub(crate) fn close(&self) {
         *self.inbox.lock() = None;
-        *self.outbox.lock() = Outbox { shut: true, ..Outbox::default() };
+        self.change_outbox(|outbox| {
+            *outbox = Outbox { is_closed: true, ..Outbox::default() };
+            self.review_fullness(outbox);
+        });
         let calls = self.calls.lock().take();
         drop(calls);
         self.emptied.notify_waiters();

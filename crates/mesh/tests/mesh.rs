@@ -205,7 +205,7 @@ fn a_new_life_gets_nothing_meant_for_the_last() {
 }
 
 #[test]
-fn a_long_cut_is_reported_until_it_heals_and_an_overflow_for_ever() {
+fn a_long_cut_is_reported_until_it_heals_and_a_full_link_never() {
     simulate(0..20, |world| async move {
         let settings = Settings { queue_limit_bytes: 10_000, ..Settings::default() };
         let Cluster { processes, meshes, .. } = Cluster::new(&world, 2, &settings);
@@ -227,8 +227,60 @@ fn a_long_cut_is_reported_until_it_heals_and_an_overflow_for_ever() {
         world.sleep(SECOND).await;
         send(100);
         world.sleep(SECOND).await;
-        assert_eq!(meshes[0].broken_links(), [member(1, 1)]);
-        assert!(counts[0].load(Relaxed) < 100);
+        assert_eq!(meshes[0].broken_links(), []);
+        assert_eq!(counts[0].load(Relaxed), 101);
+    });
+}
+
+/// A small message is answered with a large one, and far more is asked for than a link holds. If both
+/// ends ask, answers queue behind requests, and all that is left to demand is that nothing gets stuck.
+#[test]
+fn a_full_link_holds_back_the_requests_that_would_fill_it_further() {
+    const COUNT: u64 = 500;
+    simulate(0..20, |world| async move {
+        let settings = Settings { queue_limit_bytes: 100_000, ..Settings::default() };
+        let Cluster { meshes, .. } = Cluster::new(&world, 2, &settings);
+        let answered = Arc::new(AtomicU64::new(0));
+        let both_ask = world.seed() % 2 == 1;
+        for mesh in &meshes {
+            let (own, answered) = (mesh.clone(), answered.clone());
+            mesh.serve(Channel::Pages, move |from, message| match message.len() {
+                1 => {
+                    assert!(both_ask || !own.is_congested(), "a request was served on a full link");
+                    own.send(from, Channel::Pages, |buffer| buffer.extend([0; 10_000]));
+                }
+                _ => drop(answered.fetch_add(1, Relaxed)),
+            });
+        }
+        for (from, to) in [(0, 1), if both_ask { (1, 0) } else { (0, 1) }].repeat(COUNT as usize) {
+            meshes[from].send(member(to, 1), Channel::Pages, |buffer| buffer.push(1));
+        }
+        world.until(5 * SECOND, || answered.load(Relaxed) == 2 * COUNT).await;
+        assert!(meshes.iter().all(|it| it.broken_links().is_empty() && !it.is_congested()));
+    });
+}
+
+#[test]
+fn congestion_ends_when_the_link_drains_or_its_peer_goes() {
+    simulate(0..8, |world| async move {
+        let settings = Settings { queue_limit_bytes: 10_000, ..Settings::default() };
+        let Cluster { processes, meshes, peers } = Cluster::new(&world, 2, &settings);
+        world.cut(&processes[0], &processes[1]);
+        for number in 0..100 {
+            let fill = |buffer: &mut Vec<u8>| buffer.extend(numbered(number, 1000));
+            meshes[0].send(member(1, 1), Channel::Pages, fill);
+        }
+        assert!(world.runtime().timeout(SECOND, meshes[0].uncongested()).await.is_err());
+        if world.seed() % 2 == 0 {
+            meshes[0].set_members(&peers[..1]);
+            return world.within(SECOND, meshes[0].uncongested()).await;
+        }
+        // The receiver keeps no more than its limit, and takes the rest once it has a handler.
+        world.heal();
+        world.sleep(2 * SECOND).await;
+        let counts = expect_in_order(&meshes[1]);
+        world.until(2 * SECOND, || counts[0].load(Relaxed) == 100).await;
+        world.within(SECOND, meshes[0].uncongested()).await;
     });
 }
 

@@ -18,6 +18,8 @@ use crate::snapshot::Snapshots;
 use crate::turns::Turns;
 use crate::{BulkLoad, Error, Hooks, KeyBuffer, Result, Settings, Transaction};
 
+const CONGESTION_WAIT: Duration = Duration::from_secs(1);
+
 /// A cheap handle.
 #[derive(Clone)]
 pub struct Database(pub(crate) Arc<Shared>);
@@ -157,6 +159,14 @@ impl Database {
     /// Whether a majority of the vote disks has been heard lately.
     pub fn is_in_contact(&self) -> bool {
         self.0.membership.in_contact()
+    }
+
+    /// Holds a new request back, for at most a second, while a link to another instance is full.
+    pub async fn yield_to_congestion(&self) {
+        let mesh = self.0.membership.mesh();
+        if mesh.is_congested() {
+            let _ = Box::pin(self.runtime().timeout(CONGESTION_WAIT, mesh.uncongested())).await;
+        }
     }
 
     /// A key for a row without one: never repeated in the cluster, and ascending on each instance.

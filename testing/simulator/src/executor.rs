@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use conclave_runtime::Instant;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -29,6 +30,8 @@ pub(crate) struct Task {
     pub(crate) dedicated: bool,
     pub(crate) future: Mutex<Option<BoxFuture<'static, ()>>>,
     pub(crate) queued: AtomicBool,
+    /// In an overloaded process, when it is to get the thread for which it is waiting.
+    pub(crate) turn_at: Mutex<Option<Instant>>,
     pub(crate) ready: Weak<ReadyQueue>,
 }
 
@@ -128,8 +131,12 @@ impl Simulation {
             let process = &mut state.processes[task.life.process];
             if process.holds_back(&task) {
                 process.held_back.push(task);
+            } else if awaits_its_turn(state, &task) {
+                continue;
             } else if state.chance(state.settings.hiccup_chance) {
-                hiccup(state, task);
+                // As on a busy machine, packets and timers may overtake it.
+                let time = state.now + state.draw(Duration::ZERO..state.settings.longest_hiccup);
+                hold_up(state, task, time);
             } else {
                 state.now += POLL_TIME;
                 state.fingerprint.write_u64(state.now.as_nanos());
@@ -161,9 +168,21 @@ impl Simulation {
     }
 }
 
-/// Holds a ready task up, as a busy machine would, so that packets and timers can overtake it.
-fn hiccup(state: &mut State, task: Arc<Task>) {
-    let time = state.now + state.draw(Duration::ZERO..state.settings.longest_hiccup);
+/// Whether a ready task of an overloaded process must wait for a thread. If so it will be woken again.
+fn awaits_its_turn(state: &mut State, task: &Arc<Task>) -> bool {
+    let lag = state.processes[task.life.process].lag;
+    let mut turn_at = task.turn_at.lock();
+    if turn_at.take_if(|time| *time <= state.now).is_some() || lag.is_zero() || task.dedicated {
+        return false;
+    }
+    if turn_at.is_none() {
+        let time = state.now + state.draw(lag / 2..lag);
+        hold_up(state, task.clone(), *turn_at.insert(time));
+    }
+    true
+}
+
+fn hold_up(state: &mut State, task: Arc<Task>, time: Instant) {
     let slot = state.timers.vacant_key();
     let serial = state.schedule(time, Event::Hiccup { slot });
     state.timers.insert(Timer { life: task.life, serial, waker: Some(task.into()) });

@@ -78,6 +78,7 @@ impl Host for SimulatedHost {
             dedicated: self.dedicated,
             future: Mutex::new(Some(future)),
             queued: AtomicBool::new(false),
+            turn_at: Mutex::default(),
             ready: Arc::downgrade(&self.world.0.ready),
         });
         entry.insert(task).wake_by_ref();

@@ -44,6 +44,8 @@ pub(crate) struct ProcessState {
     pub(crate) tasks: Slab<Arc<Task>>,
     /// Tasks that became ready while it was paused or hung.
     pub(crate) held_back: Vec<Arc<Task>>,
+    /// The longest that an ordinary task waits for a thread.
+    pub(crate) lag: Duration,
     /// How far its monotonic clock is ahead of the world's.
     pub(crate) clock_lead: Duration,
     pub(crate) wall_clock_error_seconds: i64,
@@ -58,6 +60,7 @@ impl ProcessState {
             program: None,
             tasks: Slab::new(),
             held_back: Vec::new(),
+            lag: Duration::ZERO,
             clock_lead,
             wall_clock_error_seconds: 0,
         }
@@ -195,6 +198,13 @@ impl Process {
     pub fn hang(&self) {
         self.announce("hangs");
         self.set_status(Status::Hung);
+    }
+
+    /// Has each of its ordinary tasks wait for half to all of `lag` whenever it is ready, as when there
+    /// is far more work than processors. This outlasts a restart, until it is called with zero.
+    pub fn overload(&self, lag: Duration) {
+        self.announce(if lag.is_zero() { "is relieved" } else { "is overloaded" });
+        self.world.lock().processes[self.index].lag = lag;
     }
 
     /// Ends a pause or a hang.

@@ -220,6 +220,7 @@ impl World {
         self.repair_network();
         let mut state = self.lock();
         state.settings.buggify = false;
+        state.processes.iter_mut().for_each(|process| process.lag = Duration::ZERO);
         (0..state.devices.len()).for_each(|device| state.repair_device(device));
         drop(state);
         self.processes().iter().for_each(Process::revive);

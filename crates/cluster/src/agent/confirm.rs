@@ -93,7 +93,10 @@ impl Agent {
             if !self.workers.planted(Bug::ConfirmWithoutAsking) {
                 canvass.run(round).await;
             }
-            self.rounds.progress_of(round).update(|progress| progress.passed = round + 1);
+            self.rounds.progress_of(round).update(|progress| {
+                assert!(progress.passed <= round, "invariant 3: no round passes before it is run");
+                progress.passed = round + 1;
+            });
             *self.rounds.confirmed_at.lock() = began;
         }
     }

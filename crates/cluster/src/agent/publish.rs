@@ -30,10 +30,15 @@ impl Agent {
 
     fn publish(&self, record: &Record, listener: Option<Listener>) {
         let me = record.member_with(self.token).expect("only our own epochs are published");
-        let (_, mesh) = self.admission.get_or_init(|| {
+        if let Some(last) = self.standing.read(|standing| standing.view.clone()) {
+            let has_returned = record.view.members.iter().any(|&it| last.has_evicted(it));
+            assert!(!has_returned, "invariant 2: an evicted member is in epoch {}", record.epoch());
+        }
+        let (admitted, mesh) = self.admission.get_or_init(|| {
             let (credentials, settings) = (&self.config.credentials, &self.settings().mesh);
             (me, Mesh::new(self.workers.clone(), credentials.clone(), me, settings.clone()))
         });
+        assert_eq!(*admitted, me, "invariant 2: one attempt to join has one life");
         let peers: Vec<_> =
             record.seats.values().map(|seat| self.peer(&record.view, seat)).collect();
         mesh.set_members(&peers);

@@ -79,11 +79,20 @@ impl Agent {
     /// to try again.
     async fn put_to_vote(self: &Arc<Self>, base: &Record, draft: &Record, evidence: &DiskEvidence) {
         draft.assert_follows(base);
+        assert!(
+            draft.view.founded == draft.epoch()
+                || !draft.reopened_since(base).any(|disk| base.view.is_mirrored(disk)),
+            "invariant 8: a mirror stays online through a restart only in a cold start"
+        );
         let attempt = async {
             let began = self.runtime.now();
             if let Some(electorate) = Electorate::choose(&base.view, evidence, self.settings()) {
-                let ballot = self.run_ballot(base, draft, evidence, electorate);
-                let _ = self.runtime.timeout(self.settings().request_timeout, ballot).await;
+                let ballot = self.run_ballot(base, draft, evidence, electorate.clone());
+                tokio::select! {
+                    biased;
+                    _ = self.runtime.timeout(self.settings().request_timeout, ballot) => {}
+                    () = self.electorate_other_than(base, &electorate) => return,
+                }
             }
             self.runtime.sleep(self.back_off(self.runtime.now() - began)).await;
         };
@@ -91,6 +100,18 @@ impl Agent {
             biased;
             _ = self.record_other_than(Some(base.epoch())) => {}
             () = attempt => self.runtime.probe("cluster: ballot lost"),
+        }
+    }
+
+    /// Waits until other disks would be asked. The ballot may be waiting for one that has gone silent.
+    async fn electorate_other_than(&self, base: &Record, asked: &Electorate) {
+        loop {
+            self.runtime.sleep(self.settings().beat_period).await;
+            let Some((_, evidence)) = self.know(|knowledge| knowledge.evidence()) else { continue };
+            let chosen = Electorate::choose(&base.view, &evidence.disks, self.settings());
+            if chosen.is_some_and(|chosen| chosen != *asked) {
+                return;
+            }
         }
     }
 

@@ -28,6 +28,9 @@ impl EndOnDrop {
             let progress = *agent.progress_at.lock();
             let is_idle = progress == std::mem::replace(&mut last_progress, progress);
             idle_for = if is_idle { idle_for + settings.beat_period } else { Duration::ZERO };
+            if idle_for >= 2 * settings.beat_period {
+                agent.know(|knowledge| knowledge.note_overload());
+            }
             if idle_for >= settings.hang_timeout {
                 agent.runtime.probe("cluster: a hung node resigns");
                 return agent.end("its tasks have stopped making progress");

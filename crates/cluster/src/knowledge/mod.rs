@@ -38,6 +38,7 @@ pub(crate) struct Knowledge {
     pub leaving: bool,
     /// Peers with which the mesh cannot go on.
     pub broken_links: Vec<Member>,
+    overloaded_until: Instant,
     /// Set by anything after which an epoch is likely to follow soon.
     pub alarmed: bool,
     /// The highest epoch that a peer claims to have published.
@@ -86,6 +87,7 @@ impl Knowledge {
             ousted: false,
             leaving: false,
             broken_links: Vec::new(),
+            overloaded_until: now,
             alarmed: false,
             rumoured: Epoch(0),
             mostly_fenced_since: None,
@@ -113,8 +115,9 @@ impl Knowledge {
 
     /// Takes a record that is known to be decided.
     pub fn learn(&mut self, record: Record) {
-        if self.record.as_ref().is_some_and(|known| known.epoch() >= record.epoch()) {
-            return;
+        if let Some(known) = self.record.as_ref().filter(|it| it.epoch() >= record.epoch()) {
+            let is_rival = known.epoch() == record.epoch() && **known != record;
+            return assert!(!is_rival, "invariant 1: epoch {} has two records", record.epoch());
         }
         let known = self.record.take();
         for (&id, disk) in &record.view.disks {
@@ -205,6 +208,11 @@ impl Knowledge {
 
     pub fn peer_refused(&mut self, node: NodeId, asked: Instant) {
         self.close_lives(node, asked, None);
+    }
+
+    /// The mark outlasts the load by long enough for the mesh to connect again.
+    pub fn note_overload(&mut self) {
+        self.overloaded_until = self.now + self.settings.cut_timeout;
     }
 
     pub fn note_timing(&mut self, epoch: Epoch, timing: Timing) {

@@ -27,6 +27,7 @@ impl Knowledge {
             published: view.map(|view| view.epoch).unwrap_or_default(),
             members: view.map(|view| view.members.clone()).unwrap_or_default(),
             leaving: self.leaving,
+            overloaded: self.is_overloaded(),
             vote_silence: self.vote_silence(),
             vote_latency: self.by_vote_majority(latency),
             peers: peers
@@ -97,6 +98,10 @@ impl Knowledge {
         others.map(|(&node, addresses)| (node, addresses.heartbeat.clone())).collect()
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.now < self.overloaded_until
+    }
+
     fn seat(&self, record: &Record) -> Seat {
         let admitted = self.settled.as_deref().unwrap_or(record).member_with(self.token);
         Seat {
@@ -124,7 +129,11 @@ impl Knowledge {
         let mut contact = life.link.contact(self.now, self.awake_since, &self.settings);
         // The formatter has no address, and an earlier life of this node has given ours up.
         contact.closed |= life.node == FORMATTER || life.node == self.node;
-        if record.member_with(token).is_some_and(|member| self.broken_links.contains(&member)) {
+        // The mesh runs among the ordinary tasks. While those lag, its stalls are no sign of a cut.
+        let is_excused =
+            self.is_overloaded() || life.report.as_ref().is_some_and(|it| it.overloaded);
+        let is_broken = |member| self.broken_links.contains(&member);
+        if !is_excused && record.member_with(token).is_some_and(is_broken) {
             contact.silence = contact.silence.max(self.settings.node_timeout);
         }
         contact

@@ -88,8 +88,7 @@ fn knows_stamps_before(base: &Record, evidence: &DiskEvidence, restarted: DiskId
 /// It may have lost the writes since the last stamp, and no mirror has kept running to mend it from.
 /// Those writes are in the logs, but only a cold start replays every log onto every copy.
 pub(super) fn reopens_a_mirror(view: &View, moves: &[Move]) -> bool {
-    let is_mirror = |disk| view.mirror_sets.iter().any(|set| set.contains(disk));
-    moves.iter().any(|it| it.event == DiskEvent::Reopened && is_mirror(&it.disk))
+    moves.iter().any(|it| it.event == DiskEvent::Reopened && view.is_mirrored(it.disk))
 }
 
 /// Whether `disk` has restarted with no mirror of it seen to have kept running. Only a cold start can

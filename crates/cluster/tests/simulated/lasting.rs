@@ -120,3 +120,31 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
         demand_service(&cluster).await;
     });
 }
+
+#[test]
+fn a_ballot_does_not_wait_for_a_voter_that_has_fallen_silent() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, Shape::new(3, 6)).await;
+        settle_in(&cluster).await;
+        cluster.disk(1).cut_power();
+        cluster.node(1).kill();
+        cluster.disk(3).restart();
+        world.within(seconds(3), cluster.members([2, 3])).await;
+    });
+}
+
+#[test]
+fn nobody_is_evicted_by_load() {
+    simulate(0..12, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        let busy = if world.seed() % 4 == 0 { cluster.nodes() } else { vec![cluster.node(2)] };
+        busy.iter().for_each(|node| node.overload(seconds(1 + world.seed() % 3)));
+        let (caller, callee) = (membership(&cluster, 1), membership(&cluster, 2).me());
+        let mut call = std::pin::pin!(echo(&caller, callee));
+        let early = world.runtime().timeout(seconds(40), &mut call).await;
+        let late = async { if let Ok(reply) = early { reply } else { call.await } };
+        world.heal_and_demand(seconds(5), late).await.unwrap();
+        assert_eq!(settle_in(&cluster).await, epoch);
+    });
+}

@@ -258,6 +258,7 @@ impl Session {
         script.extend(steps, closes);
         let began = engine.runtime().now();
         self.identity.deadline.start(began);
+        engine.database().yield_to_congestion().await;
         let stopwatch = engine.router().profiler().time_request(began.as_nanos());
         script.work.transaction.time_with(stopwatch.clone());
         let origin = Origin { client, identity: &self.identity };
