@@ -15,6 +15,18 @@ tests:
           - exp_labels: {job: conclave, severity: page}
             exp_annotations: {summary: "No instance takes work."}
 
+  - interval: 15s
+    input_series:
+      - {series: 'conclave_requests_blocked{job="conclave",instance="db1"}', values: 2x79 300x80}
+      - {series: 'conclave_commits_total{job="conclave",instance="db1"}', values: 0+15000x79 1185000x80}
+    alert_rule_test:
+      - {alertname: ConclaveStalled, eval_time: 19m}
+      - alertname: ConclaveStalled
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "Requests are blocked, and next to nothing commits."}
+
   - interval: 1m
     input_series:
       - {series: 'up{job="conclave",instance="db1"}', values: 1x19 0x20}

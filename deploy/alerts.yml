@@ -8,6 +8,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No instance takes work."}
 
+      - alert: ConclaveStalled
+        expr: sum by (job) (max_over_time(conclave_requests_blocked[1m])) > sum by (job) (rate(conclave_commits_total[1m]))
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Requests are blocked, and next to nothing commits."}
+
       - alert: ConclaveProcessDown
         expr: up{job=~"conclave.*"} == 0
         for: 2m

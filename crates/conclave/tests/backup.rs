@@ -140,7 +140,7 @@ fn mistakes_and_damage_are_refused_and_nothing_partial_is_served() {
     let sound = fs::read(&largest).unwrap();
     fs::write(&largest, [&sound[..sound.len() - 1], &[!sound[sound.len() - 1]]].concat()).unwrap();
     assert_refused(target.try_restore(path), "fails its checksum");
-    assert!(!target.status().formatted);
+    assert_ne!(target.status().formatted, Some(true));
     assert_refused(outcome_of(&target, &["format"]), "unfinished restore");
     fs::write(&largest, sound).unwrap();
     target.try_restore(path).unwrap();

@@ -169,7 +169,9 @@ fn status_tells_an_evicted_instance_from_a_stopped_one() {
     state_of(2, InstanceState::Down);
     cluster.kill_all(&[Process::Instance(1), Process::Instance(3)]);
     let status = cluster.status();
-    assert!(status.epoch.0 > 0 && status.disks.iter().all(|it| it.state == DiskState::Online));
+    assert!(
+        status.epoch.unwrap().0 > 0 && status.disks.iter().all(|it| it.state == DiskState::Online)
+    );
 }
 
 #[test]

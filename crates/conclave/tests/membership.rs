@@ -134,7 +134,8 @@ fn assert_survivors(cluster: &Testbed, survivors: &[u16], fault: impl FnOnce()) 
     let before = incarnations(&cluster.await_all_serving());
     fault();
     cluster.await_serving(survivors);
-    let (name, instance) = (format!("after-{}", cluster.status().epoch), survivors[0].to_string());
+    let (name, instance) =
+        (format!("after-{}", cluster.status().epoch.unwrap()), survivors[0].to_string());
     cluster.succeed(["fs", "create", &name, "1", "--instance", &instance]);
     cluster.heal();
     for process in cluster.instances().into_iter().filter(|&it| cluster.pid(it).is_none()) {

@@ -63,8 +63,7 @@ impl Instance {
         let admin =
             runtime.listen(&own.admin.to_string()).with_context(|| cannot_listen(&own.admin))?;
         let (phase, stop) = (Watched::new(Phase::Joining), Watched::default());
-        let vitals =
-            Vitals { runtime: runtime.clone(), node, phase: phase.clone(), clients: sql.gauges() };
+        let vitals = Vitals::start(runtime, node, phase.clone(), sql.gauges());
         if let Some(address) = &own.monitor {
             monitor::serve_instance(address, vitals.clone())
                 .with_context(|| cannot_listen(address))?;

@@ -15,15 +15,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig};
+use crate::monitor::Progress;
 use crate::scrub::Scrub;
 use crate::{Deployment, Stack};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// Zero if no disk that answered has been formatted.
-    pub epoch: Epoch,
+    /// Zero if no disk that answered has been formatted. Absent if nothing that knows it answered.
+    pub epoch: Option<Epoch>,
     pub control: Option<NodeId>,
-    pub formatted: bool,
+    /// Absent when `epoch` is.
+    pub formatted: Option<bool>,
+    /// Whether some instance takes work, and the votes and all the data can be reached.
+    pub serving: bool,
+    /// Whether more requests were blocked or refused in the last second than were committed.
+    pub stalled: bool,
+    /// The sets of mirrors of which no disk that is up to date answered.
+    pub lost_mirror_sets: Vec<Vec<DiskId>>,
     /// Whether the epoch is in force. If not, it is being fenced, or is waiting for a disk.
     pub settled: bool,
     /// Whether a majority of the vote disks answered.
@@ -54,6 +62,7 @@ pub struct InstanceStatus {
     pub sql: Address,
     /// How long a majority of the vote disks took to answer its last heartbeat.
     pub heartbeat_ms: Option<f64>,
+    pub progress: Option<Progress>,
     pub activity: Option<Activity>,
 }
 
@@ -141,16 +150,23 @@ impl Status {
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
         let disks = seen.view.as_ref().map_or(config.disks.clone(), |view| config.disks_in(view));
         let instance = |it: &InstanceConfig| instance_status(it, &seen, reports.get(&it.id));
+        let instances = Vec::from_iter(config.instances.iter().map(instance));
+        let (epoch, formatted) = epoch_and_format(&seen, &reports).unzip();
+        let lost_mirror_sets = lost_mirror_sets(&seen);
+        let takes_work = instances.iter().any(|it| it.state == InstanceState::Serving);
         Ok(Self {
-            epoch: seen.view.as_ref().map(|view| view.epoch).unwrap_or_default(),
+            epoch,
             control: seen
                 .view
                 .as_ref()
                 .and_then(|view| view.contains(view.control).then_some(view.control.node)),
-            formatted: seen.formatted,
+            formatted,
+            serving: takes_work && seen.has_vote_majority && lost_mirror_sets.is_empty(),
+            stalled: progress_of(&instances).is_stalled(),
+            lost_mirror_sets,
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
-            instances: config.instances.iter().map(instance).collect(),
+            instances,
             disks: disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
             disks_have_changed: seen
                 .view
@@ -172,9 +188,33 @@ impl Status {
         Self::collect(runtime, deployment, &settings).await
     }
 
+    pub fn progress(&self) -> Progress {
+        progress_of(&self.instances)
+    }
+
     pub fn all_serve(&self) -> bool {
         self.instances.iter().all(|instance| instance.state == InstanceState::Serving)
     }
+}
+
+/// An instance that is not serving refuses its clients as it should.
+fn progress_of(instances: &[InstanceStatus]) -> Progress {
+    let serving = instances.iter().filter(|it| it.state == InstanceState::Serving);
+    serving.filter_map(|it| it.progress).sum()
+}
+
+/// Blank disks are believed only if no instance knows better.
+fn epoch_and_format(seen: &Observation, reports: &Reports) -> Option<(Epoch, bool)> {
+    let recorded = seen.view.as_ref().map(|view| (view.epoch, seen.formatted));
+    let reported = reports.values().flatten().filter_map(|report| report.epoch).max();
+    let blank = seen.disks.values().any(Result::is_ok).then_some((Epoch(0), false));
+    recorded.or(reported.map(|epoch| (epoch, true))).or(blank)
+}
+
+fn lost_mirror_sets(seen: &Observation) -> Vec<Vec<DiskId>> {
+    let Some(view) = &seen.view else { return Vec::new() };
+    let is_there = |disk: &DiskId| view.is_online(*disk) && seen.disks[disk].is_ok();
+    view.mirror_sets.iter().filter(|set| !set.iter().any(is_there)).cloned().collect()
 }
 
 /// An instance that was silent is absent, and one that could not be reached has no report.
@@ -246,6 +286,7 @@ fn instance_status(
             .heartbeat_latency
             .filter(|_| state != InstanceState::Evicted)
             .map(milliseconds),
+        progress: report.and_then(|report| report.as_ref()?.progress),
         activity: report.and_then(|report| report.as_ref()?.activity.clone()),
     }
 }

@@ -4,9 +4,10 @@
 //! has a deadline, from its arrival. That is lifted once the request shows that it takes long by
 //! nature, since nothing then tells slow from blocked; the limits of its waits still hold.
 //!
-//! A timer for each request would cost more than looking at all of them a few times a second.
+//! A timer for each request would cost more than looking at all of them a few times a second. The
+//! same look counts those that are blocked, for the operator.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime, Watched};
@@ -14,30 +15,48 @@ use conclave_transaction::Database;
 
 const PULSE_PERIOD: Duration = Duration::from_millis(100);
 
+/// A request counts as blocked once it has waited through this many pulses.
+const PULSES_OF_BLOCKED_REQUEST: u64 = 10;
+
 /// How long an instance has been without the vote disks by the time that it says so, and a margin.
 const CONTACT_LAG: Duration = Duration::from_millis(3500);
 
-/// Since when a session's request has been under way, unless it may take as long as it likes.
 #[derive(Default)]
-pub(crate) struct Deadline(AtomicU64);
+pub(crate) struct Deadline {
+    /// Since when a session's request has been under way, unless it may take as long as it likes.
+    began: AtomicU64,
+    is_behind_another: AtomicBool,
+}
 
 impl Deadline {
     pub fn start(&self, now: Instant) {
-        self.0.store(now.as_nanos(), Ordering::Relaxed);
+        self.began.store(now.as_nanos(), Ordering::Relaxed);
     }
 
     pub fn lift(&self) {
-        self.0.store(u64::MAX, Ordering::Relaxed);
+        self.began.store(u64::MAX, Ordering::Relaxed);
     }
 
     /// Lifts it for a wait that ends by itself, and starts it anew afterwards.
     pub async fn suspended<T>(&self, runtime: &Runtime, wait: impl Future<Output = T>) -> T {
-        let was_running = self.0.swap(u64::MAX, Ordering::Relaxed) != u64::MAX;
+        let was_running = self.began.swap(u64::MAX, Ordering::Relaxed) != u64::MAX;
+        let _waiting = self.behind_another();
         let outcome = wait.await;
         if was_running {
             self.start(runtime.now());
         }
         outcome
+    }
+
+    /// Says that the request waits for another session, until the result is dropped.
+    pub fn behind_another(&self) -> impl Drop + '_ {
+        self.is_behind_another.store(true, Ordering::Relaxed);
+        scopeguard::guard(&self.is_behind_another, |it| it.store(false, Ordering::Relaxed))
+    }
+
+    fn is_long_by_nature(&self) -> bool {
+        self.began.load(Ordering::Relaxed) == u64::MAX
+            && !self.is_behind_another.load(Ordering::Relaxed)
     }
 }
 
@@ -52,6 +71,11 @@ struct Beat {
     /// No answer can be confirmed, and none could be for about as long as a request may be blocked.
     is_cut_off: bool,
     is_evicted: bool,
+    number: u64,
+    /// The blocked requests that have seen this beat so far.
+    blocked: AtomicU64,
+    /// How many saw the last one.
+    last_blocked: u64,
 }
 
 /// Why a request is given up.
@@ -68,9 +92,19 @@ impl Pulse {
         pulse
     }
 
+    pub fn blocked_requests(&self) -> u64 {
+        self.0.read(|beat| beat.last_blocked)
+    }
+
     pub async fn verdict(&self, deadline: Option<&Deadline>) -> Verdict {
+        let mut waiting_since = None;
         let judge = |beat: &Beat| {
-            let began = deadline.map_or(u64::MAX, |it| it.0.load(Ordering::Relaxed));
+            waiting_since = waiting_since.or(Some(beat.number));
+            waiting_since.take_if(|_| deadline.is_none_or(Deadline::is_long_by_nature));
+            if waiting_since.is_some_and(|since| beat.number - since > PULSES_OF_BLOCKED_REQUEST) {
+                beat.blocked.fetch_add(1, Ordering::Relaxed);
+            }
+            let began = deadline.map_or(u64::MAX, |it| it.began.load(Ordering::Relaxed));
             let is_overdue = beat.is_cut_off || began < beat.overdue_before.as_nanos();
             beat.is_evicted.then_some(Verdict::Evicted).or(is_overdue.then_some(Verdict::Overdue))
         };
@@ -91,6 +125,8 @@ impl Beating {
             }
             let began = now.as_nanos().saturating_sub(limit.as_nanos() as u64);
             self.0.0.update(|beat| {
+                beat.number += 1;
+                beat.last_blocked = std::mem::take(beat.blocked.get_mut());
                 beat.overdue_before = Instant::from_nanos(began);
                 beat.is_cut_off = now > contact_at && now - contact_at + CONTACT_LAG >= limit;
             });

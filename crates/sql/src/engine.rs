@@ -127,6 +127,12 @@ impl Engine {
         engine
     }
 
+    /// How many requests of this instance's clients have been waiting for over a second. Those that
+    /// are long by nature count only while they wait for another session.
+    pub fn blocked_requests(&self) -> u64 {
+        self.0.pulse.blocked_requests()
+    }
+
     async fn expire_hosted_sessions(runtime: Runtime, shared: Weak<Shared>) {
         loop {
             runtime.sleep(Duration::from_secs(1)).await;

@@ -163,7 +163,7 @@ impl Launcher<'_> {
                 if status.all_serve() {
                     return Ok(());
                 }
-                if !status.formatted {
+                if status.formatted == Some(false) {
                     let settings = Settings::of(config, &config.instances[0]);
                     match conclave_instance::format(self.runtime, self.deployment, &settings).await
                     {

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
+use conclave_instance::monitor::Progress;
 use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
+use conclave_types::DiskId;
 
 use super::{age, since};
 
@@ -19,32 +21,35 @@ pub fn headline(status: &Status) -> String {
     if status.disks.iter().all(|disk| disk.unreachable.is_some()) {
         return "No disk server answers. Start them: `conclave up`, or `conclave disk ID`.".into();
     }
-    if !status.formatted {
+    let (Some(epoch), Some(true)) = (status.epoch, status.formatted) else {
         return "The disks that answer are not formatted. Start all, then `conclave format`."
             .into();
-    }
+    };
     let (instances, disks) = (status.instances.len(), status.disks.len());
     let serving = count_in(status, InstanceState::Serving);
     let online = status.disks.iter().filter(|disk| disk.state == DiskState::Online).count();
     let health = match serving {
-        _ if serving == 0 || !status.vote_majority => "Not serving",
+        _ if !status.serving => "Not serving",
+        _ if status.stalled => "Stalled",
         _ if status.scrub.as_ref().is_some_and(|scrub| scrub.unrepairable() > 0) => "Damaged",
         _ if serving < instances || online < disks => "Degraded",
         _ if lasting_troubles(status).is_empty() => "All is well",
         _ => "Needs attention",
     };
+    let verb = if serving == 0 || status.serving && !status.stalled { "serve" } else { "wait" };
     format!(
-        "{health}: {serving} of {instances} instances serve, and {online} of {disks} disks are online (epoch {}).",
-        status.epoch
+        "{health}: {serving} of {instances} instances {verb}, and {online} of {disks} disks are online (epoch {epoch})."
     )
 }
 
 /// The most urgent first.
 pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
-    if !status.formatted {
+    if status.formatted != Some(true) {
         return Vec::new();
     }
     let mut lines = Vec::from_iter(about_votes(status));
+    lines.extend(status.lost_mirror_sets.iter().map(|set| about_lost_mirrors(set)));
+    lines.extend(about_stall(status));
     lines.extend(status.instances.iter().filter_map(|it| about_instance(status, it)));
     lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
     lines.extend(lasting_troubles(status));
@@ -79,6 +84,23 @@ fn about_votes(status: &Status) -> Option<String> {
         return None;
     };
     Some(line.into())
+}
+
+fn about_lost_mirrors(set: &[DiskId]) -> String {
+    let disks = Vec::from_iter(set.iter().map(DiskId::to_string)).join(" and ");
+    format!(
+        "Disks {disks} mirror each other, and no current copy of their data answers. Bring one back."
+    )
+}
+
+fn about_stall(status: &Status) -> Option<String> {
+    let Progress { commits, blocked, refused } = status.progress();
+    status.stalled.then(|| {
+        format!(
+            "Work is not getting done: {blocked} requests are blocked, and in the last second {refused} were \
+             refused and {commits} committed. `conclave top` shows what they wait for, and pg_stat_activity for whom."
+        )
+    })
 }
 
 fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> {

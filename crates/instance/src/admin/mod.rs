@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_storage::FileMap;
-use conclave_types::{Member, NodeId};
+use conclave_types::{Epoch, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client::ask_for_report;
 pub use self::client::{Session, ask_for_reading, ask_to_drain};
 pub(crate) use self::server::serve;
 
+use crate::monitor::Progress;
 use crate::scrub::{Order, Scrub};
 use crate::status::Activity;
 
@@ -68,6 +69,9 @@ enum Opening {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub member: Option<Member>,
+    /// That of its view.
+    pub epoch: Option<Epoch>,
+    pub progress: Option<Progress>,
     pub serving: bool,
     pub draining: bool,
     pub activity: Option<Activity>,

@@ -114,7 +114,9 @@ impl Service {
                 }
                 let serving = membership.in_contact() && !draining;
                 let scrub = scrubber.order(Order::Look);
-                Report { member: Some(me), serving, draining, activity, storage, scrub }
+                let (member, epoch) = (Some(me), Some(membership.view().epoch));
+                let progress = Some(self.vitals.progress.get());
+                Report { member, epoch, progress, serving, draining, activity, storage, scrub }
             }
         }
     }

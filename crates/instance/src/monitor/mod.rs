@@ -13,6 +13,7 @@ mod disk;
 mod exposition;
 mod http;
 mod instance;
+mod progress;
 
 use std::fmt;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::disk::serve_disk;
 pub(crate) use self::instance::serve_instance;
+pub use self::progress::Progress;
 use crate::Stack;
 pub use crate::admin::ask_for_reading;
 use crate::life::Phase;
@@ -90,9 +92,17 @@ pub(crate) struct Vitals {
     pub node: NodeId,
     pub phase: Watched<Phase>,
     pub clients: Gauges,
+    pub progress: Watched<Progress>,
 }
 
 impl Vitals {
+    pub fn start(runtime: &Runtime, node: NodeId, phase: Watched<Phase>, clients: Gauges) -> Self {
+        let vitals =
+            Self { runtime: runtime.clone(), node, phase, clients, progress: Watched::default() };
+        runtime.spawn(progress::track(vitals.clone()));
+        vitals
+    }
+
     fn stack(&self) -> Option<Stack> {
         match self.phase.get() {
             Phase::Joining | Phase::Opening(_) => None,

@@ -289,7 +289,10 @@ async fn restore_with_interruptions(run: &Run, store: Arc<dyn Store>) {
             disk.revive();
         }
         run.sleep_up_to(SECOND).await;
-        assert!(was_at_last_step || !cluster.status().await.formatted, "a part could be served");
+        assert!(
+            was_at_last_step || cluster.status().await.formatted != Some(true),
+            "a part could be served"
+        );
     }
 }
 

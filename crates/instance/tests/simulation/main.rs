@@ -26,6 +26,7 @@ mod run;
 mod schema;
 mod shape;
 mod shelves;
+mod status;
 
 use conclave_runtime::Bug;
 use conclave_simulator::{catch_bug, simulate};

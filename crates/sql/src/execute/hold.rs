@@ -112,7 +112,7 @@ impl Executor<'_> {
 
     /// Waits until the hold is gone. That changes the schema version, so it ends in a conflict.
     async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
-        self.identity()?;
+        let _blocked = self.identity()?.deadline.behind_another();
         let (engine, runtime) = (self.engine, self.engine.runtime());
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;

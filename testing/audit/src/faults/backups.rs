@@ -76,7 +76,7 @@ pub fn restore(program: &Path, path: &Path, taken: Range<Moment>) -> Backup {
     let mut command = cluster.command([OsStr::new("restore"), path.as_os_str()]);
     command.stdout(Stdio::null()).stderr(Stdio::null());
     kill_soon(command.spawn().expect("the program can be run"));
-    if !cluster.status().formatted {
+    if cluster.status().formatted != Some(true) {
         cluster.try_restore(path).unwrap_or_else(|why| panic!("{why}"));
     }
     cluster.restart_everything();

@@ -1,0 +1,63 @@
+//! What `status` says while every process is up and nothing is settled.
+
+use conclave_simulator::{Process, simulate};
+use conclave_types::DiskId;
+
+use crate::drains::{ask, code, connect, increment, start};
+use crate::run::SECOND;
+
+#[test]
+fn a_lock_that_blocks_everybody_is_a_stall_and_a_long_request_is_none() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let [mut holder, mut payer] =
+            [connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap()];
+        let look = async || {
+            world.sleep(3 * SECOND).await;
+            cluster.status().await
+        };
+        let (_, status) = tokio::join!(biased; ask(&mut payer, "SELECT 1 FROM pg_sleep(5)"), look());
+        assert!(status.serving && !status.stalled);
+
+        let lock = "SELECT n FROM counts WHERE id = 1 FOR UPDATE";
+        ask(&mut holder, &format!("BEGIN; {lock}")).await;
+        let release = async {
+            let status = look().await;
+            assert!(status.stalled && status.progress().blocked == 1, "{:?}", status.progress());
+            ask(&mut holder, "COMMIT").await;
+        };
+        let payment = format!("{lock}; {}", increment(1));
+        let (paid, ()) = tokio::join!(biased; ask(&mut payer, &payment), release);
+        assert_eq!(code(&paid), None);
+        assert!(!look().await.stalled);
+    });
+}
+
+#[test]
+fn nothing_is_served_without_a_pair_of_mirrors() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let view = cluster.stack(1).unwrap().membership.view();
+        let has_no_majority = |set: &&Vec<DiskId>| set.iter().any(|it| !view.disks[it].vote);
+        let pair = view.mirror_sets.iter().find(has_no_majority).unwrap();
+        pair.iter().for_each(|disk| cluster.disk(disk.0).kill());
+        world.sleep(SECOND).await;
+        let status = cluster.status().await;
+        assert!(status.vote_majority && !status.serving);
+        assert_eq!(status.lost_mirror_sets, std::slice::from_ref(pair));
+    });
+}
+
+#[test]
+fn without_any_disk_nothing_is_made_up() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let epoch = cluster.status().await.epoch;
+        cluster.disks().iter().for_each(Process::kill);
+        let status = cluster.status().await;
+        assert_eq!((status.epoch, status.formatted, status.serving), (epoch, Some(true), false));
+        cluster.nodes().iter().for_each(Process::kill);
+        let status = cluster.status().await;
+        assert_eq!((status.epoch, status.formatted, status.serving), (None, None, false));
+    });
+}
