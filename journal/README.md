@@ -108,3 +108,4 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [145. Three seeds that were left failing](145-three-seeds.md)
 - [146. Why `check` once ran for six minutes](146-the-slow-check.md)
 - [147. Emptying full disks](147-emptying-full-disks.md)
+- [121. Serving while a fault lasts, and under any load](121-serving-while-a-fault-lasts.md)

@@ -51,13 +51,13 @@ struct Tally {
     unknown: i64,
 }
 
-struct Clients {
+pub struct Clients {
     is_stopped: Watched<bool>,
     tasks: Vec<Task<Tally>>,
 }
 
 impl Clients {
-    fn start(cluster: &SimulatedCluster) -> Self {
+    pub fn start(cluster: &SimulatedCluster) -> Self {
         let (is_stopped, rows) = (Watched::new(false), *cluster.world.choose(&[3, ROWS]));
         let start = |instance| {
             let counting = count(cluster.clone(), instance, rows, is_stopped.clone());

@@ -19,6 +19,7 @@ mod files;
 mod full_disks;
 mod history;
 mod hubs;
+mod lasting;
 mod ledger;
 mod pegs;
 mod reports;

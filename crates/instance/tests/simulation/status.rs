@@ -16,7 +16,8 @@ fn a_lock_that_blocks_everybody_is_a_stall_and_a_long_request_is_none() {
             world.sleep(3 * SECOND).await;
             cluster.status().await
         };
-        let (_, status) = tokio::join!(biased; ask(&mut payer, "SELECT 1 FROM pg_sleep(5)"), look());
+        let (_, status) =
+            tokio::join!(biased; ask(&mut payer, "SELECT 1 FROM pg_sleep(5)"), look());
         assert!(status.serving && !status.stalled);
 
         let lock = "SELECT n FROM counts WHERE id = 1 FOR UPDATE";
@@ -26,7 +27,7 @@ fn a_lock_that_blocks_everybody_is_a_stall_and_a_long_request_is_none() {
             assert!(status.stalled && status.progress().blocked == 1, "{:?}", status.progress());
             ask(&mut holder, "COMMIT").await;
         };
-        let payment = format!("{lock}; {}", increment(1));
+        let payment = format!("BEGIN; {lock}; {}", increment(1));
         let (paid, ()) = tokio::join!(biased; ask(&mut payer, &payment), release);
         assert_eq!(code(&paid), None);
         assert!(!look().await.stalled);

@@ -1,0 +1,70 @@
+//! Faults that are not repaired. If the cluster can survive them, it must settle while they last.
+
+use std::time::Duration;
+
+use conclave_instance::testing::SimulatedCluster;
+use conclave_simulator::{Process, simulate};
+use futures::future::select_all;
+
+use crate::drains::{Clients, code, connect, start};
+use crate::run::{MILLISECOND, SECOND};
+
+/// From the last fault until every row can be read and written again.
+const BOUND: Duration = Duration::from_secs(10);
+
+/// Returns once a transaction that writes to every leaf has committed through some instance.
+async fn write_everywhere(cluster: &SimulatedCluster) {
+    let through = |instance| async move {
+        let attempt = async || {
+            let mut connection = connect(cluster, instance).await.ok()?;
+            let update = ["UPDATE counts SET filler = filler WHERE id % 10 = 0".to_owned().into()];
+            connection.query(&update).await.ok().filter(|reply| code(reply).is_none())
+        };
+        while attempt().await.is_none() {
+            cluster.world.sleep(50 * MILLISECOND).await;
+        }
+    };
+    let instances = cluster.deployment.config.instances.iter();
+    select_all(instances.map(|it| Box::pin(through(it.id.0)))).await;
+}
+
+fn harm_for_good(cluster: &SimulatedCluster, node: &Process) {
+    let world = &cluster.world;
+    let cut_from_some = |others: Vec<Process>| {
+        let share = *world.choose(&[0.3, 0.6, 1.0]);
+        let others = others.iter().filter(|&other| other != node && world.chance(share));
+        others.for_each(|other| world.cut(node, other));
+    };
+    match world.random_in(0..8) {
+        0 => world.choose(&[Process::kill, Process::cut_power, Process::pause])(node),
+        1..=3 => cut_from_some(cluster.disks()),
+        4 => cut_from_some(cluster.nodes()),
+        5 => cut_from_some([cluster.nodes(), cluster.disks()].concat()),
+        _ => {}
+    }
+}
+
+/// The faults are those of the cluster service's test of the same name.
+#[test]
+fn whatever_else_stays_broken_one_sound_node_is_enough() {
+    simulate(0..24, |world| async move {
+        let cluster = start(&world, 2 + world.seed() as u16 % 3).await;
+        let _load = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let (mut nodes, mut disks) = (cluster.nodes(), cluster.disks());
+        nodes.remove(world.random_in(0..nodes.len() as u64) as usize);
+        let mut shares = &[0.0, 0.3, 0.7, 1.0][..];
+        if world.chance(0.3) {
+            shares = &[0.0, 1.0];
+            let lost = disks.remove(world.random_in(0..disks.len() as u64) as usize);
+            world.choose(&[Process::kill, Process::cut_power, Process::pause])(&lost);
+        }
+        nodes.iter().for_each(|node| harm_for_good(&cluster, node));
+        let share = *world.choose(shares);
+        disks.iter().filter(|_| world.chance(share)).for_each(|disk| drop(disk.restart()));
+
+        world.within(BOUND, write_everywhere(&cluster)).await;
+        world.sleep(BOUND).await;
+        world.within(SECOND, write_everywhere(&cluster)).await;
+    });
+}
