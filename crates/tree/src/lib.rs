@@ -53,6 +53,7 @@ mod leaf;
 mod muster;
 mod node;
 mod registry;
+mod sample;
 mod space;
 mod spares;
 mod split;
