@@ -2,6 +2,31 @@
 
 One entry for each key decision: the problem, the options and their numbers, and the wrong guesses.
 
+## Glossary
+
+Entries stay as they were written, and many use words that the code has since given up.
+
+| in older entries | now |
+|---|---|
+| busy, quiet (rows, leaves, transactions) | hot, cold |
+| understudy, principal | standby, primary |
+| shadow (of a page), study, cue | standby copy, `Replica`, `LogStatus` |
+| detour, siding | hedged write, hedge log (its file is still `db/sidings-N`) |
+| director, share | lock master, partition |
+| census | of locks: lock reconfiguration; of hot rows: `HeatMap`; of extents: `Distribution` |
+| log position | LSN (`Lsn`) |
+| hints, a hint | the inner-node cache, a cached node |
+| keeper | of a page: `Interest`; of the logs: `Registrar`; of old rows: `BeforeImageWriter`; of a row's queue: master |
+| ticket | at a disk: `Admission`; of a mirrored write: `TrackedWrite`; in the lobby: `Seat`; of a borrower: `OpenLoan`; of forwarded work: `RequestId` |
+| gather | a checkpoint's pages: coalesce; a log's blocks or a client's messages: batch; a status: collect; at a cold start: `founding_wait`. It is kept only for sending work to the hub |
+| happen | validate and apply |
+| errand; guest, visit | forwarded transaction; remote session |
+| old rows | before-images |
+| foresee, footprint | predict, access set |
+| long value | overflow value |
+| lease, lessor, tenant | removed; see [113](113-removing-leases.md) |
+| `pages::Instance` | split; see [114](114-splitting-the-page-layer.md) |
+
 ## Foundations
 
 - [01. What production clusters do, and what Conclave takes from them](01-prior-art.md)
@@ -47,6 +72,7 @@ One entry for each key decision: the problem, the options and their numbers, and
 - [45. Keeping pages for a transaction: ages, patience and cohorts](45-claims.md)
 - [46. Checkpoints: rounds that close, and neighbours gathered from their owners](46-checkpoints.md)
 - [47. Recovery: share the reading, open the pages at once, rebuild on demand](47-recovery.md)
+- [114. Giving the page layer's state owners](114-splitting-the-page-layer.md)
 - [48. The scrub, a faster check, and fewer full resyncs](48-the-scrub.md)
 - [49. The hub's understudy](49-the-understudy.md)
 

@@ -49,7 +49,7 @@ struct Options {
     seconds: u64,
     /// Two of each transaction's pages come from the first this many, if it is given.
     #[arg(long)]
-    busy_pages: Option<u64>,
+    hot_pages: Option<u64>,
     /// Run everything on node 1, and once it is killed on node 2.
     #[arg(long)]
     hub: bool,
@@ -143,7 +143,7 @@ async fn connection(pages: Pages, options: Options, start: Instant, done: Arc<Mu
         due += Duration::from_micros(runtime.random_in(0..2 * gap));
         runtime.sleep_until(due).await;
         if workers.is_some() {
-            let among = |index| options.busy_pages.filter(|_| index < 2).unwrap_or(options.pages);
+            let among = |index| options.hot_pages.filter(|_| index < 2).unwrap_or(options.pages);
             let ids =
                 (0..PAGES_PER_TRANSACTION).map(|index| PageId(runtime.random_in(0..among(index))));
             transact(&pages, ids.collect(), runtime.random() as u8).await.unwrap();

@@ -42,6 +42,7 @@ impl Backlog {
 
     /// Adds the blocks from [`Backlog::end`] up to `next`.
     pub(crate) fn push(&mut self, next: u64, bytes: Bytes, last_end: Option<Lsn>, now: Instant) {
+        assert!(self.end() < next, "redo invariant 2: a block leaves the tail once");
         let (blocks, is_durable, is_settled) = (self.end()..next, false, false);
         self.groups.push_back(Group {
             blocks,
@@ -91,6 +92,7 @@ impl Backlog {
         while let Some(group) = self.groups.pop_front_if(|group| group.is_settled) {
             self.settled = group.blocks.end;
         }
+        assert!(self.settled <= self.durable, "redo invariant 1: writes are acknowledged in order");
         last_end
     }
 

@@ -182,10 +182,10 @@ impl Log {
     }
 
     pub(crate) fn append(&self, mut reservation: Reservation, record: &[u8]) -> Lsn {
-        assert!(record.len() <= reservation.bytes, "a record is longer than its reservation");
+        assert!(record.len() <= reservation.bytes, "redo invariant 6: a record outgrew its room");
         assert!(
             Arc::ptr_eq(reservation.blocks.semaphore(), &self.room),
-            "a reservation is for another log"
+            "redo invariant 6: a reservation is for another log"
         );
         let mut appended = self.appended.lock();
         let before = appended.tail.blocks();
@@ -202,7 +202,7 @@ impl Log {
             reservation
                 .blocks
                 .split(after - before)
-                .expect("a reservation covers its record")
+                .expect("redo invariant 6: a reservation covers its record")
                 .forget();
         }
         position
@@ -264,6 +264,7 @@ impl Log {
             space.writes += 1;
             std::mem::replace(&mut space.settled, next)
         });
+        assert!(before <= next, "redo invariant 1: block {next} was in the ring, and is not");
         self.settling.notify_waiters();
         let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
         if before / step != next / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
@@ -284,7 +285,7 @@ impl Log {
     }
 
     pub(crate) async fn cut(self: &Arc<Self>, position: Lsn) -> Result<(), Error> {
-        assert!(position <= self.end(), "a log cannot be cut beyond its end");
+        assert!(position <= self.end(), "redo invariant 5: a log is cut beyond its end");
         // Sealing takes the block that holds the cut to be in the ring.
         self.settled(position).await?;
         let (log, turn) = (self.clone(), self.cutting.clone().lock_owned().await);
@@ -317,6 +318,11 @@ impl Log {
     /// The blocks before this one are durable.
     pub(crate) fn settled_blocks(&self) -> u64 {
         self.space.lock().settled
+    }
+
+    /// The blocks from this one on would land on redo that has not been released.
+    pub(crate) fn ring_limit(&self) -> u64 {
+        self.space.lock().ring_limit(&self.ring)
     }
 
     pub(crate) fn span(&self) -> LogSpan {
@@ -375,7 +381,8 @@ impl Log {
         let mut space = self.space.lock();
         let result = change(&mut space);
         let limit = space.ring_limit(&self.ring).min(space.settled + self.buffer_blocks());
-        let gained = limit - std::mem::replace(&mut space.limit, limit);
+        let gained = limit.checked_sub(std::mem::replace(&mut space.limit, limit));
+        let gained = gained.expect("redo invariant 6: room that was given out is never taken back");
         drop(space);
         self.room.add_permits(gained as usize);
         result

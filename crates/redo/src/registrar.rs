@@ -185,7 +185,7 @@ impl Registrar {
         assert_eq!(
             view.control,
             self.membership.me(),
-            "the control node changed while it was a member"
+            "redo invariant 4: the control node changed while it was a member"
         );
         let shelves = self.shelves.get_or_try_init(async || {
             let nodes = Ring::list(&self.group).await?;
@@ -326,6 +326,10 @@ impl Registrar {
     async fn seal(&self, ring: &Ring, directory: &mut Directory) -> Result<(), Error> {
         let Some(incarnation) = directory.open.take() else { return Ok(()) };
         let member = Member { node: ring.node, incarnation };
+        assert!(
+            !self.membership.view().contains(member),
+            "redo invariant 4: {member} is not fenced"
+        );
         self.runtime.probe("redo: sealing begins");
         let span = seal::find_span(&self.runtime, ring, member, directory.next_start).await?;
         tracing::info!(%member, start = %span.start, end = %span.end, "sealed a redo log");
@@ -338,7 +342,7 @@ impl Registrar {
             directory.sealed.push(span);
         } else {
             self.runtime.probe("redo: an empty log is forgotten");
-            assert_eq!(span.start, span.end, "a log was written while its directory was full");
+            assert_eq!(span.start, span.end, "redo invariant 3: a log with records is forgotten");
         }
         Ok(())
     }

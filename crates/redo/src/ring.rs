@@ -344,7 +344,7 @@ impl Ring {
             Track::HedgeLog(index) => (index as u64 * self.hedge_log_blocks, self.hedge_log_blocks),
         };
         let (start, count) = (numbers.start % length, numbers.end - numbers.start);
-        assert!(count <= length, "{numbers:?} would lap a track of {length} blocks");
+        assert!(count <= length, "redo invariant 5: {numbers:?} lap a track of {length} blocks");
         let before_wrap = count.min(length - start);
         let pieces = [(start, before_wrap), (0, count - before_wrap)]
             .into_iter()

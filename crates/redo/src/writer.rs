@@ -161,6 +161,14 @@ impl Writer {
         if self.in_flight < self.writes_max()
             && let Some((blocks, bytes)) = self.backlog.batch(self.sent, most)
         {
+            assert_eq!(
+                blocks.start, self.sent,
+                "redo invariant 2: blocks go to the ring once, in order"
+            );
+            assert!(
+                blocks.end <= self.log.ring_limit(),
+                "redo invariant 5: {blocks:?} are not free"
+            );
             (self.sent, self.in_flight) = (blocks.end, self.in_flight + 1);
             return Some((Write { track: Track::Ring, blocks, begun_at }, bytes));
         }

@@ -231,7 +231,10 @@ impl Latched<'_> {
                 let Write { key, value, .. } = *same_key[same_key.len() - 1];
                 let size = key.len() + value.map_or(0, <[u8]>::len);
                 assert!(key.len() <= KEY_SIZE_MAX && size <= ENTRY_SIZE_MAX, "an entry is too big");
-                assert!(leaf.node.covers(Place::at(key)), "a key was written to the wrong leaf");
+                assert!(
+                    leaf.node.covers(Place::at(key)),
+                    "tree invariant 1: this is the wrong leaf"
+                );
                 edits.push(Edit { key, value });
             }
             groups.push((leaf.page, start..edits.len()));

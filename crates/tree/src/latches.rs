@@ -7,6 +7,7 @@ use conclave_pages::{
 };
 use smallvec::SmallVec;
 
+use crate::node::Kind;
 use crate::space::require_written;
 use crate::{Forest, Result};
 
@@ -38,9 +39,14 @@ impl<'a> Latches<'a> {
         Some(Self { pages, held })
     }
 
-    /// Adds latches that were taken without waiting.
+    /// Adds the latches of spare pages, which were taken without waiting.
     pub fn extend(&mut self, latches: impl IntoIterator<Item = WriteLatch<'a>>) {
-        self.held.extend(latches.into_iter().map(|latch| (latch.page(), Latch::Write(latch))));
+        for latch in latches {
+            let page = latch.page();
+            assert!(Kind::Free.is(latch.body()), "tree invariant 5: page {page} is not free");
+            assert!(latch.version() > Version(0), "tree invariant 9: page {page} is blank");
+            self.held.push((page, Latch::Write(latch)));
+        }
         self.held.sort_unstable_by_key(|(page, _)| *page);
     }
 

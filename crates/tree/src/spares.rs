@@ -311,7 +311,10 @@ impl Forest {
         let mark = |latches: &Latches, changes: &mut Changes| {
             latches.require_written(ledger_page)?;
             let mut ledger = Ledger::of(latches.body(ledger_page));
-            assert_eq!(ledger.blank.start, blank[0].0, "only this task changes its ledger");
+            assert_eq!(
+                ledger.blank.start, blank[0].0,
+                "tree invariant 9: blank pages are listed exactly"
+            );
             ledger.blank.start += blank.len() as u64;
             ledger.write(ledger_page, changes);
             blank.iter().for_each(|&page| changes.add(page, |output| change::store(&[], output)));

@@ -3,7 +3,7 @@
 use conclave_pages::{BODY_SIZE, Body, PageId};
 
 use crate::change;
-use crate::key::{Key, common_prefix_length};
+use crate::key::{Key, Place, common_prefix_length};
 use crate::node::{HEADER_SIZE, Node, Shape, entry_size};
 
 /// How full a run of ascending keys leaves its pages. The rest is for values that grow, and for
@@ -80,7 +80,12 @@ impl<'a> Split<'a> {
                 (None, Some(run_end)) => split.cut_for_run(start, run_end),
                 (None, None) => split.cut_evenly(start),
             };
-            split.pieces.push((start, [node.prefix(), split.fence(start)].concat()));
+            let fence = [node.prefix(), split.fence(start)].concat();
+            assert!(
+                split.low(split.piece_count() - 1) < &fence[..] && node.covers(Place::at(&fence)),
+                "tree invariant 1: the pieces of a split must divide the node's range"
+            );
+            split.pieces.push((start, fence));
         }
         split
     }

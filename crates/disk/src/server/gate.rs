@@ -110,6 +110,7 @@ impl Gate {
     /// Lets in the members of `state`, which is durable.
     pub fn admit(&self, state: &State) {
         self.state.update(|gate| {
+            assert!(gate.epoch <= state.epoch(), "disk invariant 1: a fence is taken back");
             gate.epoch = state.epoch();
             gate.members = state.members().to_vec();
         });
@@ -293,6 +294,11 @@ impl Drop for InFlight {
         let now = self.gate.runtime.now();
         self.gate.state.update(|gate| {
             gate.progressed = now;
+            assert!(
+                !matches!(self.access, Access::Write { .. })
+                    || gate.sessions.contains_key(&self.session),
+                "disk invariants 2 and 3: a write was at the device, where no fence could see it"
+            );
             let counters = &mut gate.status.counters;
             counters.in_flight -= 1;
             counters.device_microseconds += (now - self.entered).as_micros() as u64;

@@ -306,7 +306,7 @@ fn encode(sequence: u64, state: &State) -> Bytes {
     let checksum = crc32c::crc32c(&copy[CHECKED_FROM..]);
     copy[MAGIC.len()..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
     copy.resize(copy.len().next_multiple_of(BLOCK_SIZE), 0);
-    assert!(copy.len() <= COPY_BYTES, "the disk's state has outgrown its place");
+    assert!(copy.len() <= COPY_BYTES, "disk invariant 6: the state has outgrown its place");
     copy.into()
 }
 

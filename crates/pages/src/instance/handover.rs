@@ -28,7 +28,7 @@ const OFFER_PAGES: usize = 96;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// How long a member must have stayed without pages. Work that was sent to it may be on its way.
-const QUIET: Duration = Duration::from_millis(50);
+const EMPTY_FOR: Duration = Duration::from_millis(50);
 
 /// An heir keeps this part of its cache free, so that what it inherits pushes nothing out.
 const FREE_PART: usize = 8;
@@ -51,7 +51,7 @@ impl Pages {
             instance.part_with(&pages, heirs).await;
             // Whatever this member has said of its pages must arrive before it goes.
             self.call_roll().await?;
-            instance.context.runtime.sleep(QUIET).await;
+            instance.context.runtime.sleep(EMPTY_FOR).await;
         }
     }
 

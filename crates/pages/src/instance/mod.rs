@@ -127,7 +127,7 @@ impl Drop for CloseOnDrop {
 
 impl Pages {
     /// Starts this incarnation's log and joins the lock protocol, then waits for any recovery that is
-    /// under way. Every member must call it soon after it joins: a partition of the directory waits for it.
+    /// under way. Every member must call it soon after it joins: its partitions wait for it.
     pub async fn open(
         runtime: &Runtime,
         membership: &Membership,
@@ -228,7 +228,8 @@ impl Pages {
 
 /// Changing pages, and the log.
 impl Pages {
-    /// Room in the log, if there is some now. May be called under latches. See [`record_size`](crate::record_size).
+    /// Room in the log, if there is some now. May be called under latches. See
+    /// [`record_size`](crate::record_size).
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
         self.0.cache.try_reserve(bytes)
     }

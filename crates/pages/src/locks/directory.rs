@@ -192,7 +192,7 @@ impl Directory {
         let holders = self.holders_of(page);
         let (to, message) = match holders.owner.or(holders.all.first()) {
             Some(holder) => (holder, Message::ToHolder(page, ToHolder::Lend { number, borrower })),
-            None if self.is_blocked(page) || self.is_busy(page) => {
+            None if self.is_blocked(page) || self.is_in_transit(page) => {
                 (borrower, Message::ToBorrower(number, Loan::Refused))
             }
             None => (borrower, Message::ToBorrower(number, Loan::OnDisk)),
@@ -261,7 +261,7 @@ impl Directory {
         self.roster.master(self.partition) == Some(self.me)
     }
 
-    fn is_busy(&self, page: PageId) -> bool {
+    fn is_in_transit(&self, page: PageId) -> bool {
         self.work.get(&page).is_some_and(|work| work.operation.is_some())
     }
 
@@ -272,7 +272,9 @@ impl Directory {
     /// Whether the page can be had only from the logs, supposing that they mention it. An operation
     /// on a suspect can only have begun while it had an owner.
     pub fn may_be_lost(&self, page: PageId) -> bool {
-        self.suspect.contains(page) && self.holders_of(page).owner.is_none() && !self.is_busy(page)
+        self.suspect.contains(page)
+            && self.holders_of(page).owner.is_none()
+            && !self.is_in_transit(page)
     }
 
     fn serve_all(&mut self, outbox: &mut impl Outbox) {
@@ -290,8 +292,8 @@ impl Directory {
         let departed = self.roster.departed_by(&roster);
         (self.roster, self.claimed) = (roster, Vec::new());
 
-        let busy = self.work.drain().filter(|(_, work)| work.operation.is_some());
-        self.doubtful.pages.extend(busy.map(|(page, _)| page));
+        let moving = self.work.drain().filter(|(_, work)| work.operation.is_some());
+        self.doubtful.pages.extend(moving.map(|(page, _)| page));
         if !departed.is_empty() {
             self.bury(departed);
         }

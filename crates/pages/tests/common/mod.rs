@@ -60,7 +60,7 @@ struct History {
 pub struct Workload {
     pub page_count: u64,
     /// The first pages get half of the traffic.
-    pub busy_count: u64,
+    pub hot_count: u64,
     /// Pages are this far apart, to spread them over the directory.
     pub stride: u64,
     pub change_bytes: usize,
@@ -68,9 +68,9 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(page_count: u64, busy_count: u64, stride: u64, change_bytes: usize) -> Self {
+    pub fn new(page_count: u64, hot_count: u64, stride: u64, change_bytes: usize) -> Self {
         let change_bytes = change_bytes.max(FIELD_BYTES);
-        Self { page_count, busy_count, stride, change_bytes, history: Arc::default() }
+        Self { page_count, hot_count, stride, change_bytes, history: Arc::default() }
     }
 
     pub fn page(&self, index: u64) -> PageId {
@@ -89,7 +89,7 @@ impl Workload {
     pub async fn step(&self, pages: &Pages) -> Result<(), Error> {
         let random = |limit| pages.runtime().random_in(0..limit);
         let draw =
-            || self.page(random(if random(2) == 0 { self.busy_count } else { self.page_count }));
+            || self.page(random(if random(2) == 0 { self.hot_count } else { self.page_count }));
         if random(8) == 0 {
             return self.borrow(pages, draw()).await;
         }

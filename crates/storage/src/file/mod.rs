@@ -230,7 +230,7 @@ impl File {
         writes: Vec<(u64, Bytes)>,
         priority: Priority,
     ) -> Result<(), Error> {
-        assert_eq!(self.cached.kind, Kind::Database, "a plain file's writes need their intents");
+        assert_eq!(self.cached.kind, Kind::Database, "storage invariant 5: a write has no intent");
         let file = self.clone();
         let write = async move {
             writes

@@ -229,13 +229,17 @@ impl Catalog {
             }
             Record::Aim(goal) => self.contents.goal.clone_from(goal),
             Record::BeginMove { file, planned } => {
-                assert!(self.moving_file().is_none() && self.contents.vacated.is_none());
+                assert!(
+                    self.moving_file().is_none() && self.contents.vacated.is_none(),
+                    "storage invariant 7: a move begins before the last has ended"
+                );
                 self.take(*file, &planned.shadow_runs());
                 self.remap(*file).moving = Some(planned.clone());
             }
             Record::SwitchMove { file } => {
                 let FileMap { extents, moving, .. } = self.remap(*file);
                 let moving = moving.as_mut().expect("a switch follows a beginning");
+                assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
                 extents.relocate(moving.rows, &moving.to);
                 moving.has_switched = true;
                 let copies = u64::from(moving.rows.count) * moving.gained().count() as u64;
@@ -257,12 +261,13 @@ impl Catalog {
 
     fn end_move(&mut self, file: FileId) {
         let moving = self.remap(file).moving.take().expect("an end follows a beginning");
-        self.contents.vacated = Some((file, moving.shadow_runs()));
+        let earlier = self.contents.vacated.replace((file, moving.shadow_runs()));
+        assert!(earlier.is_none(), "storage invariant 1: the extents of a move would leak");
     }
 
     fn take(&mut self, file: FileId, runs: &[Run]) {
         if let Err(run) = self.space.take(runs) {
-            panic!("file {file} was given {run:?}, which is not free");
+            panic!("storage invariant 1: file {file} was given {run:?}, which is not free");
         }
     }
 
@@ -295,18 +300,19 @@ impl Catalog {
     fn truncate(&mut self, id: FileId, size: u64) {
         let count = size.div_ceil(self.extent_size);
         let file = self.remap(id);
-        assert!(!file.is_switching(), "file {id} shrank in the middle of a switch");
+        assert!(!file.is_switching(), "storage invariant 7: file {id} shrank during a switch");
         if file.moving.as_ref().is_some_and(|moving| moving.rows.last() >= count) {
             self.end_move(id);
         }
         let file = self.resize(id, size);
         let cut_off = file.extents.runs_from(count);
         file.extents.truncate(count);
-        self.contents.quarantine.insert(id, cut_off);
+        let earlier = self.contents.quarantine.insert(id, cut_off);
+        assert!(earlier.is_none(), "storage invariant 1: extents of file {id} would leak");
     }
 
     fn resize(&mut self, id: FileId, size: u64) -> &mut FileMap {
-        assert!(!self.is_shrinking(id), "file {id} changed before its quarantine ended");
+        assert!(!self.is_shrinking(id), "storage invariant 2: file {id} changed in quarantine");
         let file = self.remap(id);
         file.size = size;
         file

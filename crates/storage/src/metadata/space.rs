@@ -43,7 +43,10 @@ impl Space {
     pub fn give_back(&mut self, runs: &[Run]) {
         for run in runs {
             let taken = self.taken.entry(run.disk).or_default();
-            assert!(taken.gaps(&run.extents).next().is_none(), "{run:?} was partly free already");
+            assert!(
+                taken.gaps(&run.extents).next().is_none(),
+                "storage invariant 1: {run:?} is freed twice"
+            );
             taken.remove(run.extents.clone());
         }
         self.taken.retain(|_, taken| !taken.is_empty());

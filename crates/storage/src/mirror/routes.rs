@@ -130,6 +130,10 @@ impl Disks {
     /// of those that have left.
     pub fn adopt(&self, view: Arc<View>, inherit: bool) -> Result<(), Error> {
         let old = self.routes()?;
+        assert!(
+            old.view.epoch <= view.epoch,
+            "storage invariant 3: reads go back to an older view"
+        );
         let link = |(id, disk): (&DiskId, &Disk)| (*id, self.link(*id, disk, old.links.get(id)));
         let links: BTreeMap<DiskId, Link> = view.disks.iter().map(link).collect();
         for removed in old.links.iter().filter(|(id, _)| !links.contains_key(id)) {
