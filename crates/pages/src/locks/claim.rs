@@ -147,6 +147,10 @@ impl Claim {
     /// Lets go of every page. The claim keeps its age and can be used again.
     pub fn release(&mut self) {
         let Some(claimant) = &self.claimant else { return };
+        if std::thread::panicking() {
+            // An invariant is broken, and letting go would send pages to other instances.
+            return;
+        }
         claimant.wave.lock().end();
         self.remove_interests(claimant, Removal::All);
         self.kept.clear();
