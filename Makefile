@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo scorecard audit scenario-1 scenario-2 scenario-3 auditor model test simulate fuzz lint compiler test-tools
+.PHONY: build demo scorecard audit scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -38,12 +38,20 @@ SEEDS ?= 0..20000
 simulate: compiler
 	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \
 	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
-		--exact every_promise_is_kept --nocapture
+		--exact every_promise_is_kept batches::batches_have_a_serial_order --test-threads 1 --nocapture
+
+# `make test` always draws the same cases. This draws others, for the property tests and the
+# comparisons with PostgreSQL, in about a minute for each. `make sweep DRAWS=17` repeats one.
+DRAWS ?= $(shell shuf -i 2-1000000000 -n 20)
+sweep: compiler test-tools
+	for draw in $(DRAWS); do echo "draw $$draw"; export PROPTEST_RNG_SEED=$$draw CONCLAVE_SEED=$$draw; \
+	cargo test --quiet --workspace --locked --lib --test parsing --test properties && \
+	cargo test --quiet --workspace --locked --test compatibility -- expressions:: queries:: || exit 1; done
 
 # Every decoder, as docs/security.md lists them. `make test` gives each a few thousand inputs.
 INPUTS ?= 10000000
 fuzz: compiler
-	PROPTEST_CASES=$(INPUTS) cargo test --workspace --locked --no-fail-fast \
+	PROPTEST_RNG_SEED=$(firstword $(DRAWS)) PROPTEST_CASES=$(INPUTS) cargo test --workspace --locked --no-fail-fast \
 		--lib --test parsing --test properties -- --nocapture fuzz_
 
 # The model check of epochs and fences, at bounds that take minutes.

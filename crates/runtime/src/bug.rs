@@ -66,6 +66,10 @@ bugs! {
     /// A read is answered from the cache without asking whether the instance is still a member.
     NoMembershipCheckOnReads,
 
+    // SQL.
+    /// A later run takes a bulk load whenever its tables are the same.
+    ReuseLoadByTables,
+
     // Backups.
     /// A backup ends each log wherever it is when asked, instead of all at one instant.
     BackupEndsRaggedly,

@@ -123,6 +123,11 @@ impl Client {
         Ok(())
     }
 
+    /// Sets what the next `COPY` of a block that has begun is sent.
+    pub fn supply(&mut self, data: String) {
+        self.connection.as_mut().expect("the block has a connection").1.copy_data = data;
+    }
+
     /// Runs one statement of a block.
     pub async fn step(&mut self, statement: &Statement) -> Result<&[Row], Outcome> {
         if self.run.world.chance(0.02) {

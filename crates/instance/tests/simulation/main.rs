@@ -8,6 +8,7 @@
 //! watches every disk write, lock and extent.
 
 mod backups;
+mod batches;
 mod bounds;
 mod client;
 mod connection;

@@ -178,7 +178,7 @@ impl Run {
         !self.pace.get().is_stopped
     }
 
-    fn stop(&self) {
+    pub fn stop(&self) {
         self.pace.update(|pace| pace.is_stopped = true);
     }
 

@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::FreshTree;
 use conclave_types::codec;
@@ -91,7 +92,9 @@ impl<'a> Recipe<'a> {
         let mut buffer = codec::encode(&(&self.statement, &self.positions, &self.drawn));
         let session = (&work.context.zone, work.context.now, &work.configuration);
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
-        hasher.add(&buffer);
+        if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {
+            hasher.add(&buffer);
+        }
         for table in self.tables {
             // A definition names the table's trees, which are all there is to one that stands still.
             let is_still = executor.is_still(table);
