@@ -110,6 +110,8 @@ Entries stay as they were written, and many use words that the code has since gi
 - [77. What the SQL layer costs, and what testing it found](77-what-sql-costs.md)
 - [78. Attacking SQL from outside](78-attacking-sql.md)
 - [79. Comparing with PostgreSQL](79-comparing-with-postgresql.md)
+- [100. What survives a replay](100-what-survives-a-replay.md)
+- [101. Answers that differed from PostgreSQL's](101-answers-that-differed.md)
 
 ## Speed
 

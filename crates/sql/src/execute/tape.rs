@@ -1,7 +1,7 @@
 //! What a transaction took from the world, kept so that a second run can take the same again.
 //!
 //! A run that draws the same random numbers and sequence values is more likely to give the same
-//! answers. Nothing rests on that: the answers themselves are compared.
+//! answers, which are compared in any case. A kept load stands for the draws that it was made of.
 
 use conclave_transaction::{FreshTree, TreeId};
 use serde::{Deserialize, Serialize};
