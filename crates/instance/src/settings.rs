@@ -44,14 +44,11 @@ impl Settings {
         if let Some(rate) = tuning.scrub_rate {
             settings.scrub.bytes_per_second = rate.0;
         }
-        if let Some(forwarding) = tuning.forwarding {
-            settings.routing.forwarding = forwarding;
+        if let Some(millis) = tuning.forward_after_ms {
+            settings.routing.forward_after = Duration::from_millis(millis.into());
         }
         if tuning.standby == Some(false) {
-            settings.routing.standby_from_share = None;
-        }
-        if let Some(gathering) = tuning.gathering {
-            settings.routing.gathering = gathering;
+            settings.routing.standby = conclave_routing::StandbyPolicy::Never;
         }
         if let Some(memory) = tuning.snapshot_memory {
             settings.transaction.snapshot_memory_bytes = memory.0 as usize;

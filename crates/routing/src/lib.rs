@@ -1,7 +1,7 @@
 //! Where a transaction runs, and forwarding it there.
 //!
 //! Moving a leaf between instances costs a log flush and a hop, which is more than it costs to send
-//! a whole transaction to the leaf. So work on rows that several instances write is sent from its
+//! a whole transaction to the leaf. So work on trees that several instances write is sent from its
 //! *origin* to one instance, the *hub*. A transaction that arrives whole is run like this:
 //!
 //! ```text
@@ -33,4 +33,4 @@ mod testing;
 
 pub use forward::{Forwarded, RequestId};
 pub use router::{Router, Statistics};
-pub use settings::Settings;
+pub use settings::{Settings, StandbyPolicy};

@@ -41,9 +41,7 @@ pub struct Statistics {
     pub hub: Option<Member>,
     /// The instance that is ready to take the hub's place at once.
     pub standby: Option<Member>,
-    pub hot_ranges: usize,
-    /// The part of the cold transactions that goes to the hub too.
-    pub gathered_share: f64,
+    pub hot_trees: usize,
 }
 
 impl Router {
@@ -71,7 +69,8 @@ impl Router {
         &self.profiler
     }
 
-    /// Another instance that had better run a whole transaction with this access set.
+    /// The hub, if it is another instance and had better run work with this access set. The work
+    /// is counted, and the counts decide what is hot: so ask for all that a client sends.
     pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
         self.placement.route(access_set)
     }
@@ -81,18 +80,15 @@ impl Router {
         self.placement.hub().filter(|&hub| hub != self.database.me())
     }
 
-    /// Like [`Self::route`], for a transaction whose cold leaves have been fetched here already.
-    pub fn hub_of_hot_rows(&self, access_set: &AccessSet) -> Option<Member> {
-        self.placement.hub_of_hot_rows(access_set)
-    }
-
     /// Returns the instance that had better run this whole transaction, or else prefetches for it.
     pub async fn route_or_prefetch(
         &self,
         transaction: &mut Transaction,
         access_set: &AccessSet,
     ) -> Result<Option<Member>> {
-        if let Some(hub) = self.route(access_set) {
+        if let Some(hub) = self.route(access_set)
+            && !self.placement.tries_origin_first()
+        {
             return Ok(Some(hub));
         }
         self.give_way(transaction).await;
@@ -145,7 +141,7 @@ impl Router {
     }
 
     pub fn begin_forwarded(&self, id: RequestId) -> Transaction {
-        self.database.begin_for(id.origin.node, id.age)
+        self.database.begin_aged(id.age)
     }
 
     /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns
@@ -183,10 +179,9 @@ impl Router {
             checks,
             conflicts,
             forwarded: self.forwarder.sent(),
-            gathered_share: self.placement.gathered_share(),
             hub: self.placement.hub(),
             standby: self.placement.standby(),
-            hot_ranges: self.placement.hot_range_count(),
+            hot_trees: self.placement.hot_tree_count(),
         }
     }
 }

@@ -4,26 +4,34 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Whether transactions on hot rows are sent to the hub, rather than their pages fetched.
+    /// Off only in tests: there is then no hub, and every transaction fetches its pages.
     pub forwarding: bool,
-    /// Whether the others are sent there too, while the hub has room for all their pages.
-    pub gathering: bool,
-    /// The hub has a standby while it has at least this share of the work, if any is given.
-    pub standby_from_share: Option<f64>,
-    /// How often traffic is reported to the hub, and the hot ranges announced.
+    /// Zero but in tests: for so long a whole transaction tries to fetch its pages, hot or not.
+    pub forward_after: Duration,
+    pub standby: StandbyPolicy,
+    /// How often traffic is reported to the hub, and the hot trees announced.
     pub placement_interval: Duration,
-    /// A leaf that several instances touch this often, and that is written, is hot.
-    pub hot_touches_per_second: u32,
+    /// A tree that is written less often than this is cold.
+    pub hot_writes_per_second: u32,
+}
+
+/// When the hub has a standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StandbyPolicy {
+    Never,
+    /// While it runs most of a heavy load from its cache.
+    UnderLoad,
+    Always,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
             forwarding: true,
-            gathering: true,
-            standby_from_share: Some(1.0),
+            forward_after: Duration::ZERO,
+            standby: StandbyPolicy::UnderLoad,
             placement_interval: Duration::from_millis(250),
-            hot_touches_per_second: 25,
+            hot_writes_per_second: 25,
         }
     }
 }

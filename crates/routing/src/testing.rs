@@ -12,7 +12,7 @@ impl Settings {
     pub fn small() -> Self {
         Self {
             placement_interval: Duration::from_millis(100),
-            hot_touches_per_second: 10,
+            hot_writes_per_second: 10,
             ..Self::default()
         }
     }

@@ -300,9 +300,6 @@ impl Transaction {
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
         }
         let stamp = Stamp(shared.pages.clock().tick());
-        if let Some(hooks) = shared.hooks.get() {
-            hooks.sample(stamp.0, self.origin, &wants, &latched);
-        }
         let logged_at = match goal {
             Goal::Check => self.attempt.reads.logged_at(&latched, &shared.last_writes),
             // This record follows all that the transaction saw, in the same log.

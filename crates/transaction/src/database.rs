@@ -8,7 +8,7 @@ use conclave_cluster::Membership;
 use conclave_pages::{Age, Pages};
 use conclave_runtime::{Instant, Runtime};
 use conclave_tree::Forest;
-use conclave_types::{Member, NodeId};
+use conclave_types::Member;
 
 use crate::fresh::FreshTrees;
 use crate::last_writes::LastWrites;
@@ -114,12 +114,12 @@ impl Database {
     }
 
     pub fn begin(&self) -> Transaction {
-        Transaction::new(self.clone(), self.0.pages.age_now(), self.me().node)
+        Transaction::new(self.clone(), self.0.pages.age_now())
     }
 
     /// For a client of another instance. `age` is that of its request's arrival here.
-    pub fn begin_for(&self, origin: NodeId, age: Age) -> Transaction {
-        Transaction::new(self.clone(), age, origin)
+    pub fn begin_aged(&self, age: Age) -> Transaction {
+        Transaction::new(self.clone(), age)
     }
 
     pub fn runtime(&self) -> &Runtime {

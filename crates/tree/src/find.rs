@@ -157,11 +157,6 @@ impl Forest {
         self.0.inner_cache.guess(want.tree, want.level, want.place())
     }
 
-    /// Whether the cached nodes say that `tree` has a few hundred leaves at most.
-    pub fn is_small(&self, tree: TreeId) -> bool {
-        self.0.inner_cache.get(tree.root).is_some_and(|root| root.node().level() == 1)
-    }
-
     /// Notes in each want where the cached nodes say that its leaf is, and returns whether all those pages
     /// are here. It waits for no latch and looks at no page, so it is far cheaper than `acquire`.
     pub fn warm(&self, wants: &mut [Want]) -> bool {

@@ -30,7 +30,7 @@ const DISK_SIZE_MIN: ByteSize = ByteSize(32 << 20);
 const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
-# A [tuning] table may set redo_target, checkpoint_interval_seconds, forwarding, gathering,
+# A [tuning] table may set redo_target, checkpoint_interval_seconds,
 # standby, snapshot_memory, scrub_interval_hours and scrub_rate.
 
 ";
@@ -62,11 +62,10 @@ pub struct Tuning {
     pub redo_target: Option<ByteSize>,
     /// The longest that redo waits for a checkpoint.
     pub checkpoint_interval_seconds: Option<u32>,
-    /// Whether transactions on hot rows are sent to one instance, rather than their pages fetched.
-    pub forwarding: Option<bool>,
-    /// Whether the other transactions are sent there too, while it has room for all their pages.
-    pub gathering: Option<bool>,
-    /// Whether another instance then keeps copies of those pages, to take over at once.
+    /// For tests of the page locks: how long a transaction tries to fetch its pages before it may be
+    /// forwarded to the hub.
+    pub forward_after_ms: Option<u32>,
+    /// Whether another instance keeps copies of the hub's pages, to take over at once.
     pub standby: Option<bool>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,

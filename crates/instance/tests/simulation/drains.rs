@@ -5,6 +5,7 @@ use std::time::Duration;
 use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
+use conclave_routing::StandbyPolicy;
 use conclave_runtime::{Task, Watched};
 use conclave_simulator::{Probe, World, simulate};
 use conclave_types::NodeId;
@@ -18,7 +19,7 @@ const ROWS: u64 = 300;
 pub async fn start(world: &World, instances: u16) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
     let mut settings = Settings::varied(world, cache_pages);
-    settings.routing.standby_from_share = Some(*world.choose(&[0.0, 1.0]));
+    settings.routing.standby = *world.choose(&[StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
     settings.sql.load_threshold_bytes = 256 << 10;
     let cluster = SimulatedCluster::start(world, instances, 4, settings).await;
     let create = format!(

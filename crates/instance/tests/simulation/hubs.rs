@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use conclave_routing::StandbyPolicy;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 
@@ -17,7 +18,7 @@ async fn hubs_are_struck(world: World) {
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
     let routing = &mut shape.settings.routing;
     routing.forwarding = true;
-    routing.standby_from_share = Some(0.0);
+    routing.standby = StandbyPolicy::Always;
     routing.placement_interval = Duration::from_millis(50);
     scenario_with(world, shape, Faults::strike_hubs).await;
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use conclave_instance::Settings;
 use conclave_instance::config::{ByteSize, Layout};
+use conclave_routing::StandbyPolicy;
 use conclave_simulator::World;
 
 const KIB: usize = 1 << 10;
@@ -121,9 +122,10 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     settings.pages.handover_pages_per_second = *world.choose(&[500, 40_000]);
     let routing = &mut settings.routing;
     routing.forwarding = world.chance(0.8);
-    routing.gathering = world.chance(0.5);
-    routing.standby_from_share = Some(*world.choose(&[0.0, 0.0, 1.0]));
-    routing.hot_touches_per_second = *world.choose(&[3, 10, 25]);
+    routing.forward_after = Duration::from_millis(if world.chance(0.5) { 0 } else { 10 });
+    routing.standby =
+        *world.choose(&[StandbyPolicy::Always, StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
+    routing.hot_writes_per_second = *world.choose(&[3, 10, 25]);
     routing.placement_interval = millis(world, &[50, 250]);
     let transaction = &mut settings.transaction;
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);

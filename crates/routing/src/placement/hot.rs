@@ -1,169 +1,177 @@
-//! The hub's judgement of which leaves are hot.
+//! The hub's verdict on which trees are hot.
+//!
+//! A tree *becomes* hot when the clients of several instances use it, and their writes often miss
+//! their leaves. Misses say nothing once its work is on the hub, so it *stays* hot for as long as
+//! several use it and it is much written. One that is mostly read is let go, since every instance can
+//! keep copies of it. If that was wrong, the misses bring it back at once.
 
-use conclave_pages::PageId;
-use conclave_transaction::KeyRange;
-use conclave_tree::{Side, TreeId, Want};
-use conclave_types::HashMap;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_tree::TreeId;
+use conclave_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::traffic::LeafTraffic;
+use super::traffic::Demand;
 
-const HOT_LEAVES_MAX: usize = 8192;
+/// For how long a tree stays hot after the traffic that made it so, so that bursts find it ready.
+pub(super) const LINGER: Duration = Duration::from_secs(30);
 
-/// How much of a leaf's heat is left after an interval.
+/// With more, most readers find that their copies are still good.
+const READS_PER_WRITE_MAX: f64 = 16.0;
+
+/// How much of a running average is left after an interval.
 const COOLING: f64 = 0.75;
 
-/// A hot leaf stays so until it has cooled to this share of the threshold, and others are then
-/// forgotten. Leaves near the threshold would otherwise come and go all the time.
-const COLD_SHARE: f64 = 0.15;
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Verdict {
+    /// In order.
+    pub hot: Vec<TreeId>,
+    /// Cold trees that one instance has to itself. However often it misses, its work on them stays
+    /// there, and goes on whatever happens to the hub. In order.
+    pub private: Vec<(TreeId, NodeId)>,
+}
 
-/// How long a new hub goes by the old hub's ranges. Recovery must end before traffic can be judged.
-const INHERITED_INTERVALS: u32 = 20;
-
-/// Key ranges that do not overlap, in order of tree and key.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct HotRanges(Vec<(TreeId, KeyRange)>);
-
-impl HotRanges {
-    fn merging(mut ranges: Vec<(TreeId, KeyRange)>) -> Self {
-        ranges.sort_unstable_by(|left, right| (left.0, &left.1.low).cmp(&(right.0, &right.1.low)));
-        ranges.dedup_by(|(tree, next), (kept_tree, kept)| {
-            let joins = tree == kept_tree && next.low <= kept.high;
-            if joins && next.high > kept.high {
-                kept.high = next.high.clone();
-            }
-            joins
-        });
-        Self(ranges)
+impl Verdict {
+    pub fn is_hot(&self, tree: TreeId) -> bool {
+        self.hot.binary_search(&tree).is_ok()
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn contain(&self, want: &Want) -> bool {
-        let reaches =
-            |edge: &[u8]| if want.side == Side::At { want.key >= edge } else { want.key > edge };
-        let ended = self.0.partition_point(|(tree, range)| {
-            *tree < want.tree || (*tree == want.tree && reaches(&range.high))
-        });
-        self.0.get(ended).is_some_and(|(tree, range)| *tree == want.tree && reaches(&range.low))
+    pub fn is_private(&self, tree: TreeId, user: NodeId) -> bool {
+        self.private.binary_search(&(tree, user)).is_ok()
     }
 }
 
 #[derive(Default)]
-pub(super) struct HeatMap {
-    leaves: HashMap<PageId, Heat>,
-    inherited: HotRanges,
-    inherited_intervals: u32,
+pub(super) struct HeatMap(BTreeMap<TreeId, Heat>);
+
+#[derive(Default)]
+struct Heat {
+    /// Running averages for one interval. Misses count only where they were costly.
+    reads: f64,
+    writes: f64,
+    misses: f64,
+    /// In this interval, and in the one before.
+    users: [Users; 2],
+    hot_for: Duration,
 }
 
-struct Heat {
-    tree: TreeId,
-    range: KeyRange,
-    /// Touches in this interval.
-    touches: u64,
-    /// A running average of the touches in an interval.
-    average: f64,
-    /// Those seen in this interval, and in the one before.
-    origins: [u64; 2],
-    /// Falls while nobody writes the leaf. All instances can share one that is only read.
-    writing: f64,
-    hot: bool,
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Users {
+    #[default]
+    None,
+    One(NodeId),
+    Several,
+}
+
+impl Users {
+    fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::None, users) | (users, Self::None) => users,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
 }
 
 impl HeatMap {
-    pub fn inherit(&mut self, ranges: HotRanges) {
-        *self =
-            Self { inherited: ranges, inherited_intervals: INHERITED_INTERVALS, ..Self::default() };
+    /// Goes on from where the last hub was.
+    pub fn inheriting(hot: &[TreeId]) -> Self {
+        Self(hot.iter().map(|&tree| (tree, Heat { hot_for: LINGER, ..Heat::default() })).collect())
     }
 
-    pub fn count(&mut self, leaves: Vec<LeafTraffic>) {
-        for LeafTraffic { page, tree, range, touches, origins, written } in leaves {
-            let heat = self.leaves.entry(page).or_insert_with(|| Heat {
-                tree,
-                range: range.clone(),
-                touches: 0,
-                average: 0.0,
-                origins: [0; 2],
-                writing: 0.0,
-                hot: false,
-            });
-            (heat.tree, heat.range) = (tree, range);
-            heat.touches += touches;
-            heat.origins[0] |= origins;
-            if written {
-                heat.writing = 1.0;
+    pub fn count(&mut self, user: NodeId, trees: &[(TreeId, Demand)]) {
+        for &(tree, demand) in trees {
+            let (heat, part) = (self.0.entry(tree).or_default(), |it| it as f64 * (1.0 - COOLING));
+            heat.users[0] = heat.users[0].and(Users::One(user));
+            heat.reads += part(demand.reads);
+            heat.writes += part(demand.writes);
+            heat.misses += if demand.is_costly() { part(demand.misses) } else { 0.0 };
+        }
+    }
+
+    /// Fewer than `least_per_second` writes, or misses, cost nothing that matters.
+    pub fn close_interval(&mut self, interval: Duration, least_per_second: u32) -> Verdict {
+        let least = f64::from(least_per_second) * interval.as_secs_f64();
+        let mut verdict = Verdict::default();
+        self.0.retain(|&tree, heat| {
+            let users = heat.close_interval(interval, least);
+            match users {
+                _ if heat.is_hot() => verdict.hot.push(tree),
+                Users::One(user) => verdict.private.push((tree, user)),
+                Users::None => return false,
+                Users::Several => {}
             }
-        }
-    }
-
-    /// The ranges of the leaves that are now hot, given how many touches in an interval make one so.
-    pub fn close_interval(&mut self, threshold: f64) -> HotRanges {
-        self.leaves.retain(|_, heat| heat.close_interval(threshold));
-        let mut hot: Vec<_> = self.leaves.values().filter(|heat| heat.hot).collect();
-        hot.sort_by(|left, right| right.average.total_cmp(&left.average));
-        hot.truncate(HOT_LEAVES_MAX);
-        let mut ranges: Vec<_> = hot.iter().map(|heat| (heat.tree, heat.range.clone())).collect();
-        if self.inherited_intervals > 0 {
-            self.inherited_intervals -= 1;
-            ranges.extend_from_slice(&self.inherited.0);
-        }
-        HotRanges::merging(ranges)
+            true
+        });
+        verdict
     }
 }
 
 impl Heat {
-    /// Returns whether the leaf is worth remembering.
-    fn close_interval(&mut self, threshold: f64) -> bool {
-        let touches = std::mem::take(&mut self.touches) as f64;
-        // Capped, so that the hottest leaf is let go as soon as any other when its traffic moves.
-        self.average = (self.average * COOLING + touches * (1.0 - COOLING)).min(threshold * 4.0);
-        let shared = (self.origins[0] | self.origins[1]).count_ones() > 1;
-        let written = self.writing > COLD_SHARE;
-        self.hot = written && (self.hot || (shared && self.average >= threshold));
-        self.origins = [0, self.origins[0]];
-        self.writing *= COOLING;
-        self.average >= threshold * COLD_SHARE
+    fn is_hot(&self) -> bool {
+        !self.hot_for.is_zero()
+    }
+
+    fn close_interval(&mut self, interval: Duration, least: f64) -> Users {
+        let users = self.users[0].and(self.users[1]);
+        let is_much_written = self.writes >= least.max(self.reads / READS_PER_WRITE_MAX);
+        let is_called_for = self.misses >= least || (self.is_hot() && is_much_written);
+        self.hot_for = match users {
+            Users::Several if is_called_for => LINGER,
+            _ => self.hot_for.saturating_sub(interval),
+        };
+        self.users = [Users::None, self.users[0]];
+        for average in [&mut self.reads, &mut self.writes, &mut self.misses] {
+            *average *= COOLING;
+        }
+        users
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use conclave_pages::Mode;
-
     use super::*;
 
-    fn traffic(low: u8, touches: u64, origins: u64, written: bool) -> LeafTraffic {
-        let (page, range) = (PageId(low.into()), KeyRange::new(&[low], &[low + 1]));
-        LeafTraffic { page, tree: TreeId::ROOT, range, touches, origins, written }
-    }
+    const TREE: TreeId = TreeId::ROOT;
+    const FOUGHT_OVER: Demand = Demand { reads: 1000, writes: 1000, misses: 800, waited_ms: 0 };
+    const FORWARDED: Demand = Demand { misses: 0, ..FOUGHT_OVER };
 
-    fn holds(ranges: &HotRanges, key: &[u8], side: Side) -> bool {
-        ranges.contain(&Want::new(TreeId::ROOT, key, side, Mode::Shared))
-    }
-
-    #[test]
-    fn a_leaf_is_hot_if_often_touched_by_several_and_written() {
-        let mut heat_map = HeatMap::default();
-        heat_map.count(vec![
-            traffic(10, 100, 0b11, true),
-            traffic(20, 5, 0b11, true),
-            traffic(30, 100, 0b01, true),
-            traffic(40, 100, 0b11, false),
-        ]);
-        let ranges = heat_map.close_interval(10.0);
-        let hot = [10, 20, 30, 40].map(|low| holds(&ranges, &[low, 7], Side::At));
-        assert_eq!(hot, [true, false, false, false]);
-        assert!(holds(&ranges, &[11], Side::Below) && !holds(&ranges, &[11], Side::At));
-        assert!(holds(&ranges, &[10], Side::At) && !holds(&ranges, &[10], Side::Below));
+    /// The verdict after so many seconds in which each of `users` instances has had `demand`.
+    fn after(map: &mut HeatMap, seconds: u32, users: u16, demand: Demand) -> Verdict {
+        let one_second = |_| {
+            (1..=users).for_each(|user| map.count(NodeId(user), &[(TREE, demand)]));
+            map.close_interval(Duration::from_secs(1), 25)
+        };
+        Vec::from_iter((0..seconds).map(one_second)).pop().unwrap()
     }
 
     #[test]
-    fn a_leaf_is_let_go_when_its_traffic_ends() {
-        let mut heat_map = HeatMap::default();
-        heat_map.count(vec![traffic(10, 1_000_000, 0b11, true)]);
-        let counts: Vec<_> = (0..10).map(|_| heat_map.close_interval(10.0).len()).collect();
-        assert_eq!((counts[0], counts[9]), (1, 0));
+    fn a_tree_becomes_hot_only_if_several_often_miss_its_leaves() {
+        let verdict = |users, demand| after(&mut HeatMap::default(), 20, users, demand);
+        assert!(after(&mut HeatMap::default(), 1, 2, FOUGHT_OVER).is_hot(TREE));
+        assert_eq!(verdict(1, FOUGHT_OVER).private, [(TREE, NodeId(1))]);
+        let each_to_its_own_rows = Demand { misses: 100, ..FOUGHT_OVER };
+        let mostly_read = Demand { reads: 100_000, ..FOUGHT_OVER };
+        let light = Demand { reads: 0, writes: 5, misses: 5, waited_ms: 0 };
+        for cold in [each_to_its_own_rows, mostly_read, light] {
+            assert_eq!(verdict(4, cold), Verdict::default(), "{cold:?}");
+        }
+    }
+
+    #[test]
+    fn a_tree_stays_hot_while_several_write_it_and_outlasts_a_lull() {
+        let mut map = HeatMap::inheriting(&[TREE]);
+        assert!(after(&mut map, 100, 2, FORWARDED).is_hot(TREE));
+        assert!(after(&mut map, 25, 0, FORWARDED).is_hot(TREE));
+        assert_eq!(after(&mut map, 10, 0, FORWARDED), Verdict::default());
+        assert!(map.0.is_empty());
+    }
+
+    #[test]
+    fn a_tree_is_let_go_when_one_has_it_to_itself_or_it_is_mostly_read() {
+        for (users, demand) in [(1, FORWARDED), (4, Demand { reads: 100_000, ..FORWARDED })] {
+            assert!(!after(&mut HeatMap::inheriting(&[TREE]), 31, users, demand).is_hot(TREE));
+        }
     }
 }

@@ -1,21 +1,16 @@
-//! Finding the hot rows, and the hub on which they are kept.
+//! The one rule for where a transaction runs: **on the hub if it touches a hot tree, and otherwise at
+//! its origin.**
 //!
-//! Moving a leaf between instances costs a log flush and a hop, so a leaf that all instances write
-//! can serve only a few hundred transactions a second. Transactions that touch one are sent to a
-//! single instance instead, the hub, and the leaf stays there because nobody else asks for it.
+//! Every instance counts what its clients ask of each tree, and how often their writes find the leaf
+//! elsewhere (`traffic`). It reports that to the hub, which announces the hot trees (`hot`). An
+//! instance that keeps missing does not wait for the announcement: it takes the tree for hot, unless
+//! the hub has said that nobody else uses it.
 //!
-//! Every instance samples the leaves of the transactions that it runs, and reports them to the hub.
-//! The hub announces the key ranges of those that are hot. Ranges outlive splits; and each is
-//! judged afresh by its present leaf, so one that has grown large and cold is let go.
+//! The unit is the tree, so nothing here follows leaves as they split, or asks what fits in a cache.
+//! The hub counts nothing for the transactions that it is sent.
 //!
-//! Two more reasons send a transaction to the hub: a crowd that is already waiting for one of its
-//! leaves (`crowds`), and the hub having room for everything (`gathering`).
-//!
-//! The hub keeps its role until it dies or drains, or hands it on while all is idle. Instances that
-//! disagree for a moment about it, or about the ranges, only move some pages.
+//! The hub keeps its role until it dies or drains, or hands it on while all is idle (`succession`).
 
-mod crowds;
-mod gathering;
 mod hot;
 mod succession;
 mod traffic;
@@ -27,19 +22,18 @@ use std::time::Duration;
 
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{Lsn, Mode, PageId};
+use conclave_pages::{Lsn, Mode};
 use conclave_runtime::Runtime;
 use conclave_transaction::{AccessSet, Counts, Database, Hooks};
-use conclave_tree::{Forest, Latched, TreeId, Want};
-use conclave_types::{Epoch, Member, NodeId, codec};
+use conclave_tree::{Forest, TreeId};
+use conclave_types::{Epoch, Member, codec};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use self::crowds::Crowds;
-use self::gathering::{Gathered, Gathering, Load, better_hub};
-use self::hot::{HeatMap, HotRanges};
-use self::succession::{Standby, Succession, successor};
-use self::traffic::{LeafTraffic, Sampler, Writers};
+use self::hot::{HeatMap, Verdict};
+use self::succession::{Load, Standby, Succession, better_hub, successor};
+use self::traffic::{Demand, Traffic};
 use crate::Settings;
 use crate::forward::Forwarder;
 
@@ -47,7 +41,7 @@ use crate::forward::Forwarder;
 const INTERVALS_OF_LISTENING: u64 = 3;
 
 /// How long a transaction waits for its leaves before it asks again where it should run.
-const FIRST_SECOND_THOUGHT: Duration = Duration::from_millis(10);
+const FIRST_RECHECK: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -59,8 +53,7 @@ enum Message {
 #[derive(Serialize, Deserialize)]
 struct Report {
     load: Load,
-    leaves: Vec<LeafTraffic>,
-    writers: Writers,
+    trees: Vec<(TreeId, Demand)>,
     is_ready_to_stand_in: bool,
 }
 
@@ -76,8 +69,7 @@ struct Hub {
 #[derive(Default, Serialize, Deserialize)]
 struct Routes {
     hub: Option<Hub>,
-    ranges: HotRanges,
-    gathered: Gathered,
+    trees: Verdict,
     standby: Option<Standby>,
 }
 
@@ -86,16 +78,14 @@ struct Routes {
 struct Judge {
     heat_map: HeatMap,
     loads: BTreeMap<Member, Load>,
-    gathering: Gathering,
     succession: Succession,
 }
 
 impl Judge {
     fn hear(&mut self, from: Member, report: Report) {
-        self.heat_map.count(report.leaves);
+        self.heat_map.count(from.node, &report.trees);
         self.loads.insert(from, report.load);
         self.succession.hear(from, report.is_ready_to_stand_in);
-        self.gathering.note_writers(report.writers);
     }
 }
 
@@ -106,9 +96,8 @@ pub(crate) struct Placement {
     forest: Forest,
     forwarder: Arc<Forwarder>,
     settings: Settings,
-    sampler: Sampler,
+    traffic: Traffic,
     routes: RwLock<Routes>,
-    crowds: Crowds,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
 }
@@ -123,9 +112,8 @@ impl Placement {
             forest: forest.clone(),
             forwarder: forwarder.clone(),
             settings,
-            sampler: Sampler::default(),
+            traffic: Traffic::default(),
             routes: RwLock::default(),
-            crowds: Crowds::new(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
         });
@@ -147,82 +135,70 @@ impl Placement {
         self.routes.read().hub.map(|hub| hub.member)
     }
 
-    pub fn gathered_share(&self) -> f64 {
-        self.routes.read().gathered.share
+    pub fn hot_tree_count(&self) -> usize {
+        self.routes.read().trees.hot.len()
     }
 
-    pub fn hot_range_count(&self) -> usize {
-        self.routes.read().ranges.len()
-    }
-
-    /// The hub, if it is another instance and the access set has a row that is known to be hot.
-    pub fn hub_of_hot_rows(&self, access_set: &AccessSet) -> Option<Member> {
-        let routes = self.routes.read();
-        let is_hot = || access_set.wants().any(|want| routes.ranges.contain(&want));
-        self.other_hub(&routes).filter(|_| is_hot())
-    }
-
-    /// The hub, if it is another instance and had better run a whole transaction.
+    /// Counts a transaction that has arrived, and returns the hub if it had better go there.
     pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
-        let (hub, share) = {
-            let routes = self.routes.read();
-            let Gathered { share, trees } = &routes.gathered;
-            let is_shared = access_set.wants().any(|want| trees.contains(&want.tree));
-            let hub =
-                if routes.hub.is_some() { self.other_hub(&routes) } else { self.likely_hub() };
-            (hub?, if is_shared { *share } else { 0.0 })
-        };
-        let chance = || self.runtime.random() as f64 / u64::MAX as f64;
-        let is_gathered = share >= 1.0 || (share > 0.0 && chance() < share);
-        let is_hot = || self.hub_of_hot_rows(access_set).is_some();
-        (is_gathered || is_hot() || self.meets_a_crowd(access_set)).then_some(hub)
+        if !self.settings.forwarding {
+            return None;
+        }
+        let missed = self.missed_trees(access_set);
+        self.traffic.count(access_set.wants(), &missed);
+        self.hub_for(access_set, &missed)
     }
 
-    fn meets_a_crowd(&self, access_set: &AccessSet) -> bool {
-        let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
-        if self.crowds.any_in(written.map(|want| want.tree)) {
-            return true;
-        }
-        let Some(tree) = self.crowds.find(self.pages_of(access_set)) else { return false };
-        if self.forest.is_small(tree) {
-            self.runtime.probe("placement: a small tree was crowded");
-            self.crowds.note_tree(tree);
-            self.forest.set_bystander(true);
-        }
-        true
+    /// Whether a whole transaction tries for its leaves even if [`Self::route`] names the hub.
+    pub fn tries_origin_first(&self) -> bool {
+        !self.settings.forward_after.is_zero()
     }
 
-    /// Returns the hub once the access set's leaves, which are being waited for, turn out to be hot.
+    /// For a transaction that is waiting for its leaves. Returns the hub once it had better go there.
     pub async fn route_while_waiting(&self, access_set: &AccessSet) -> Member {
-        let mut pause = FIRST_SECOND_THOUGHT;
-        let mut waiting = self.crowds.join(self.pages_of(access_set));
+        if !self.settings.forwarding {
+            return std::future::pending().await;
+        }
+        let mut pause =
+            if self.tries_origin_first() { self.settings.forward_after } else { FIRST_RECHECK };
         loop {
             self.runtime.sleep(pause).await;
-            pause = (pause * 2).min(self.settings.placement_interval);
-            drop(waiting);
-            if let Some(hub) = self.route(access_set) {
+            let missed = self.missed_trees(access_set);
+            self.traffic.count_wait(&missed, pause);
+            if let Some(hub) = self.hub_for(access_set, &missed) {
                 self.runtime.probe("placement: a waiting transaction went to the hub");
                 return hub;
             }
-            waiting = self.crowds.join(self.pages_of(access_set));
+            pause = (pause * 2).min(self.settings.placement_interval);
         }
     }
 
-    /// Where a new member sends crowds while it is still listening for a hub. After a start of the
-    /// whole cluster, that is who will be the hub.
-    fn likely_hub(&self) -> Option<Member> {
-        let hub = self.settings.forwarding.then(|| successor(&self.membership.view(), None))?;
-        Some(hub.member).filter(|&hub| hub != self.membership.me())
+    /// The rule. It names no hub on the hub itself.
+    fn hub_for(&self, access_set: &AccessSet, missed: &[TreeId]) -> Option<Member> {
+        let (Routes { hub, trees, .. }, me) = (&*self.routes.read(), self.membership.me());
+        let is_presumed_hot =
+            |&tree| !trees.is_private(tree, me.node) && self.traffic.is_urgent(tree);
+        let is_hot = access_set.wants().any(|want| trees.is_hot(want.tree))
+            || missed.iter().any(is_presumed_hot);
+        // After a start of the whole cluster, a new member's guess is who will be the hub.
+        let hub = || hub.unwrap_or_else(|| successor(&self.membership.view(), None)).member;
+        is_hot.then(hub).filter(|&hub| hub != me)
     }
 
-    fn other_hub(&self, routes: &Routes) -> Option<Member> {
-        routes.hub.map(|hub| hub.member).filter(|&hub| hub != self.membership.me())
-    }
-
-    /// The leaves that the access set will probably write.
-    fn pages_of(&self, access_set: &AccessSet) -> impl Iterator<Item = (TreeId, PageId)> {
-        let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
-        written.filter_map(|want| Some((want.tree, self.forest.guess(want)?)))
+    /// The cold trees in which it will write a leaf that is not here, in order.
+    fn missed_trees(&self, access_set: &AccessSet) -> SmallVec<[TreeId; 6]> {
+        let mut written: SmallVec<[_; 6]> = {
+            let trees = &self.routes.read().trees;
+            access_set
+                .wants()
+                .filter(|it| it.mode == Mode::Exclusive && !trees.is_hot(it.tree))
+                .collect()
+        };
+        written.retain(|want| !self.forest.warm(std::slice::from_mut(want)));
+        let mut trees = SmallVec::from_iter(written.iter().map(|want| want.tree));
+        trees.sort_unstable();
+        trees.dedup();
+        trees
     }
 
     fn receive(&self, from: Member, message: Message) {
@@ -244,7 +220,7 @@ impl Placement {
         }
     }
 
-    /// Passes the role on the moment the hub dies or drains, with the ranges as they were: the
+    /// Passes the role on the moment the hub dies or drains, with the hot trees as they were: the
     /// traffic that made them hot is about to come back all at once.
     async fn follow_membership(self: Arc<Self>) {
         let mut view = self.membership.view();
@@ -260,15 +236,10 @@ impl Placement {
                     self.runtime.probe("placement: the hub died, and its standby was ready");
                 } else {
                     self.runtime.probe("placement: the hub died");
-                    // All instances together rebuild the lost pages sooner than one would.
-                    routes.gathered = Gathered::default();
                 }
-                let (ranges, gathered) = (routes.ranges.clone(), routes.gathered.clone());
+                let heat_map = HeatMap::inheriting(&routes.trees.hot);
                 drop(routes);
-                let mut judge = self.judge.lock();
-                *judge = Judge::default();
-                judge.heat_map.inherit(ranges);
-                judge.gathering.inherit(gathered);
+                *self.judge.lock() = Judge { heat_map, ..Judge::default() };
             }
         }
     }
@@ -280,13 +251,11 @@ impl Placement {
             if self.membership.is_evicted() {
                 return;
             }
-            self.crowds.close_interval();
-            let is_sent_away = self.gathered_share() >= 1.0 || self.crowds.has_trees();
-            self.forest.set_bystander(is_sent_away && self.hub() != Some(self.membership.me()));
+            let trees = self.traffic.close_interval();
+            self.forest.set_bystander(self.sends_writes_away(&trees));
             let earlier = std::mem::replace(&mut total, self.total_load(database.counts()));
-            let (leaves, writers) = self.sampler.take_report();
             let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_standby());
-            let report = Report { load, leaves, writers, is_ready_to_stand_in };
+            let report = Report { load, trees, is_ready_to_stand_in };
             let view = self.membership.view();
             let hub = {
                 let mut routes = self.routes.write();
@@ -305,17 +274,22 @@ impl Placement {
         }
     }
 
+    fn sends_writes_away(&self, demands: &[(TreeId, Demand)]) -> bool {
+        let Routes { hub, trees, .. } = &*self.routes.read();
+        let is_hub = hub.is_some_and(|hub| hub.member == self.membership.me());
+        let is_urgent = |&(tree, _): &(TreeId, Demand)| {
+            !trees.is_private(tree, self.membership.me().node) && self.traffic.is_urgent(tree)
+        };
+        !is_hub && (!trees.hot.is_empty() || demands.iter().any(is_urgent))
+    }
+
     fn total_load(&self, counts: Counts) -> Load {
         let pages = self.forest.pages().statistics();
         Load {
             commits: counts.commits,
             readers: counts.checks,
-            transfers: pages.transfers_in,
             pages_read: pages.pages_read,
-            pages_evicted: pages.evicted_pages,
             pages_cached: pages.cached_pages,
-            cache_capacity: pages.cache_capacity,
-            is_crowded: self.crowds.has_trees(),
         }
     }
 
@@ -328,11 +302,9 @@ impl Placement {
 
     fn judge_interval(&self, database: &Database, hub: Hub, own: Report, view: &View) -> Routes {
         let (interval, own_load) = (self.settings.placement_interval, own.load);
-        let threshold = f64::from(self.settings.hot_touches_per_second) * interval.as_secs_f64();
         let judge = &mut *self.judge.lock();
         judge.hear(hub.member, own);
         judge.loads.retain(|&member, _| view.contains(member));
-        let ranges = judge.heat_map.close_interval(threshold);
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
         if let Some(member) = database.leave_queues_to(heir.filter(|&heir| view.is_on_duty(heir))) {
             self.runtime.probe("placement: the hub handed its role on");
@@ -340,17 +312,15 @@ impl Placement {
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
             return Routes { hub: Some(heir), ..Routes::default() };
         }
-        let loads: Vec<Load> = judge.loads.values().copied().collect();
-        let mut gathered = judge.gathering.decide(own_load, &loads, interval);
-        if self.runtime.buggify("placement: gather for no reason") {
-            gathered.share = 1.0;
+        if self.runtime.buggify("placement: forget the hot trees for no reason") {
+            judge.heat_map = HeatMap::default();
         }
-        let gathered = if self.settings.gathering { gathered } else { Gathered::default() };
-        if gathered.share > 0.0 && !gathered.trees.is_empty() {
-            self.runtime.probe("placement: cold transactions were gathered");
+        let trees = judge.heat_map.close_interval(interval, self.settings.hot_writes_per_second);
+        if !trees.hot.is_empty() {
+            self.runtime.probe("placement: a tree was hot");
         }
-        let standby = self.name_standby(judge, (own_load, &loads), gathered.share, view);
-        Routes { hub: Some(hub), ranges, gathered, standby }
+        let standby = self.name_standby(judge, own_load, view);
+        Routes { hub: Some(hub), trees, standby }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {
@@ -365,12 +335,6 @@ impl Placement {
 }
 
 impl Hooks for Placement {
-    fn sample(&self, lot: u64, origin: NodeId, wants: &[Want], latched: &Latched) {
-        if self.settings.forwarding {
-            self.sampler.sample(lot, origin, wants, latched);
-        }
-    }
-
     /// The hub, or else the member that is about to be.
     fn queue_master(&self) -> Member {
         let view = self.membership.view();

@@ -1,111 +1,129 @@
-//! Sampling which leaves the transactions on this instance touch.
+//! What this instance's clients ask of each tree, and how often its leaves are not here.
+//!
+//! Transactions are counted as they arrive, not as they commit. When thousands want the same leaf
+//! from one moment to the next, hardly any commit, and that is when the count matters most.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use conclave_pages::{Mode, PageId};
-use conclave_transaction::KeyRange;
-use conclave_tree::{Latched, TreeId, Want};
-use conclave_types::{HashMap, NodeId};
+use conclave_pages::Mode;
+use conclave_tree::{TreeId, Want};
+use conclave_types::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// How many transactions to sample in an interval, however many there are.
-const SAMPLES_PER_INTERVAL: u64 = 3000;
+/// A transaction costs less to forward than one leaf does to fetch, and touches several.
+const TOUCHES_PER_MISS_MAX: u64 = 8;
 
-/// The leaves of a large transaction beyond these are not counted.
-const WANTS_PER_SAMPLE: usize = 64;
+/// So many misses in one interval are not left to wait for the hub's verdict.
+const URGENT_MISSES: u64 = 4;
 
-const LEAVES_TALLIED_MAX: usize = 1 << 16;
-const LEAVES_REPORTED_MAX: usize = 2048;
+/// The rows of a large transaction beyond these are not counted.
+const TOUCHES_PER_TRANSACTION: usize = 64;
 
-/// What one instance saw of one leaf in one interval.
-#[derive(Serialize, Deserialize)]
-pub(super) struct LeafTraffic {
-    pub page: PageId,
-    pub tree: TreeId,
-    pub range: KeyRange,
-    /// Estimated from the samples.
-    pub touches: u64,
-    /// A bit for each instance whose clients touched it.
-    pub origins: u64,
-    pub written: bool,
+const TREES_COUNTED_MAX: usize = 4096;
+
+/// Of one instance's clients, on one tree, in one interval.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Demand {
+    pub reads: u64,
+    pub writes: u64,
+    /// Transactions that were to write a leaf that was not here, or was shared with other instances.
+    pub misses: u64,
+    /// Of the misses that were slow. One leaf with a long queue matters however rare its writes are.
+    pub waited_ms: u64,
 }
 
-/// For each tree that was written, a bit for each instance whose clients wrote it.
-pub(super) type Writers = BTreeMap<TreeId, u64>;
+impl Demand {
+    /// Whether fetching the leaves costs more than forwarding all the tree's transactions would.
+    pub fn is_costly(self) -> bool {
+        (self.misses + self.waited_ms) * TOUCHES_PER_MISS_MAX >= self.reads + self.writes
+    }
 
-#[derive(Default)]
-pub(super) struct Sampler {
-    /// One transaction in this many, plus one, is sampled.
-    skipped: AtomicU64,
-    interval: Mutex<Interval>,
-}
-
-#[derive(Default)]
-struct Interval {
-    samples: u64,
-    tallies: HashMap<PageId, Tally>,
-    writers: Writers,
+    fn is_urgent(self) -> bool {
+        self.misses >= URGENT_MISSES && self.is_costly()
+    }
 }
 
 #[derive(Default)]
-struct Tally {
-    samples: u64,
-    /// The sample that last counted, since a transaction reads and then writes the same leaf.
-    last_sample: u64,
-    origins: u64,
-    written: bool,
-    /// Noted from the second sample on. Most leaves never get one.
-    place: Option<Box<(TreeId, KeyRange)>>,
+pub(super) struct Traffic(Mutex<Intervals>);
+
+#[derive(Default)]
+struct Intervals {
+    present: HashMap<TreeId, Demand>,
+    /// The trees that were urgent in the interval before. In order.
+    urgent: Vec<TreeId>,
 }
 
-impl Sampler {
-    pub fn sample(&self, lot: u64, origin: NodeId, wants: &[Want], latched: &Latched) {
-        // Lots come in runs and jumps; the golden ratio spreads them evenly.
-        let scattered = lot.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        if !scattered.is_multiple_of(self.skipped.load(Ordering::Relaxed) + 1) {
+impl Traffic {
+    /// Counts a transaction that has just arrived. It misses leaves of the trees `missed`.
+    pub fn count<'a>(&self, wants: impl Iterator<Item = Want<'a>>, missed: &[TreeId]) {
+        let present = &mut self.0.lock().present;
+        if present.len() >= TREES_COUNTED_MAX {
             return;
         }
-        // The caller holds latches, and one sample more or less changes nothing.
-        let Some(mut interval) = self.interval.try_lock() else { return };
-        interval.samples += 1;
-        if interval.tallies.len() >= LEAVES_TALLIED_MAX {
-            return;
+        for want in wants.take(TOUCHES_PER_TRANSACTION) {
+            let demand = present.entry(want.tree).or_default();
+            match want.mode {
+                Mode::Exclusive => demand.writes += 1,
+                Mode::Shared => demand.reads += 1,
+            }
         }
-        let sample = interval.samples;
-        for (index, want) in wants.iter().enumerate().rev().take(WANTS_PER_SAMPLE) {
-            let (leaf, origin) = (latched.leaf(index), 1 << (origin.0 % 64));
-            if want.mode == Mode::Exclusive {
-                *interval.writers.entry(want.tree).or_default() |= origin;
-            }
-            let tally = interval.tallies.entry(leaf.page()).or_default();
-            tally.written |= want.mode == Mode::Exclusive;
-            if std::mem::replace(&mut tally.last_sample, sample) != sample {
-                tally.samples += 1;
-                tally.origins |= origin;
-                if tally.samples > 1 && tally.samples.is_power_of_two() {
-                    tally.place = Some(Box::new((want.tree, KeyRange::of_leaf(&leaf))));
-                }
-            }
+        for &tree in missed {
+            present.entry(tree).and_modify(|demand| demand.misses += 1);
         }
     }
 
-    /// Ends the interval, and returns the leaves that came up more often than chance would have it.
-    pub fn take_report(&self) -> (Vec<LeafTraffic>, Writers) {
-        let Interval { samples, tallies, writers } = std::mem::take(&mut *self.interval.lock());
-        let weight = self.skipped.load(Ordering::Relaxed) + 1;
-        self.skipped.store(samples * weight / SAMPLES_PER_INTERVAL, Ordering::Relaxed);
-        let least_samples = if weight > 2 { 3 } else { 2 };
-        let often = tallies.into_iter().filter(|(_, tally)| tally.samples >= least_samples);
-        let mut leaves: Vec<_> = often
-            .filter_map(|(page, Tally { samples, origins, written, place, .. })| {
-                let (tree, range) = *place?;
-                Some(LeafTraffic { page, tree, range, touches: samples * weight, origins, written })
-            })
-            .collect();
-        leaves.sort_unstable_by_key(|leaf| (std::cmp::Reverse(leaf.touches), leaf.page));
-        leaves.truncate(LEAVES_REPORTED_MAX);
-        (leaves, writers)
+    pub fn count_wait(&self, missed: &[TreeId], waited: Duration) {
+        let present = &mut self.0.lock().present;
+        for &tree in missed {
+            present.entry(tree).or_default().waited_ms += waited.as_millis() as u64;
+        }
+    }
+
+    pub fn is_urgent(&self, tree: TreeId) -> bool {
+        let Intervals { present, urgent } = &*self.0.lock();
+        urgent.binary_search(&tree).is_ok() || present.get(&tree).is_some_and(|it| it.is_urgent())
+    }
+
+    pub fn close_interval(&self) -> Vec<(TreeId, Demand)> {
+        let Intervals { present, urgent } = &mut *self.0.lock();
+        let all = Vec::from_iter(present.drain());
+        *urgent = all.iter().filter(|(_, it)| it.is_urgent()).map(|&(tree, _)| tree).collect();
+        urgent.sort_unstable();
+        all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_tree::Side;
+
+    use super::*;
+
+    const TREE: TreeId = TreeId::ROOT;
+
+    fn write(traffic: &Traffic, times: usize, missed: &[TreeId]) {
+        let want = Want::new(TREE, b"key", Side::At, Mode::Exclusive);
+        (0..times).for_each(|_| traffic.count([want].into_iter(), missed));
+    }
+
+    #[test]
+    fn a_few_misses_are_urgent_until_the_hub_has_had_time_to_judge() {
+        let traffic = Traffic::default();
+        write(&traffic, 3, &[TREE]);
+        assert!(!traffic.is_urgent(TREE));
+        write(&traffic, 1, &[TREE]);
+        let by_interval = [(); 3].map(|()| (traffic.is_urgent(TREE), traffic.close_interval()).0);
+        assert_eq!(by_interval, [true, true, false]);
+    }
+
+    #[test]
+    fn rare_misses_are_urgent_only_if_they_are_slow() {
+        let traffic = Traffic::default();
+        write(&traffic, 1000, &[]);
+        write(&traffic, 10, &[TREE]);
+        assert!(!traffic.is_urgent(TREE));
+        (0..10).for_each(|_| traffic.count_wait(&[TREE], Duration::from_millis(20)));
+        assert!(traffic.is_urgent(TREE));
     }
 }

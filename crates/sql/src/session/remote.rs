@@ -123,14 +123,15 @@ impl Script {
                 return Ok(Some(self.merge(&[])));
             }
             let there = self.site.remote().filter(|_| is_away).map(|remote| remote.hub);
+            // Asked even if it is away already, since the router counts what it is asked.
+            let routed = engine.router().route(access_set);
             let on_a_whim = || {
                 engine
                     .router()
                     .other_hub()
                     .filter(|_| engine.runtime().buggify("sql: go to the hub for no reason"))
             };
-            let Some(hub) = there.or_else(|| engine.router().route(access_set)).or_else(on_a_whim)
-            else {
+            let Some(hub) = there.or(routed).or_else(on_a_whim) else {
                 return Ok(None);
             };
             if let Some(ended) = self.travel(engine, identity, hub, access_set).await? {

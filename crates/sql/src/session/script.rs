@@ -200,7 +200,7 @@ impl Script {
 
     async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
         if self.first > 0 {
-            return Ok(engine.router().hub_of_hot_rows(access_set));
+            return Ok(engine.router().route(access_set));
         }
         Ok(engine.router().route_or_prefetch(&mut self.work.transaction, access_set).await?)
     }

@@ -11,7 +11,7 @@ use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
 use conclave_tree::{Leaf, Side, TreeId, Want};
-use conclave_types::{HashMap, NodeId};
+use conclave_types::HashMap;
 
 use crate::access_set::Landmarks;
 use crate::commit::MembershipProof;
@@ -30,8 +30,6 @@ use crate::{Result, fresh};
 pub struct Transaction {
     pub(crate) database: Database,
     pub(crate) age: Age,
-    /// The instance that the client is connected to.
-    pub(crate) origin: NodeId,
     pub(crate) claim: Claim,
     pub(crate) attempt: Attempt,
     pub(crate) memory: Share,
@@ -79,12 +77,11 @@ enum Found {
 }
 
 impl Transaction {
-    pub(crate) fn new(database: Database, age: Age, origin: NodeId) -> Self {
+    pub(crate) fn new(database: Database, age: Age) -> Self {
         Self {
             claim: database.0.pages.claim(age),
             database,
             age,
-            origin,
             attempt: Attempt::default(),
             memory: Share::default(),
             turn: None,
