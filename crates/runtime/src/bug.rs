@@ -65,6 +65,8 @@ bugs! {
     // Transactions.
     /// A read is answered from the cache without asking whether the instance is still a member.
     NoMembershipCheckOnReads,
+    /// A hub replies to a batch of forwarded reads before what they saw is durable.
+    ReplyToReadsEarly,
 
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.

@@ -224,6 +224,7 @@ impl Transaction {
     }
 
     async fn validate_and_apply(&mut self, goal: Goal<'_>) -> Result<Validated> {
+        assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
         let mut supplies = Supplies::default();
         let mut patience = self.database.patience();
         let mut located = Located::new();

@@ -58,6 +58,10 @@ pub(crate) struct FreshTrees {
 }
 
 impl FreshTrees {
+    pub fn has_handle(&self, tree: TreeId) -> bool {
+        self.handles.lock().get(&tree).is_some_and(|handle| handle.strong_count() > 0)
+    }
+
     pub fn reclaim_soon(&self) {
         self.reclaimer.is_sweep_due.store(true, Ordering::Release);
         self.reclaimer.wake.notify_one();
@@ -109,6 +113,7 @@ impl Database {
             match self.is_kept(tree).await {
                 Ok(true) | Err(Error::Conflict) => {}
                 Ok(false) => {
+                    assert!(!self.0.fresh.has_handle(tree), "invariant 4: nobody can attach it");
                     self.0.runtime.probe("transaction: a tree was reclaimed");
                     self.0.forest.destroy(tree).await?;
                 }

@@ -18,7 +18,7 @@ use conclave_pages::{Age, Lsn, Pages};
 use conclave_profile::{Profiler, Stopwatch};
 use conclave_runtime::{Instant, Runtime};
 use conclave_transaction::{Error, Result};
-use conclave_types::{HashMap, Member, codec};
+use conclave_types::{HashMap, HashSet, Member, codec};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -164,6 +164,7 @@ impl Forwarder {
             state.unanswered.remove(&number)
         };
         if let Some(entry) = entry {
+            assert_eq!(entry.hub, hub, "invariant 1: only the hub that was asked may answer");
             // The client may have gone.
             let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
         }
@@ -268,6 +269,7 @@ impl Forwarder {
     }
 
     async fn look_up_outcomes(self: Arc<Self>, hub: Member, since: Lsn) {
+        assert!(self.membership.view().has_evicted(hub), "invariant 1: only a sealed log is final");
         let notes = self.pages.notes_of(hub, since).await.ok().flatten();
         let mut state = self.state.lock();
         let mut orphans: HashMap<u64, Unanswered> =
@@ -276,12 +278,15 @@ impl Forwarder {
         let Some(notes) = notes else {
             return self.runtime.probe("forward: the dead hub's log could not tell");
         };
+        let mut committed = HashSet::default();
         for note in notes {
             let ((origin, number), reply): ((Member, u64), _) =
                 codec::decode_prefix(&note).expect("every note is an id and a reply");
-            if origin == self.membership.me()
-                && let Some(entry) = orphans.remove(&number)
-            {
+            if origin != self.membership.me() {
+                continue;
+            }
+            assert!(committed.insert(number), "invariant 1: a request commits at most once");
+            if let Some(entry) = orphans.remove(&number) {
                 self.runtime.probe("forward: a commit was found in the dead hub's log");
                 let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
             }

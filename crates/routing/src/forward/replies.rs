@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_profile::Stopwatch;
+use conclave_runtime::Bug;
 use conclave_transaction::{Commit, Database, Error, Validated};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -113,7 +114,9 @@ impl Replies {
             let confirmation = self.database.confirm_membership().await?;
             drop(asking);
             while let Some(Owed { outcome, id, reply, .. }) = batch.last() {
-                self.database.release_reads(outcome, &confirmation).await?;
+                if !self.database.runtime().planted(Bug::ReplyToReadsEarly) {
+                    self.database.release_reads(outcome, &confirmation).await?;
+                }
                 self.forwarder.send_reply(*id, reply);
                 batch.pop();
             }

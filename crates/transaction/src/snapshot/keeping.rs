@@ -220,6 +220,8 @@ impl Keeping {
             }
             _ if !valid => Reply::GivenUp,
             Request::Cut(cut) => {
+                let kept_from = state.open[&id].first_era;
+                assert!(kept_from <= cut, "invariant 3: before-images are kept from the cut on");
                 self.pages.clock().advance(cut.start().0);
                 Reply::Done
             }

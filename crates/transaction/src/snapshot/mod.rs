@@ -280,6 +280,7 @@ impl Snapshot {
     /// Takes `rows`, which are all of `range` and were copied since the snapshot was opened, back
     /// to the cut. `Conflict` means that the snapshot has been given up.
     pub async fn as_of_cut(&self, cursor: &Cursor, range: KeyRange, rows: Rows) -> Result<Rows> {
+        assert!(self.covers(cursor.tree), "invariant 3: the tree's before-images are being kept");
         // The first round finds every row that was changed before it was copied. But members answer
         // at different times, so it may show a later change to a row and miss the one before. The
         // second shows all that came before whatever the first did.

@@ -276,6 +276,10 @@ impl Transaction {
 
     /// Keeps a fresh tree if the transaction commits.
     pub fn attach_tree(&mut self, tree: &FreshTree) -> Result<()> {
+        assert!(
+            self.database.0.fresh.has_handle(tree.id()),
+            "invariant 4: only its maker attaches"
+        );
         self.attempt.attached.push(tree.clone());
         self.write(TreeId::ROOT, &fresh::reference_key(tree.id()), Some(&[]))
     }
