@@ -78,7 +78,7 @@ fn the_books_verify_after_every_process_is_killed_with_data_far_beyond_the_cache
 
 #[test]
 fn the_books_verify_after_an_origin_and_then_the_hub_are_killed() {
-    let tuning = Tuning { forward_after_ms: Some(10), ..Tuning::default() };
+    let tuning = Tuning { always_spread: Some(true), ..Tuning::default() };
     let testbed = Testbed::start(PROGRAM, Options { cache: 8 << 20, tuning, ..Options::default() });
     let hub_in_use = |status: Status| {
         let all = status.instances.into_iter().filter_map(|it| Some(it.activity?.transactions));

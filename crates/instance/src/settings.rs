@@ -44,9 +44,7 @@ impl Settings {
         if let Some(rate) = tuning.scrub_rate {
             settings.scrub.bytes_per_second = rate.0;
         }
-        if let Some(millis) = tuning.forward_after_ms {
-            settings.routing.forward_after = Duration::from_millis(millis.into());
-        }
+        settings.routing.always_spread = tuning.always_spread.unwrap_or_default();
         if tuning.standby == Some(false) {
             settings.routing.standby = conclave_routing::StandbyPolicy::Never;
         }

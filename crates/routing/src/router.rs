@@ -42,6 +42,8 @@ pub struct Statistics {
     /// The instance that is ready to take the hub's place at once.
     pub standby: Option<Member>,
     pub hot_trees: usize,
+    /// The part of the work on them that stays at its origins unless it has a hot leaf.
+    pub spread: f64,
 }
 
 impl Router {
@@ -86,9 +88,7 @@ impl Router {
         transaction: &mut Transaction,
         access_set: &AccessSet,
     ) -> Result<Option<Member>> {
-        if let Some(hub) = self.route(access_set)
-            && !self.placement.tries_origin_first()
-        {
+        if let Some(hub) = self.route(access_set) {
             return Ok(Some(hub));
         }
         self.give_way(transaction).await;
@@ -181,6 +181,7 @@ impl Router {
             forwarded: self.forwarder.sent(),
             hub: self.placement.hub(),
             standby: self.placement.standby(),
+            spread: self.placement.spread(),
             hot_trees: self.placement.hot_tree_count(),
         }
     }

@@ -6,12 +6,12 @@ use std::time::Duration;
 pub struct Settings {
     /// Off only in tests: there is then no hub, and every transaction fetches its pages.
     pub forwarding: bool,
-    /// Zero but in tests: for so long a whole transaction tries to fetch its pages, hot or not.
-    pub forward_after: Duration,
+    /// On only in tests: work without a hot leaf stays at its origin, as if the hub had no room.
+    pub always_spread: bool,
     pub standby: StandbyPolicy,
     /// How often traffic is reported to the hub, and the hot trees announced.
     pub placement_interval: Duration,
-    /// A tree that is written less often than this is cold.
+    /// A tree, or a leaf, that is written less often than this is cold.
     pub hot_writes_per_second: u32,
 }
 
@@ -28,7 +28,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             forwarding: true,
-            forward_after: Duration::ZERO,
+            always_spread: false,
             standby: StandbyPolicy::UnderLoad,
             placement_interval: Duration::from_millis(250),
             hot_writes_per_second: 25,

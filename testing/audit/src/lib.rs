@@ -58,10 +58,10 @@ use self::record::Record;
 
 const MIB: u64 = 1 << 20;
 
-/// Where the rows are worked on when the faults come.
+/// Where the cold rows are worked on when the faults come. Hot ones are always on the hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Placement {
-    /// Caches are small, and pages move between them: only work that waits long goes to the hub
+    /// Caches are small, and pages move between them
     Spread,
     /// The hub holds everything, and its standby is ready
     Gathered,
@@ -119,7 +119,7 @@ impl Round {
             tuning: Tuning {
                 redo_target: Some(ByteSize(48 * MIB)),
                 snapshot_memory: Some(ByteSize(2 * MIB)),
-                forward_after_ms: (self.placement == Placement::Spread).then_some(10),
+                always_spread: Some(self.placement == Placement::Spread),
                 ..Tuning::default()
             },
             threads: Some(3),

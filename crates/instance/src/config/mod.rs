@@ -62,9 +62,8 @@ pub struct Tuning {
     pub redo_target: Option<ByteSize>,
     /// The longest that redo waits for a checkpoint.
     pub checkpoint_interval_seconds: Option<u32>,
-    /// For tests of the page locks: how long a transaction tries to fetch its pages before it may be
-    /// forwarded to the hub.
-    pub forward_after_ms: Option<u32>,
+    /// For tests of the page locks: only transactions on hot leaves go to the hub, even if it has room.
+    pub always_spread: Option<bool>,
     /// Whether another instance keeps copies of the hub's pages, to take over at once.
     pub standby: Option<bool>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.

@@ -122,7 +122,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     settings.pages.handover_pages_per_second = *world.choose(&[500, 40_000]);
     let routing = &mut settings.routing;
     routing.forwarding = world.chance(0.8);
-    routing.forward_after = Duration::from_millis(if world.chance(0.5) { 0 } else { 10 });
+    routing.always_spread = !world.chance(0.5);
     routing.standby =
         *world.choose(&[StandbyPolicy::Always, StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
     routing.hot_writes_per_second = *world.choose(&[3, 10, 25]);

@@ -6,12 +6,13 @@
 //! instance that keeps missing does not wait for the announcement: it takes the tree for hot, unless
 //! the hub has said that nobody else uses it.
 //!
-//! The unit is the tree, so nothing here follows leaves as they split, or asks what fits in a cache.
+//! Only if the hot trees outgrow the hub's cache is the rule narrowed to their hot leaves (`spread`).
 //! The hub counts nothing for the transactions that it is sent.
 //!
 //! The hub keeps its role until it dies or drains, or hands it on while all is idle (`succession`).
 
 mod hot;
+mod spread;
 mod succession;
 mod traffic;
 
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::hot::{HeatMap, Verdict};
+use self::spread::{LeafHeat, Spread};
 use self::succession::{Load, Standby, Succession, better_hub, successor};
 use self::traffic::{Demand, Traffic};
 use crate::Settings;
@@ -70,6 +72,8 @@ struct Hub {
 struct Routes {
     hub: Option<Hub>,
     trees: Verdict,
+    /// The part of the transactions that the rule judges by their leaves.
+    spread: f64,
     standby: Option<Standby>,
 }
 
@@ -77,6 +81,7 @@ struct Routes {
 #[derive(Default)]
 struct Judge {
     heat_map: HeatMap,
+    spread: Spread,
     loads: BTreeMap<Member, Load>,
     succession: Succession,
 }
@@ -97,6 +102,7 @@ pub(crate) struct Placement {
     forwarder: Arc<Forwarder>,
     settings: Settings,
     traffic: Traffic,
+    leaves: LeafHeat,
     routes: RwLock<Routes>,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
@@ -113,6 +119,7 @@ impl Placement {
             forwarder: forwarder.clone(),
             settings,
             traffic: Traffic::default(),
+            leaves: LeafHeat::new(),
             routes: RwLock::default(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
@@ -139,6 +146,10 @@ impl Placement {
         self.routes.read().trees.hot.len()
     }
 
+    pub fn spread(&self) -> f64 {
+        if self.settings.always_spread { 1.0 } else { self.routes.read().spread }
+    }
+
     /// Counts a transaction that has arrived, and returns the hub if it had better go there.
     pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
         if !self.settings.forwarding {
@@ -146,12 +157,13 @@ impl Placement {
         }
         let missed = self.missed_trees(access_set);
         self.traffic.count(access_set.wants(), &missed);
+        if self.spread() > 0.0 {
+            let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
+            written
+                .filter_map(|it| self.forest.guess(it))
+                .for_each(|it| self.leaves.count_write(it));
+        }
         self.hub_for(access_set, &missed)
-    }
-
-    /// Whether a whole transaction tries for its leaves even if [`Self::route`] names the hub.
-    pub fn tries_origin_first(&self) -> bool {
-        !self.settings.forward_after.is_zero()
     }
 
     /// For a transaction that is waiting for its leaves. Returns the hub once it had better go there.
@@ -159,8 +171,7 @@ impl Placement {
         if !self.settings.forwarding {
             return std::future::pending().await;
         }
-        let mut pause =
-            if self.tries_origin_first() { self.settings.forward_after } else { FIRST_RECHECK };
+        let mut pause = FIRST_RECHECK;
         loop {
             self.runtime.sleep(pause).await;
             let missed = self.missed_trees(access_set);
@@ -175,6 +186,11 @@ impl Placement {
 
     /// The rule. It names no hub on the hub itself.
     fn hub_for(&self, access_set: &AccessSet, missed: &[TreeId]) -> Option<Member> {
+        let spread = self.spread();
+        let is_spread = spread > 0.0 && self.runtime.random() as f64 <= spread * u64::MAX as f64;
+        if is_spread && !self.has_hot_leaf(access_set) {
+            return None;
+        }
         let (Routes { hub, trees, .. }, me) = (&*self.routes.read(), self.membership.me());
         let is_presumed_hot =
             |&tree| !trees.is_private(tree, me.node) && self.traffic.is_urgent(tree);
@@ -183,6 +199,13 @@ impl Placement {
         // After a start of the whole cluster, a new member's guess is who will be the hub.
         let hub = || hub.unwrap_or_else(|| successor(&self.membership.view(), None)).member;
         is_hot.then(hub).filter(|&hub| hub != me)
+    }
+
+    fn has_hot_leaf(&self, access_set: &AccessSet) -> bool {
+        let least =
+            self.settings.hot_writes_per_second / self.membership.view().members.len() as u32;
+        let mut leaves = access_set.wants().filter_map(|want| self.forest.guess(want));
+        leaves.any(|leaf| self.leaves.is_hot(leaf, least))
     }
 
     /// The cold trees in which it will write a leaf that is not here, in order.
@@ -238,8 +261,9 @@ impl Placement {
                     self.runtime.probe("placement: the hub died");
                 }
                 let heat_map = HeatMap::inheriting(&routes.trees.hot);
+                let spread = Spread::inheriting(routes.spread);
                 drop(routes);
-                *self.judge.lock() = Judge { heat_map, ..Judge::default() };
+                *self.judge.lock() = Judge { heat_map, spread, ..Judge::default() };
             }
         }
     }
@@ -252,7 +276,11 @@ impl Placement {
                 return;
             }
             let trees = self.traffic.close_interval();
-            self.forest.set_bystander(self.sends_writes_away(&trees));
+            let is_spread = self.spread() > 0.0;
+            if is_spread {
+                self.leaves.cool(intervals, self.settings.placement_interval);
+            }
+            self.forest.set_bystander(!is_spread && self.sends_writes_away(&trees));
             let earlier = std::mem::replace(&mut total, self.total_load(database.counts()));
             let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_standby());
             let report = Report { load, trees, is_ready_to_stand_in };
@@ -289,6 +317,7 @@ impl Placement {
             commits: counts.commits,
             readers: counts.checks,
             pages_read: pages.pages_read,
+            pages_evicted: pages.evicted_pages,
             pages_cached: pages.cached_pages,
         }
     }
@@ -319,8 +348,12 @@ impl Placement {
         if !trees.hot.is_empty() {
             self.runtime.probe("placement: a tree was hot");
         }
+        let spread = judge.spread.close_interval(own_load, !trees.hot.is_empty(), interval);
+        if spread > 0.0 {
+            self.runtime.probe("placement: the hub spread its work");
+        }
         let standby = self.name_standby(judge, own_load, view);
-        Routes { hub: Some(hub), trees, standby }
+        Routes { hub: Some(hub), trees, spread, standby }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {

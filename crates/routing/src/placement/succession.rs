@@ -41,6 +41,7 @@ pub(super) struct Load {
     /// Checks by transactions that were not committing writes.
     pub readers: u64,
     pub pages_read: u64,
+    pub pages_evicted: u64,
     /// At the end.
     pub pages_cached: u64,
 }
@@ -51,6 +52,7 @@ impl Load {
             commits: self.commits - earlier.commits,
             readers: self.readers - earlier.readers,
             pages_read: self.pages_read - earlier.pages_read,
+            pages_evicted: self.pages_evicted - earlier.pages_evicted,
             ..self
         }
     }

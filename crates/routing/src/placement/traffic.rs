@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 const TOUCHES_PER_MISS_MAX: u64 = 8;
 
 /// So many misses in one interval are not left to wait for the hub's verdict.
-const URGENT_MISSES: u64 = 4;
+const URGENT_MISSES: u64 = 8;
 
 /// The rows of a large transaction beyond these are not counted.
 const TOUCHES_PER_TRANSACTION: usize = 64;
@@ -110,7 +110,7 @@ mod tests {
     #[test]
     fn a_few_misses_are_urgent_until_the_hub_has_had_time_to_judge() {
         let traffic = Traffic::default();
-        write(&traffic, 3, &[TREE]);
+        write(&traffic, 7, &[TREE]);
         assert!(!traffic.is_urgent(TREE));
         write(&traffic, 1, &[TREE]);
         let by_interval = [(); 3].map(|()| (traffic.is_urgent(TREE), traffic.close_interval()).0);
