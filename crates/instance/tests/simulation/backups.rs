@@ -319,7 +319,8 @@ fn ending_the_logs_at_different_times_is_caught() {
 #[test]
 fn following_the_logs_from_too_late_is_caught() {
     let failure = catch_bug(Bug::BackupStartsLate, 0..400, scenario);
-    let symptoms = ["of no instant", "before it began", "is missing", "cannot open"];
+    // Reading the backup back reports a page of which it has neither copy nor redo as corrupt.
+    let symptoms = ["of no instant", "before it began", "is missing", "cannot open", "CorruptPage"];
     assert!(symptoms.iter().any(|it| failure.contains(it)), "{failure}");
 }
 
