@@ -43,6 +43,7 @@ mod borrow;
 mod builder;
 mod change;
 mod check;
+mod demand;
 mod destroy;
 mod find;
 mod inner_cache;
@@ -134,13 +135,16 @@ pub struct Settings {
     pub inner_cache_bytes: usize,
     /// More free pages are fetched when fewer than this are at hand.
     pub spare_pages: usize,
+    /// That number rises with demand, up to this.
+    pub spare_pages_max: usize,
     /// So many more are kept for emptying full disks. Freed pages are of use only once they make a
     /// batch, so it is more than that.
     pub reserve_pages: usize,
     /// How many pages are handed out, freed, built or checked at a time. At most 512, and well
     /// below the size of the cache.
     pub batch_pages: usize,
-    /// The files are kept an eighth larger than what is handed out, but by at most this many pages.
+    /// The files are kept an eighth larger than what is handed out, or by ten seconds' demand, but by
+    /// at most this many pages.
     pub growth_pages: u64,
     /// How long splits are collected before the other instances hear of them.
     pub announce_delay: Duration,
@@ -155,6 +159,7 @@ impl Default for Settings {
         Self {
             inner_cache_bytes: 48 << 20,
             spare_pages: 512,
+            spare_pages_max: 1 << 14,
             reserve_pages: 384,
             batch_pages: 256,
             growth_pages: 1 << 16,
@@ -171,6 +176,7 @@ impl Settings {
         Self {
             inner_cache_bytes: 1 << 18,
             spare_pages: 4,
+            spare_pages_max: 4,
             reserve_pages: 12,
             batch_pages: 4,
             ..Self::default()
@@ -198,13 +204,14 @@ impl Forest {
     /// been used, it first lays them out. It waits for as long as a failure blocks them.
     pub async fn open(pages: Pages, settings: Settings) -> Result<Self> {
         assert!((1..=space::BATCH_PAGES_MAX).contains(&settings.batch_pages));
+        let pool = Arc::new(spares::Pool::new(&settings, pages.statistics().cache_capacity));
         let forest = Self(Arc::new(Shared {
             runtime: pages.runtime().clone(),
             me: pages.membership().me(),
             pages,
             inner_cache: Arc::new(inner_cache::InnerNodeCache::new(settings.inner_cache_bytes)),
             outbox: announce::Outbox::default(),
-            pool: Arc::new(spares::Pool::new(settings.spare_pages, settings.reserve_pages)),
+            pool,
             chores: upkeep::Chores::new(settings.upkeep_backlog),
             settings,
         }));

@@ -16,16 +16,20 @@ use conclave_pages::{Claim, Error as PagesError, Mode, PageId, Version, WriteLat
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use crate::demand::Demand;
 use crate::latches::{Changes, Latches};
 use crate::node::Kind;
 use crate::space::{Batch, LEDGER_BATCHES_MAX, Ledger, SPACE_PAGE, Space, Stored, Trunk};
-use crate::{Error, Forest, Result, change};
+use crate::{Error, Forest, Result, Settings, change};
 
 /// How long the pool rests after it could not be filled.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RESTOCK_DELAY: Duration = Duration::from_secs(1);
 
 const BATCHES_WHEN_AWAITED: usize = 8;
+
+/// Demand may fill one in this many of the cache's frames with spares.
+const CACHE_PER_SPARE: u64 = 32;
 
 #[derive(Clone, Copy)]
 struct Spare {
@@ -76,14 +80,13 @@ impl Drop for Spares {
 }
 
 pub(crate) struct Pool {
-    target: usize,
     reserve_target: usize,
     state: Mutex<PoolState>,
     running_low: Notify,
 }
 
-#[derive(Default)]
 struct PoolState {
+    demand: Demand,
     /// Free and locked here when last seen. The oldest go first, so that their batches end.
     ready: VecDeque<Spare>,
     /// Were ready once. The newest go first, so that the others keep few batches from ending.
@@ -102,6 +105,12 @@ struct PoolState {
 impl PoolState {
     fn spend(&mut self, spare: Spare) {
         *self.unspent.get_mut(&spare.batch).expect("a batch outlives its spares") -= 1;
+        self.demand.note_spent();
+    }
+
+    fn lose(&mut self, spare: Spare) {
+        self.cold.push_back(spare);
+        self.demand.note_lost();
     }
 
     fn restock(&mut self, reserve_target: usize) {
@@ -119,8 +128,16 @@ impl PoolState {
 }
 
 impl Pool {
-    pub fn new(target: usize, reserve_target: usize) -> Self {
-        Self { target, reserve_target, state: Mutex::default(), running_low: Notify::new() }
+    pub fn new(settings: &Settings, cache_pages: u64) -> Self {
+        let most = settings.spare_pages_max.min((cache_pages / CACHE_PER_SPARE) as usize);
+        let demand = Demand::new(settings.spare_pages, most);
+        let (ready, reserve, cold, blank, unspent, waiters, is_closed) = Default::default();
+        let state = PoolState { demand, ready, reserve, cold, blank, unspent, waiters, is_closed };
+        Self {
+            reserve_target: settings.reserve_pages,
+            state: Mutex::new(state),
+            running_low: Notify::new(),
+        }
     }
 
     /// Whether a split, even of a root, would find its pages at once.
@@ -157,7 +174,7 @@ impl Pool {
         let mut state = self.state.lock();
         state.restock(self.reserve_target);
         let spare = state.take(spares.allowance);
-        if state.ready.len() < self.target {
+        if state.ready.len() < state.demand.target() {
             self.running_low.notify_one();
         }
         spares.list.extend(spare);
@@ -181,7 +198,7 @@ impl Pool {
             let can_have = |next: &Waiter| next.count <= state.available(next.allowance);
             if !state.waiters.front().is_some_and(can_have) {
                 let awaited: usize = state.waiters.iter().map(|waiter| waiter.count).sum();
-                let wanted = awaited + self.target + self.reserve_target;
+                let wanted = awaited + state.demand.target() + self.reserve_target;
                 return wanted.saturating_sub(state.available(Allowance::Reserve));
             }
             let Waiter { count, allowance, reply } =
@@ -237,7 +254,7 @@ impl Forest {
                     continue;
                 }
                 Some(_) => pool.state.lock().spend(spare),
-                None => pool.state.lock().cold.push_back(spare),
+                None => pool.state.lock().lose(spare),
             }
             spares.list.remove(latches.len());
         }
@@ -251,6 +268,7 @@ impl Forest {
             pool.fail_waiters(&PagesError::Evicted.into());
         }
         loop {
+            pool.state.lock().demand.advance_to(self.0.runtime.now());
             let wanted = pool.serve();
             if wanted == 0 {
                 pool.running_low.notified().await;
@@ -430,7 +448,10 @@ impl Forest {
 
     /// Growing a file takes a while, so it is done long before the space is needed.
     fn grow_ahead_of(&self, page_count: u64) {
-        let ahead = page_count + (page_count / 8).min(self.0.settings.growth_pages);
+        // A young file would otherwise be outgrown faster than it can grow.
+        let surge = self.0.pool.state.lock().demand.target() - self.0.settings.spare_pages;
+        let ahead =
+            page_count + (page_count / 8).max(4 * surge as u64).min(self.0.settings.growth_pages);
         let pages = self.pages().clone();
         self.0.runtime.spawn(async move { drop(pages.ensure_capacity(ahead).await) });
     }

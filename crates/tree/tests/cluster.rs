@@ -206,3 +206,35 @@ fn announced_splits_cost_other_instances_no_second_wave() {
         assert_eq!(world.probe_count("tree: a second wave"), 0);
     });
 }
+
+#[test]
+fn insertions_go_on_while_another_lock_master_is_silent() {
+    const PAUSE: Duration = Duration::from_millis(1500);
+    simulate(0..3, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let settings = Settings { spare_pages_max: 512, batch_pages: 16, ..Settings::small() };
+        let cluster = start(&world, 3, Setup::small(1 << 14), settings).await;
+        let (writer, bystander) = (cluster.life(1).unwrap().layers, cluster.node(3));
+        let mut keys = (0_u32..).map(|number| number.to_be_bytes().to_vec());
+        let mut longest_insertion_in = async |span: Duration| {
+            let (end, mut longest) = (world.elapsed() + span, Duration::ZERO);
+            while world.elapsed() < end {
+                let batch = keys.by_ref().take(3).map(|key| (key, Some(vec![1; 700]))).collect();
+                let began = world.elapsed();
+                write(&writer, TreeId::ROOT, &batch).await.unwrap();
+                longest = longest.max(world.elapsed() - began);
+                world.sleep(Duration::from_millis(5)).await;
+            }
+            longest
+        };
+        longest_insertion_in(Duration::from_secs(3)).await;
+        bystander.pause();
+        let resume = async {
+            world.sleep(PAUSE).await;
+            bystander.resume();
+        };
+        let (longest, ()) = tokio::join!(biased; longest_insertion_in(PAUSE), resume);
+        assert!(longest < PAUSE / 10, "an insertion waited for {longest:?}");
+        assert_sound(&writer).await;
+    });
+}
