@@ -198,6 +198,7 @@ impl Binder<'_> {
         self.need(object.clone(), Privilege::Select);
         if locking.is_some() {
             self.need(object.clone(), Privilege::Update);
+            self.uses.locks_rows = true;
         }
         match object {
             Object::Table(table) => {

@@ -18,7 +18,7 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
 use self::scope::{CommonTable, Names, Scope};
 use crate::Field;
-use crate::catalog::{Catalog, Object, Table, View};
+use crate::catalog::{Catalog, Object, RoutineId, Table, View};
 use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize};
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
@@ -88,6 +88,12 @@ pub(crate) fn bind_stored_view(
     let (_, relation) = binder.view(view)?;
     binder.require_lasting(context)?;
     Ok(relation.columns.iter().map(|column| column.declared).collect())
+}
+
+pub(crate) fn routines_of_view(catalog: &Catalog, view: &View) -> Result<Vec<RoutineId>> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    binder.view(view)?;
+    Ok(binder.uses.routines)
 }
 
 /// Binds a check constraint over a frame that is just the row. `columns` are the names that it may

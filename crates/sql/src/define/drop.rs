@@ -7,15 +7,26 @@ use conclave_syntax::ast::{self, ObjectKind, ObjectName};
 use conclave_value::{Result, SqlError};
 
 use super::Definer;
+use super::callers::{diverted_caller, routines_of_default};
 use super::table::validate_default;
 use crate::bind::bind_stored_view;
-use crate::catalog::{Catalog, Column, ColumnDefault, Object, Path, Sequence, Table, View};
+use crate::catalog::{
+    Catalog, Column, ColumnDefault, Object, Parameter, Path, Sequence, Table, View,
+};
 use crate::stop::{Flow, error, fail, unsupported};
 
 pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
     error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {what} because other objects depend on it")
         .with_detail(format!("{dependent} depends on {what}"))
         .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}
+
+/// For a dependent that `CASCADE` cannot take along.
+fn refuse_to_drop(what: &str, dependent: &str, cascade: bool) -> SqlError {
+    match cascade {
+        true => SqlError::unsupported(format!("dropping {dependent} along with {what}")),
+        false => depended_on(what, dependent),
+    }
 }
 
 /// Finds an object of this kind. An index is given as its table.
@@ -64,7 +75,7 @@ impl Definer<'_, '_> {
         statement: &ast::DropStatement,
     ) -> Flow<&'static str> {
         let ast::DropStatement { kind, if_exists, cascade, .. } = *statement;
-        let mut dropped = Vec::new();
+        let (mut dropped, before) = (Vec::new(), self.executor.work.catalog.clone());
         for wanted in &statement.objects {
             match find_object(self.catalog(), kind, wanted) {
                 Ok(Object::Table(table)) if kind == ObjectKind::Index => {
@@ -84,6 +95,11 @@ impl Definer<'_, '_> {
         // Only now, so that objects which depend on each other can go together.
         for object in &dropped {
             self.drop_dependents(object, cascade).await?;
+            if let Object::Routine(routine) = object
+                && let Some(caller) = diverted_caller(&before, self.catalog(), &routine.name)
+            {
+                return Err(refuse_to_drop(&object.title(), &caller, cascade).into());
+            }
         }
         Ok(match kind {
             ObjectKind::Table => "DROP TABLE",
@@ -215,6 +231,17 @@ impl Definer<'_, '_> {
 
     /// Drops the defaults that needed `what`, which is gone.
     async fn drop_broken_defaults(&mut self, what: &str, cascade: bool) -> Flow<()> {
+        for routine in self.catalog().routines() {
+            for Parameter { default, base, .. } in &routine.parameters {
+                let text = default.as_ref().filter(|text| text.contains('('));
+                if text
+                    .is_some_and(|text| routines_of_default(self.catalog(), text, *base).is_err())
+                {
+                    let dependent = format!("{} {}", routine.kind(), routine.name);
+                    return Err(refuse_to_drop(what, &dependent, cascade).into());
+                }
+            }
+        }
         while let Some((table, position)) = self.broken_default() {
             let mut table = Table::clone(&table);
             if !cascade {

@@ -1,6 +1,7 @@
 //! Statements that change the catalog. Each is part of its transaction like any other write.
 
 mod alter;
+mod callers;
 mod drop;
 mod objects;
 mod roles;

@@ -7,10 +7,11 @@ use conclave_transaction::Allowance;
 use conclave_value::Type;
 
 use super::Definer;
+use super::callers::diverted_caller;
 use crate::bind::{Binder, bind_stored_view, bind_view};
 use crate::catalog::*;
 use crate::routine::Source;
-use crate::stop::{Flow, fail};
+use crate::stop::{Flow, fail, unsupported};
 
 impl Definer<'_, '_> {
     pub(super) async fn create_sequence(
@@ -176,6 +177,13 @@ impl Definer<'_, '_> {
         }
         let routine = Arc::new(routine);
         Source::parse(routine.clone()).validate(self.catalog())?;
-        self.executor.work.put_object(Object::Routine(routine)).await
+        let before = self.executor.work.catalog.clone();
+        self.executor.work.put_object(Object::Routine(routine)).await?;
+        // Looking at every default is slow, and needless for the first function of its name.
+        let is_rival = self.catalog().overloads(name).len() > before.overloads(name).len().max(1);
+        match is_rival.then(|| diverted_caller(&before, self.catalog(), name)).flatten() {
+            Some(caller) => unsupported!("a function that would change the meaning of {caller}"),
+            None => Ok(()),
+        }
     }
 }

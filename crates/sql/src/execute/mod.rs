@@ -251,6 +251,9 @@ impl<'a> Executor<'a> {
                 .iter()
                 .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
         }
+        if uses.locks_rows {
+            self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
+        }
         self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.memos.clear();
         frame.preludes.clear();

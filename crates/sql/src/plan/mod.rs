@@ -73,6 +73,8 @@ pub(crate) struct Uses {
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     pub has_subqueries: bool,
+    /// It has `FOR UPDATE` or `FOR SHARE` on a table.
+    pub locks_rows: bool,
     /// Some task of it is not [`Task::is_reproducible`].
     pub has_effects: bool,
     /// It changes a table that it, or a routine that it calls, may read afterwards.
@@ -96,6 +98,7 @@ impl Uses {
         self.routines.extend(other.routines);
         self.nesting = self.nesting.max(other.nesting);
         self.scans |= other.scans;
+        self.locks_rows |= other.locks_rows;
         self.has_effects |= other.has_effects;
         self.has_subqueries |= other.has_subqueries;
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ExprKind, Statement, Variable, VariableType};
-use conclave_value::{Coercion, DeclaredType, Result, SqlError, Type, Value};
+use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value};
 
 use super::control::Enclosure;
 use super::variables::{Kind, Record, Scalar};
@@ -373,6 +373,12 @@ impl Compiler<'_> {
                 INVALID_FUNCTION_DEFINITION,
                 "the function's body must end with a query"
             )),
+            Some(last) if self.is_mistyped(last) => self.reject(error!(
+                INVALID_FUNCTION_DEFINITION,
+                "return type mismatch in {} {}",
+                self.routine.kind(),
+                self.routine.name
+            )),
             Some(last) if self.routine.returns_set => self.return_rows(last),
             Some(last) => {
                 let row = self.result_row();
@@ -384,6 +390,17 @@ impl Compiler<'_> {
                 self.push(Instruction::Emit(row.into_iter().map(Scalar::value).collect()));
             }
         }
+    }
+
+    /// SQL, unlike PL/pgSQL, converts a result only as an assignment to a column would.
+    fn is_mistyped(&self, last: &Statement) -> bool {
+        let Ok(plan) = self.plan(last) else { return false };
+        let (fields, results) =
+            (plan.fields.as_deref().unwrap_or_default(), self.routine.results());
+        let fits = |(field, (_, base)): (&Field, &(String, Type))| {
+            Cast::find(field.declared.base, *base, Coercion::Assignment).is_some()
+        };
+        fields.len() != results.len() || !fields.iter().zip(&results).all(fits)
     }
 
     /// A function that returns void returns null, unless its last statement gives it a void.

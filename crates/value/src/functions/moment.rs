@@ -68,9 +68,9 @@ static FUNCTIONS: &[Function] = overloads! {
     "extract"(unit: Text, at: TimestampTz) [context] -> Numeric = field_of_timestamp(unit, at, Some(&context.zone))?;
     "extract"(unit: Text, span: Interval) -> Numeric = field_of_interval(unit, span)?;
     "date_part"(unit: Text, date: Date) -> Float8 = field_of_timestamp(unit, midnight_of(date)?, None)?.to_float()?;
-    "date_part"(unit: Text, at: Timestamp) -> Float8 = field_of_timestamp(unit, at, None)?.to_float()?;
-    "date_part"(unit: Text, at: TimestampTz) [context] -> Float8 = field_of_timestamp(unit, at, Some(&context.zone))?.to_float()?;
-    "date_part"(unit: Text, span: Interval) -> Float8 = field_of_interval(unit, span)?.to_float()?;
+    "date_part"(unit: Text, at: Timestamp) -> Float8 = float_field(unit, &field_of_timestamp(unit, at, None)?)?;
+    "date_part"(unit: Text, at: TimestampTz) [context] -> Float8 = float_field(unit, &field_of_timestamp(unit, at, Some(&context.zone))?)?;
+    "date_part"(unit: Text, span: Interval) -> Float8 = float_field_of_interval(unit, span)?;
 };
 
 static MISSING: &[Function] = &[
@@ -229,6 +229,27 @@ fn clock_field(unit: &str, time: i64) -> Option<Numeric> {
         "hour" => (time / HOUR).into(),
         _ => return None,
     })
+}
+
+/// PostgreSQL puts these together from parts, each of which is rounded.
+fn float_field(unit: &str, field: &Numeric) -> Result<f64> {
+    let per_unit = match unit_name(unit)? {
+        "second" => 1e6,
+        "millisecond" => 1e3,
+        "epoch" => return Ok(field.multiply(&SECOND.into())?.to_float()? / 1e6),
+        _ => return field.to_float(),
+    };
+    let microseconds = (field.to_float()? * per_unit).round();
+    Ok((microseconds / 1e6).trunc() * (1e6 / per_unit) + microseconds % 1e6 / per_unit)
+}
+
+fn float_field_of_interval(unit: &str, span: Interval) -> Result<f64> {
+    if unit_name(unit)? != "epoch" {
+        return float_field(unit, &field_of_interval(unit, span)?);
+    }
+    let days = [(365.25, span.months / 12), (30.0, span.months % 12), (1.0, span.days)];
+    let seconds = days.map(|(days, count)| days * 86_400.0 * f64::from(count));
+    Ok(seconds.into_iter().fold(span.microseconds as f64 / 1e6, |sum, part| sum + part))
 }
 
 fn field_of_infinity() -> SqlError {

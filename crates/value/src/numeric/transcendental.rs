@@ -102,7 +102,7 @@ impl Numeric {
         if self.is_zero() {
             return Ok(Self::new(0, 16));
         }
-        let digits = self.approximately().log10() * exponent.approximately();
+        let digits = self.digits_of_power(exponent)?;
         let scale = chosen_scale(i64::from(digits as i32), self.scale().max(exponent.scale()));
         let fixed = FixedPoint::new(
             scale,
@@ -112,6 +112,20 @@ impl Numeric {
             fixed.exponential(&(fixed.logarithm(self) * fixed.of(exponent) / &fixed.one)),
             scale,
         )
+    }
+
+    /// PostgreSQL's estimate, from a logarithm of eight digits. For a power of ten it may fall just
+    /// short of the whole number, which shows in the scale.
+    fn digits_of_power(&self, exponent: &Self) -> Result<f64> {
+        #[expect(clippy::approx_constant, reason = "its last digit decides")]
+        const LOG10_OF_E: f64 = 0.434_294_481_903_252;
+        let (base, places) = (self.approximately(), 8 - self.logarithm_weight()?);
+        if !(0..=12).contains(&places) || !base.is_normal() {
+            return Ok(base.log10() * exponent.approximately());
+        }
+        let logarithm = (base.ln() * 10_f64.powi(places as i32)).round() as i128;
+        let product = Self::new(logarithm, places as _).multiply(exponent)?;
+        Ok(product.round(places as _, Rounding::HalfAwayFromZero)?.approximately() * LOG10_OF_E)
     }
 
     fn approximately(&self) -> f64 {

@@ -186,3 +186,31 @@ select 1 = any(array[]::int[]), null::int <> all(array[]::int[])
 select 1 = any(array['1']::text[])
 refused: select 1 = any(array[1] || array[2])
 refused: select 1 = any(array[[1], [2]])
+
+-- What stored text calls stays the same
+create sequence spare; create function one() returns int language sql as 'select 1'
+create function defaulted(a bigint default nextval('spare'), b int default one()) returns int language sql as 'select b'
+drop sequence spare
+drop function one
+create function form(int) returns int language sql as 'select 1'; create function form(numeric) returns int language sql as 'select 2'
+create table formed (a int default form(1))
+drop function form(int)
+drop table formed; create view formed as select form(1), form(1::bigint) as other
+drop function form(int)
+refused: create function form(bigint) returns int language sql as 'select 3'
+create function form(text) returns int language sql as 'select 4'; drop function form(text); select * from formed
+drop view formed; drop function form(int); create table formed (a int default form(1))
+refused: create function form(int) returns int language sql as 'select 1'
+
+create function mistyped() returns int language sql as 'select ''1''::text'
+create function too_wide() returns int language sql as 'select 1, 2'
+create function rowless() returns setof int language sql as 'delete from formed'
+create function bare_null() returns int language sql as 'select null'
+create function bare_text() returns date language sql as 'select ''2020-01-01'''
+create function rounded() returns int language sql as 'select 1.5'; select rounded()
+begin read only; select * from formed for update
+rollback; begin read only; select * from formed for share
+rollback
+select date_part('second', '-05:00:06.597'::interval), date_part('milliseconds', '00:00:06.597001'::interval), date_part('second', '2020-01-01 05:00:06.597'::timestamp)
+select date_part('epoch', '3 years 7 mons 5 days 00:00:06.597001'::interval), date_part('epoch', '-1 day 23:59:59.7'::interval), date_part('epoch', '1492-10-12 05:00:06.597001'::timestamp)
+select b, e, power(b, e) from (values (10000), (100), (10), (0.01), (1000000), (0.1), (1000)) x(b), (values (-5.5), (5.5), (-0.5), (0.5), (-1.5), (-4.5), (2.25)) y(e)
