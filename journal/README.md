@@ -82,6 +82,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [51. Long reports: spilling old rows into trees](51-spilling-old-rows.md)
 - [52. Leasing quiet leaves to the hub](52-leasing-quiet-leaves.md)
 - [113. Removing leases](113-removing-leases.md)
+- [117. One rule for where a transaction runs](117-one-rule-for-placement.md)
 - [137. One catalog for each instance](137-one-catalog-for-each-instance.md)
 - [53. Loading in parallel](53-loading-in-parallel.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
