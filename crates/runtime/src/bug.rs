@@ -40,6 +40,16 @@ bugs! {
     /// A move stops writing the old copies while some member may still read them.
     MoveEndsEarly,
 
+    // Runs.
+    /// A run counts as written while its last blocks are still on their way.
+    PublishRunBeforeDurable,
+    /// A compaction is published although its inputs have been replaced meanwhile.
+    CompactionIgnoresRivals,
+    /// A compaction drops tombstones although an older run may hold their keys.
+    DropTombstonesEarly,
+    /// A block of a run that fails its checksum is taken to hold no rows.
+    DamagedRunReadsAsEmpty,
+
     // Redo.
     /// A log position is reported durable before its write has finished.
     AcknowledgeBeforeDurable,

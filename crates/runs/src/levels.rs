@@ -1,0 +1,228 @@
+//! All the runs of one tree at one time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use conclave_runtime::Bug;
+use conclave_types::{Direction, KeyBuffer, KeyRange, number_type};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::filter::KeyHash;
+use crate::layout::{RunId, RunMeta};
+use crate::residency::Demand;
+use crate::run::{Probe, Run, first_overlapping};
+use crate::{Result, Store};
+
+number_type! {
+    /// Of two runs that hold a key, the one of higher rank is newer. The sorted levels count up from
+    /// the oldest, so that a growing tree adds one without renaming any. Flushed runs are above them.
+    Rank(u64)
+}
+
+impl Rank {
+    pub const BOTTOM: Self = Self(0);
+    pub(crate) const FIRST_FLUSHED: Self = Self(64);
+
+    pub(crate) fn is_flushed(self) -> bool {
+        self >= Self::FIRST_FLUSHED
+    }
+}
+
+/// A run and its place among those of its tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub rank: Rank,
+    pub meta: RunMeta,
+}
+
+/// A change of a tree's runs. A run that only changes its rank is both removed and added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Edit {
+    pub removed: Vec<(Rank, RunId)>,
+    pub added: Vec<Listed>,
+}
+
+/// Runs that do not overlap, in the order of their keys.
+pub(crate) type Layer = Arc<[Arc<Run>]>;
+
+/// The runs of one tree. It never changes: an edit makes a new one, which shares what is in memory.
+pub struct Levels {
+    pub(crate) store: Store,
+    /// Newest first, and within a rank in the order of their keys.
+    pub(crate) runs: Vec<(Rank, Arc<Run>)>,
+    /// The same runs, so that a key is in one run of each layer at most. Newest first.
+    pub(crate) layers: Vec<Layer>,
+    pub(crate) demand: Arc<Demand>,
+}
+
+impl Store {
+    /// The runs of a tree that has none yet.
+    pub fn no_runs(&self) -> Arc<Levels> {
+        let (runs, layers, demand) = Default::default();
+        Arc::new(Levels { store: self.clone(), runs, layers, demand })
+    }
+}
+
+impl Levels {
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = (Rank, &Arc<Run>)> {
+        self.runs.iter().map(|(rank, run)| (*rank, run))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.runs().map(|(_, run)| run.meta().bytes()).sum()
+    }
+
+    /// The most runs that a look-up has to consider.
+    pub fn depth(&self) -> usize {
+        self.layers.len()
+    }
+
+    /// The rank for a run that is newer than all of these.
+    pub fn next_rank(&self) -> Rank {
+        self.runs.first().map_or(Rank::BOTTOM, |(top, _)| top.next()).max(Rank::FIRST_FLUSHED)
+    }
+
+    /// The same tree with `listed` as its runs.
+    pub fn replaced_by(&self, listed: impl IntoIterator<Item = Listed>) -> Arc<Self> {
+        let known = BTreeMap::from_iter(self.runs().map(|(_, run)| (run.meta().id, run)));
+        let open = |Listed { rank, meta }| match known.get(&meta.id) {
+            Some(&run) => (rank, run.clone()),
+            None => (rank, Run::new(&self.store, meta)),
+        };
+        let mut runs = Vec::from_iter(listed.into_iter().map(open));
+        let order = |(rank, run): &(Rank, Arc<Run>)| (Reverse(*rank), run.meta().keys.low.clone());
+        runs.sort_by_cached_key(order);
+        let (store, demand) = (self.store.clone(), self.demand.clone());
+        Arc::new(Self { layers: into_layers(&runs), runs, store, demand })
+    }
+
+    /// The same tree after `edit`.
+    pub fn edited(&self, edit: &Edit) -> Arc<Self> {
+        let removed = BTreeSet::from_iter(edit.removed.iter().copied());
+        let kept = self.runs().filter(|(rank, run)| !removed.contains(&(*rank, run.meta().id)));
+        let kept = kept.map(|(rank, run)| Listed { rank, meta: run.meta().clone() });
+        self.replaced_by(kept.chain(edit.added.iter().cloned()))
+    }
+
+    /// Whether a compaction that puts its inputs' rows at `target` keeps invariant 4: its inputs are
+    /// still listed, no run that stays would be passed by rows newer than its own, and none is in the way.
+    pub fn admits(&self, edit: &Edit, target: Rank) -> bool {
+        let removed = BTreeSet::from_iter(edit.removed.iter().copied());
+        let (inputs, others): (Vec<_>, Vec<_>) =
+            self.runs().partition(|(rank, run)| removed.contains(&(*rank, run.meta().id)));
+        let is_in_the_way = |(rank, run): &(Rank, &Arc<Run>)| {
+            let keys = &run.meta().keys;
+            let passes = |(from, input): &(Rank, &Arc<Run>)| {
+                (target..=*from).contains(rank) && input.meta().keys.overlaps(keys)
+            };
+            let collides = |it: &Listed| *rank == target && it.meta.keys.overlaps(keys);
+            inputs.iter().any(passes) || edit.added.iter().any(collides)
+        };
+        self.store.runtime().planted(Bug::CompactionIgnoresRivals)
+            || (inputs.len() == removed.len() && !others.iter().any(is_in_the_way))
+    }
+
+    /// The runs that may hold `key`, newest first, as far as memory can tell.
+    fn candidates(&self, key: &[u8]) -> SmallVec<[&Arc<Run>; 4]> {
+        let (hash, mut candidates, mut needs_filters) = (KeyHash::of(key), SmallVec::new(), false);
+        for layer in &self.layers {
+            let index = layer.partition_point(|run| &run.meta().keys.high[..] <= key);
+            let Some(run) = layer.get(index).filter(|run| &run.meta().keys.low[..] <= key) else {
+                continue;
+            };
+            let probe = run.probe(key, hash);
+            needs_filters |= probe != Probe::InGap;
+            if probe == Probe::Maybe {
+                candidates.push(run);
+            }
+        }
+        self.demand.count(needs_filters);
+        candidates
+    }
+
+    /// Whether memory alone shows that no run holds `key`.
+    pub fn excludes(&self, key: &[u8]) -> bool {
+        self.candidates(key).is_empty()
+    }
+
+    /// The newest value of `key`, unless that is a tombstone.
+    pub async fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let entry = match &self.candidates(key)[..] {
+            [] => None,
+            [run] => Box::pin(run.get(key)).await?,
+            // Most of these are false positives, so all of them would be read anyway.
+            runs => try_join_all(runs.iter().map(|run| run.get(key)))
+                .await?
+                .into_iter()
+                .flatten()
+                .next(),
+        };
+        Ok(entry.flatten())
+    }
+
+    /// The part of `range` after the last key that any run may have in it, from memory alone.
+    pub fn empty_tail(&self, range: &KeyRange) -> KeyRange {
+        self.demand.count(false);
+        let mut tail = range.clone();
+        for layer in &self.layers {
+            let mut rest = tail.clone();
+            skip_gap(layer, &mut rest, Direction::Backward);
+            tail.low = rest.high;
+        }
+        tail
+    }
+
+    /// About `count` keys that cut the tree's rows into parts of similar size.
+    pub async fn dividers(&self, count: usize) -> Result<Vec<KeyBuffer>> {
+        let bytes = |layer: &&Layer| layer.iter().map(|run| run.meta().blocks).sum::<u64>();
+        let Some(layer) = self.layers.iter().max_by_key(bytes) else { return Ok(Vec::new()) };
+        let mut keys = Vec::new();
+        for run in layer.iter() {
+            if layer.len() >= count {
+                keys.push(run.meta().keys.low.clone());
+            } else {
+                keys.extend(run.directory().await?.segments.iter().map(|it| it.keys.low.clone()));
+            }
+        }
+        let step = keys.len().div_ceil(count.max(1));
+        Ok(keys.into_iter().step_by(step).skip(1).collect())
+    }
+}
+
+/// Moves the start of `rest` as far as memory shows no key in `layer`.
+pub(crate) fn skip_gap(layer: &[Arc<Run>], rest: &mut KeyRange, direction: Direction) {
+    match first_overlapping(layer, |run| &run.meta().keys, rest, direction) {
+        Some(index) => layer[index].skip_gap(rest, direction),
+        None => rest.exhaust(direction),
+    }
+}
+
+/// Each sorted level is a layer. A flushed run goes just above the flushed runs that it overlaps.
+pub(crate) fn into_layers(runs: &[(Rank, Arc<Run>)]) -> Vec<Layer> {
+    let (flushed, sorted) = runs.split_at(runs.partition_point(|(rank, _)| rank.is_flushed()));
+    let mut layers: Vec<Vec<Arc<Run>>> = Vec::new();
+    for (_, run) in flushed.iter().rev() {
+        let keys = &run.meta().keys;
+        let overlaps = |layer: &Vec<Arc<Run>>| {
+            first_overlapping(layer, |it| &it.meta().keys, keys, Direction::Forward).is_some()
+        };
+        let height = layers.iter().rposition(overlaps).map_or(0, |below| below + 1);
+        layers.resize(layers.len().max(height + 1), Vec::new());
+        let index = layers[height].partition_point(|it| it.meta().keys.low < keys.low);
+        layers[height].insert(index, run.clone());
+    }
+    layers.reverse();
+    for level in sorted.chunk_by(|one, other| one.0 == other.0) {
+        let is_disjoint = level.is_sorted_by(|a, b| a.1.meta().keys.high <= b.1.meta().keys.low);
+        assert!(is_disjoint, "invariant 4: the runs of rank {} overlap", level[0].0);
+        layers.push(level.iter().map(|(_, run)| run.clone()).collect());
+    }
+    layers.into_iter().map(Layer::from).collect()
+}

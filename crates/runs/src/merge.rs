@@ -1,0 +1,75 @@
+//! Carrying out a compaction.
+
+use conclave_runtime::Bug;
+use conclave_storage::Priority;
+use conclave_types::{Direction, KeyRange};
+
+use crate::filter::KeyHash;
+use crate::layout::Digest;
+use crate::{Compaction, Error, NewRun, Prefixer, Result, Scan, Writer};
+
+/// About a tenth of a millisecond of work, after which other tasks get a turn.
+const ENTRIES_PER_TURN: usize = 512;
+
+impl Compaction {
+    /// Writes the runs that are to replace the inputs. After each turn it awaits `pace`, which is
+    /// told how many bytes have been written so far.
+    pub async fn merge(
+        &self,
+        prefixer: Option<Prefixer>,
+        mut pace: impl AsyncFnMut(u64),
+    ) -> Result<Vec<NewRun>> {
+        let (store, run_bytes) = (&self.levels.store, self.run_bytes());
+        let reading = (Priority::Background, usize::MAX);
+        let mut scan =
+            Scan::new(&self.input_layers(), KeyRange::all(), Direction::Forward, reading);
+        let (mut outputs, mut dropped, mut written) = (Vec::new(), Digest::default(), 0);
+        while !scan.rest().is_empty() {
+            // A remainder too small for a run of its own joins the one before.
+            let left = self.input_bytes().saturating_sub(written);
+            let is_last = left < run_bytes * 3 / 2;
+            let mut writer = store.writer(prefixer.clone(), if is_last { left } else { run_bytes });
+            // The last segment's filter and the directory must still fit the file.
+            let full = if is_last { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
+            while !scan.rest().is_empty() && writer.bytes() < full {
+                scan.read().await?;
+                self.copy_some(&mut scan, &mut writer, &mut dropped);
+                writer.drain().await?;
+                pace(written + writer.bytes()).await;
+                store.runtime().yield_now().await;
+            }
+            written += writer.bytes();
+            outputs.extend(writer.finish().await?);
+        }
+        dropped += scan.hidden();
+        self.require_balance(&outputs, dropped)?;
+        Ok(outputs)
+    }
+
+    fn copy_some(&self, scan: &mut Scan, writer: &mut Writer, dropped: &mut Digest) {
+        let drops_all = self.levels.store.runtime().planted(Bug::DropTombstonesEarly);
+        let mut count = 0;
+        scan.advance(|key, value| {
+            if value.is_none() && (drops_all || !self.may_be_below(key)) {
+                *dropped += Digest::of(KeyHash::of(key), None);
+            } else {
+                writer.push(key, value);
+            }
+            count += 1;
+            count < ENTRIES_PER_TURN
+        });
+    }
+
+    /// Invariant 5. Either this merge or the writer of an input went wrong, so it is not our own
+    /// invariant alone: stopping the process would only stop the next one too.
+    fn require_balance(&self, outputs: &[NewRun], dropped: Digest) -> Result<()> {
+        let (mut went_in, mut came_out) = (Digest::default(), dropped);
+        self.inputs.iter().for_each(|(_, run)| went_in += run.meta().digest);
+        outputs.iter().for_each(|run| came_out += run.meta.digest);
+        if went_in == came_out {
+            return Ok(());
+        }
+        let problem = format!("a merge with it took in {went_in:?}, but gave out {came_out:?}");
+        Err(Error::Damaged(self.inputs[0].1.meta().id, problem))
+    }
+}

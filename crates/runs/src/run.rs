@@ -1,0 +1,207 @@
+//! Looking into one run.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use conclave_storage::Priority;
+use conclave_types::{Direction, KeyRange, codec};
+use tokio::sync::OnceCell;
+
+use crate::file::{PAYLOAD_SIZE, RunFile, storage_error};
+use crate::filter::{self, KeyHash};
+use crate::layout::{RunMeta, Section, Segment};
+use crate::list::{List, Malformed};
+use crate::{Error, Result, Store, ends};
+
+/// A run as one instance has it. Nothing is read until it is needed.
+pub struct Run {
+    meta: RunMeta,
+    pub(crate) store: Store,
+    directory: OnceCell<Directory>,
+    pub(crate) resident: ArcSwap<Resident>,
+}
+
+pub(crate) struct Directory {
+    pub file: RunFile,
+    pub segments: Vec<Segment>,
+}
+
+/// The same part of every segment.
+pub(crate) type Parts = Arc<[Box<[u8]>]>;
+
+/// What of a run's filter and prefix ends is in memory.
+#[derive(Clone, Default)]
+pub(crate) struct Resident {
+    pub ends: Option<Parts>,
+    pub planes: Vec<Parts>,
+}
+
+/// What memory alone says of a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Probe {
+    /// It lies where the run has no keys.
+    InGap,
+    Filtered,
+    Maybe,
+}
+
+impl Run {
+    pub(crate) fn new(store: &Store, meta: RunMeta) -> Arc<Self> {
+        let (directory, resident) = Default::default();
+        Arc::new(Self { meta, store: store.clone(), directory, resident })
+    }
+
+    pub fn meta(&self) -> &RunMeta {
+        &self.meta
+    }
+
+    pub(crate) async fn directory(&self) -> Result<&Directory> {
+        match self.directory.get() {
+            Some(directory) => Ok(directory),
+            None => Box::pin(self.directory.get_or_try_init(|| self.read_directory())).await,
+        }
+    }
+
+    pub(crate) async fn open_file(&self) -> Result<RunFile> {
+        let id = self.meta.id;
+        let file = self.store.group().open_file(&id.file_name()).await;
+        let file = file.map_err(|error| storage_error(id, error))?;
+        Ok(RunFile { id, file, runtime: self.store.runtime().clone() })
+    }
+
+    async fn read_directory(&self) -> Result<Directory> {
+        let file = self.open_file().await?;
+        let bytes = self.read_section(&file, self.meta.directory, Priority::Read).await?;
+        let segments = codec::decode(&bytes).map_err(|_| self.malformed(Malformed))?;
+        Ok(Directory { file, segments })
+    }
+
+    pub(crate) fn malformed(&self, _: Malformed) -> Error {
+        Error::Damaged(self.meta.id, "a block with a sound checksum is malformed".to_owned())
+    }
+
+    pub(crate) fn probe(&self, key: &[u8], hash: KeyHash) -> Probe {
+        let Some(directory) = self.directory.get() else { return Probe::Maybe };
+        let Some(segment) = directory.segment_of(key) else { return Probe::InGap };
+        let resident = self.resident.load();
+        let ends = resident.ends.as_ref();
+        if ends.is_some_and(|ends| ends::may_contain(&ends[segment], key) == Ok(false)) {
+            return Probe::InGap;
+        }
+        let passes = |plane: &Parts| filter::may_contain(&plane[segment], hash);
+        if resident.planes.iter().all(passes) { Probe::Maybe } else { Probe::Filtered }
+    }
+
+    /// The entry for `key`, which is `None` for a tombstone.
+    pub(crate) async fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
+        let directory = self.directory().await?;
+        let Some(segment) = directory.segment_of(key) else { return Ok(None) };
+        let segment = &directory.segments[segment];
+        let index = self.index(directory, segment, Priority::Read).await?;
+        let rank = List::of_keys(&index).and_then(|index| index.rank(key));
+        let (below, is_equal) = rank.map_err(|it| self.malformed(it))?;
+        let place = segment.blocks.start + below as u64 + u64::from(is_equal);
+        let block = self.block(directory, place).await?;
+        let row = List::of_rows(&block).and_then(|rows| rows.row(key));
+        let row = row.map_err(|it| self.malformed(it))?;
+        if row.is_none() {
+            self.store.counters().false_positives.fetch_add(1, Relaxed);
+        }
+        Ok(row.map(|value| value.map(<[u8]>::to_vec)))
+    }
+
+    /// Moves the start of `rest`, which must overlap the run, as far as memory shows no key.
+    pub(crate) fn skip_gap(&self, rest: &mut KeyRange, direction: Direction) {
+        rest.advance_to(self.meta.keys.start(direction), direction);
+        let Some(directory) = self.directory.get() else { return };
+        let Some(segment) = directory.first_segment(rest, direction) else {
+            return rest.exhaust(direction);
+        };
+        rest.advance_to(directory.segments[segment].keys.start(direction), direction);
+        if let Some(ends) = &self.resident.load().ends {
+            // Ends that make no sense skip nothing.
+            let _ = ends::skip_gap(&ends[segment], rest, direction);
+        }
+    }
+
+    pub(crate) async fn index(
+        &self,
+        directory: &Directory,
+        segment: &Segment,
+        priority: Priority,
+    ) -> Result<Arc<[u8]>> {
+        let key = (self.meta.id.number, segment.blocks.end);
+        if let Some(index) = self.store.cache().get(&key) {
+            return Ok(index);
+        }
+        let index = self.read_section(&directory.file, segment.index(), priority).await?;
+        let index = Arc::<[u8]>::from(index);
+        self.store.cache().insert(key, index.clone());
+        Ok(index)
+    }
+
+    /// One block of rows, through the cache.
+    pub(crate) async fn block(&self, directory: &Directory, place: u64) -> Result<Arc<[u8]>> {
+        let key = (self.meta.id.number, place);
+        if let Some(block) = self.store.cache().get(&key) {
+            return Ok(block);
+        }
+        let bytes = self.read(directory, place..place + 1, Priority::Read).await?;
+        let block = Arc::<[u8]>::from(&bytes[..PAYLOAD_SIZE]);
+        self.store.cache().insert(key, block.clone());
+        Ok(block)
+    }
+
+    pub(crate) async fn read(
+        &self,
+        directory: &Directory,
+        blocks: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        let bytes = directory.file.read(blocks, priority).await?;
+        self.store.counters().count_read(bytes.len());
+        Ok(bytes)
+    }
+
+    pub(crate) async fn read_section(
+        &self,
+        file: &RunFile,
+        section: Section,
+        priority: Priority,
+    ) -> Result<Box<[u8]>> {
+        self.store.counters().count_read(section.blocks().count() * conclave_types::BLOCK_SIZE);
+        file.read_section(section, priority).await
+    }
+}
+
+impl Directory {
+    fn segment_of(&self, key: &[u8]) -> Option<usize> {
+        let index = self.segments.partition_point(|segment| &segment.keys.high[..] <= key);
+        self.segments.get(index).filter(|segment| &segment.keys.low[..] <= key).map(|_| index)
+    }
+
+    /// The first segment that a walk over `range` meets.
+    pub fn first_segment(&self, range: &KeyRange, direction: Direction) -> Option<usize> {
+        first_overlapping(&self.segments, |segment| &segment.keys, range, direction)
+    }
+}
+
+/// The first of `sorted`, whose keys do not overlap, that a walk over `range` meets.
+pub(crate) fn first_overlapping<T>(
+    sorted: &[T],
+    keys: impl Fn(&T) -> &KeyRange,
+    range: &KeyRange,
+    direction: Direction,
+) -> Option<usize> {
+    let index = match direction {
+        Direction::Forward => sorted.partition_point(|it| keys(it).high <= range.low),
+        Direction::Backward => {
+            sorted.partition_point(|it| keys(it).low < range.high).checked_sub(1)?
+        }
+    };
+    let overlaps = !range.is_empty() && keys(sorted.get(index)?).overlaps(range);
+    overlaps.then_some(index)
+}

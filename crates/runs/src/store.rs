@@ -1,0 +1,180 @@
+//! What one incarnation has of all runs: their files, the block cache, and counts of its I/O.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use conclave_runtime::Runtime;
+use conclave_storage::DiskGroup;
+use conclave_types::Member;
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::file::storage_error;
+use crate::layout::RunId;
+use crate::residency::Residency;
+use crate::{Error, Result, Settings};
+
+/// What the cache itself takes for each entry.
+const CACHE_ENTRY_BYTES: u64 = 96;
+
+/// A run's number, and the first block of what is cached: a block of rows, or a block index.
+pub(crate) type BlockKey = (u64, u64);
+pub(crate) type BlockCache = Cache<BlockKey, Arc<[u8]>, BySize, FxBuildHasher>;
+
+#[derive(Clone)]
+pub(crate) struct BySize;
+
+impl quick_cache::Weighter<BlockKey, Arc<[u8]>> for BySize {
+    fn weight(&self, _: &BlockKey, bytes: &Arc<[u8]>) -> u64 {
+        bytes.len() as u64 + CACHE_ENTRY_BYTES
+    }
+}
+
+/// A cheap handle.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    runtime: Runtime,
+    group: DiskGroup,
+    me: Member,
+    settings: Settings,
+    cache: BlockCache,
+    residency: Residency,
+    unlisted: Mutex<BTreeMap<RunId, Weak<Unlisted>>>,
+    counters: Counters,
+}
+
+/// While this lives, the run may yet be listed.
+pub(crate) struct Unlisted {
+    pub id: RunId,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    reads: AtomicU64,
+    read_bytes: AtomicU64,
+    writes: AtomicU64,
+    written_bytes: AtomicU64,
+    pub false_positives: AtomicU64,
+}
+
+impl Counters {
+    pub fn count_read(&self, bytes: usize) {
+        self.reads.fetch_add(1, Relaxed);
+        self.read_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn count_write(&self, bytes: usize) {
+        self.writes.fetch_add(1, Relaxed);
+        self.written_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+/// Counts since this incarnation began, and the present use of memory.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    pub reads: u64,
+    pub read_bytes: u64,
+    /// Not counting the mirrors.
+    pub writes: u64,
+    pub written_bytes: u64,
+    /// Looks into a block for a key that was not there.
+    pub false_positives: u64,
+    /// Filter planes and prefix ends.
+    pub resident_bytes: u64,
+    pub cached_bytes: u64,
+}
+
+impl Store {
+    /// Its tasks run in `runtime`'s scope, which should end with the incarnation.
+    pub fn open(runtime: &Runtime, group: &DiskGroup, me: Member, settings: Settings) -> Self {
+        let (bytes, block) = (settings.memory_bytes, conclave_types::BLOCK_SIZE as u64);
+        let options = quick_cache::OptionsBuilder::new()
+            .estimated_items_capacity((bytes / block).max(1) as usize)
+            .weight_capacity(bytes)
+            .shards((bytes >> 20).clamp(1, 32) as usize)
+            .build();
+        let options = options.expect("both capacities are given");
+        let store = Self(Arc::new(Shared {
+            runtime: runtime.clone(),
+            group: group.clone(),
+            me,
+            cache: Cache::with_options(options, BySize, FxBuildHasher, DefaultLifecycle::default()),
+            residency: Residency::new(bytes),
+            unlisted: Mutex::default(),
+            counters: Counters::default(),
+            settings,
+        }));
+        runtime.spawn(store.clone().keep_filters_resident());
+        store
+    }
+
+    pub(crate) fn new_id(&self) -> Arc<Unlisted> {
+        let id = RunId { maker: self.0.me, number: self.0.runtime.random() };
+        let (handle, mut unlisted) = (Arc::new(Unlisted { id }), self.0.unlisted.lock());
+        unlisted.retain(|_, handle| handle.strong_count() > 0);
+        unlisted.insert(id, Arc::downgrade(&handle));
+        handle
+    }
+
+    /// Whether this member is still writing the run, or holds it as a [`NewRun`](crate::NewRun).
+    /// For a run whose file has been seen, false is final.
+    pub fn may_yet_list(&self, id: RunId) -> bool {
+        self.0.unlisted.lock().get(&id).is_some_and(|handle| handle.strong_count() > 0)
+    }
+
+    /// Every run that has a file, listed or not.
+    pub async fn files(&self) -> Result<Vec<RunId>> {
+        let files = self.0.group.list().await.map_err(Error::Storage)?;
+        Ok(files.iter().filter_map(|file| RunId::of_file(&file.name)).collect())
+    }
+
+    /// Frees a run that is not listed and never will be. It may have been freed already.
+    pub async fn delete(&self, id: RunId) -> Result<()> {
+        match self.0.group.delete(&id.file_name()).await.map_err(|it| storage_error(id, it)) {
+            Err(Error::Deleted(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let counters = &self.0.counters;
+        Statistics {
+            reads: counters.reads.load(Relaxed),
+            read_bytes: counters.read_bytes.load(Relaxed),
+            writes: counters.writes.load(Relaxed),
+            written_bytes: counters.written_bytes.load(Relaxed),
+            false_positives: counters.false_positives.load(Relaxed),
+            resident_bytes: self.0.residency.resident_bytes(),
+            cached_bytes: self.0.cache.weight(),
+        }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
+    pub(crate) fn group(&self) -> &DiskGroup {
+        &self.0.group
+    }
+
+    pub(crate) fn cache(&self) -> &BlockCache {
+        &self.0.cache
+    }
+
+    pub(crate) fn residency(&self) -> &Residency {
+        &self.0.residency
+    }
+
+    pub(crate) fn counters(&self) -> &Counters {
+        &self.0.counters
+    }
+}

@@ -1,0 +1,259 @@
+//! Writing a run, in bounded memory.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_runtime::{Bug, Task};
+use conclave_storage::{File, Options, Priority};
+use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, codec, common_prefix_length, key_after};
+use futures::future::try_join_all;
+
+use crate::ends::{EndsBuilder, Prefixer};
+use crate::file::{append_blocks, storage_error};
+use crate::filter::{self, KeyHash};
+use crate::layout::{Digest, RunId, RunMeta, Section, Segment};
+use crate::list::{ENTRY_OVERHEAD_MAX, ListBuilder};
+use crate::store::Unlisted;
+use crate::{ENTRY_SIZE_MAX, Error, Result, Store};
+
+/// Writes of one run that are in flight together.
+const WRITES_AT_ONCE: usize = 2;
+
+/// A run of up to so many segments is written in one go, into a file of just its size.
+const BUFFERED_SEGMENTS: usize = 2;
+
+/// A durable run that is not listed yet. Its file is kept while a clone of this lives.
+#[derive(Clone)]
+pub struct NewRun {
+    pub meta: RunMeta,
+    _unlisted: Arc<Unlisted>,
+}
+
+/// Takes entries in ascending order, and makes a run of them.
+pub struct Writer {
+    store: Store,
+    unlisted: Arc<Unlisted>,
+    prefixer: Option<Prefixer>,
+    segment: SegmentBuilder,
+    segments: Vec<Segment>,
+    last_key: Vec<u8>,
+    digest: Digest,
+    output: Output,
+}
+
+#[derive(Default)]
+struct SegmentBuilder {
+    first_key: KeyBuffer,
+    first_block: u64,
+    block: ListBuilder,
+    index: ListBuilder,
+    ends: EndsBuilder,
+    hashes: Vec<KeyHash>,
+}
+
+/// Finished blocks on their way to the file.
+struct Output {
+    id: RunId,
+    buffer: Vec<u8>,
+    /// How many blocks have been made, including those in the buffer.
+    blocks: u64,
+    expected_bytes: u64,
+    writing: Option<Task<Result<File>>>,
+}
+
+impl Store {
+    /// `expected_bytes` need only be roughly right. It spares the file from growing step by step.
+    pub fn writer(&self, prefixer: Option<Prefixer>, expected_bytes: u64) -> Writer {
+        let unlisted = self.new_id();
+        let (id, buffer) = (unlisted.id, Vec::new());
+        Writer {
+            store: self.clone(),
+            unlisted,
+            prefixer,
+            segment: SegmentBuilder::default(),
+            segments: Vec::new(),
+            last_key: Vec::new(),
+            digest: Digest::default(),
+            output: Output { id, buffer, blocks: 0, expected_bytes, writing: None },
+        }
+    }
+}
+
+impl Writer {
+    /// Adds a row, or a tombstone. Call [`Self::drain`] at least once in a few thousand.
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let size = key.len() + value.map_or(0, <[u8]>::len);
+        assert!(size <= ENTRY_SIZE_MAX && key < KeyRange::END, "an entry does not fit a run");
+        assert!(self.digest.entries == 0 || &self.last_key[..] < key, "a run's keys must ascend");
+        let block = &self.segment.block;
+        let room = self.store.settings().block_bytes.saturating_sub(block.size());
+        if block.count() > 0 && size + ENTRY_OVERHEAD_MAX > room {
+            self.begin_block(key);
+        }
+        let (segment, hash) = (&mut self.segment, KeyHash::of(key));
+        if segment.hashes.is_empty() {
+            (segment.first_key, segment.first_block) = (key.into(), self.output.blocks);
+        }
+        if let Some(prefixer) = &self.prefixer {
+            segment.ends.push(prefixer, &self.last_key, key);
+        }
+        segment.block.push_row(key, value);
+        segment.hashes.push(hash);
+        self.digest += Digest::of(hash, value);
+        key.clone_into(&mut self.last_key);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.output.blocks * BLOCK_SIZE as u64
+    }
+
+    fn begin_block(&mut self, key: &[u8]) {
+        if self.segment.index.count() + 1 >= self.store.settings().segment_blocks {
+            return self.end_segment();
+        }
+        self.end_block();
+        self.segment.index.push(&key[..=common_prefix_length(&self.last_key, key)], 0);
+    }
+
+    fn end_block(&mut self) {
+        let mut bytes = Vec::with_capacity(BLOCK_SIZE);
+        self.segment.block.finish(&mut bytes);
+        assert_eq!(self.output.append(&bytes).blocks().count(), 1, "rows fit their block");
+    }
+
+    fn end_segment(&mut self) {
+        self.end_block();
+        let (segment, mut bytes) = (&mut self.segment, Vec::new());
+        segment.index.finish(&mut bytes);
+        let index_bytes = bytes.len();
+        segment.ends.finish(&self.last_key, &mut bytes);
+        self.segments.push(Segment {
+            keys: KeyRange { low: segment.first_key.clone(), high: key_after(&self.last_key) },
+            blocks: segment.first_block..self.output.blocks,
+            entries: segment.hashes.len() as u32,
+            index_bytes: index_bytes as u32,
+            ends_bytes: (bytes.len() - index_bytes) as u32,
+        });
+        filter::build(&segment.hashes, &mut bytes);
+        segment.hashes.clear();
+        self.output.append(&bytes);
+    }
+
+    /// Starts to write what has gathered, if that is much. It waits for the write before.
+    pub async fn drain(&mut self) -> Result<()> {
+        let limit = BUFFERED_SEGMENTS * self.store.settings().segment_blocks * BLOCK_SIZE;
+        if self.output.buffer.len() >= limit {
+            self.output.write(&self.store, &self.unlisted).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns when every copy is durable. There is no run without entries.
+    pub async fn finish(mut self) -> Result<Option<NewRun>> {
+        if self.digest.entries == 0 {
+            return Ok(None);
+        }
+        self.end_segment();
+        let directory = self.output.append(&codec::encode(&self.segments));
+        let low = self.segments[0].keys.low.clone();
+        let meta = RunMeta {
+            id: self.output.id,
+            keys: KeyRange { low, high: key_after(&self.last_key) },
+            digest: self.digest,
+            blocks: self.output.blocks,
+            ends_bytes: self.segments.iter().map(|it| u64::from(it.ends_bytes)).sum(),
+            directory,
+        };
+        self.output.finish(&self.store, &self.unlisted).await?;
+        Ok(Some(NewRun { meta, _unlisted: self.unlisted }))
+    }
+}
+
+impl Output {
+    fn append(&mut self, bytes: &[u8]) -> Section {
+        let section = Section::at_block(self.blocks, bytes.len());
+        self.blocks += append_blocks(self.id, self.blocks, bytes, &mut self.buffer);
+        section
+    }
+
+    async fn written(&mut self) -> Result<Option<File>> {
+        let Some(task) = self.writing.take() else { return Ok(None) };
+        task.await.map_err(|_| Error::Storage(conclave_storage::Error::Evicted))?.map(Some)
+    }
+
+    async fn write(&mut self, store: &Store, unlisted: &Arc<Unlisted>) -> Result<()> {
+        let file = self.written().await?;
+        let bytes = Bytes::from(std::mem::take(&mut self.buffer));
+        let end = self.blocks * BLOCK_SIZE as u64;
+        let (its_store, unlisted, expected) =
+            (store.clone(), unlisted.clone(), self.expected_bytes);
+        self.writing = Some(store.runtime().spawn_owned(async move {
+            let write = async {
+                let file = make_room(&its_store, unlisted.id, file, end, expected).await?;
+                write_in_pieces(&its_store, &file, end - bytes.len() as u64, bytes).await?;
+                Ok(file)
+            };
+            write.await.map_err(|error| storage_error(unlisted.id, error))
+        }));
+        Ok(())
+    }
+
+    async fn finish(mut self, store: &Store, unlisted: &Arc<Unlisted>) -> Result<()> {
+        self.expected_bytes = 0;
+        self.write(store, unlisted).await?;
+        if store.runtime().planted(Bug::PublishRunBeforeDurable) {
+            store.runtime().spawn(async move { drop(self.written().await) });
+            return Ok(());
+        }
+        let file = self.written().await?.expect("a write has just begun");
+        let (group, end) = (store.group(), self.blocks * BLOCK_SIZE as u64);
+        let seal = async {
+            if file.size() > end.next_multiple_of(group.extent_size()) {
+                group.truncate(file.name(), end.next_multiple_of(group.extent_size())).await?;
+            }
+            // No log could redo these writes, so a disk that comes back without them must be noticed.
+            group.raise_stamp().await
+        };
+        seal.await.map_err(|error| storage_error(self.id, error))
+    }
+}
+
+async fn make_room(
+    store: &Store,
+    id: RunId,
+    file: Option<File>,
+    end: u64,
+    expected_bytes: u64,
+) -> Result<File, conclave_storage::Error> {
+    let rounded = |size: u64| size.next_multiple_of(store.group().extent_size());
+    match file {
+        None => {
+            let size = rounded(end.max(expected_bytes));
+            store.group().create(&id.file_name(), size, Options::database()).await
+        }
+        Some(file) if file.size() < end => {
+            let slack = if expected_bytes > 0 { end / 4 } else { 0 };
+            store.group().extend(file.name(), rounded(end + slack)).await.map(|()| file)
+        }
+        Some(file) => Ok(file),
+    }
+}
+
+async fn write_in_pieces(
+    store: &Store,
+    file: &File,
+    offset: u64,
+    bytes: Bytes,
+) -> Result<(), conclave_storage::Error> {
+    let piece = store.settings().write_blocks * BLOCK_SIZE;
+    let share = bytes.len().div_ceil(WRITES_AT_ONCE).next_multiple_of(piece);
+    let write_share = async |first: usize| {
+        for start in (first..bytes.len().min(first + share)).step_by(piece) {
+            let data = bytes.slice(start..bytes.len().min(start + piece));
+            store.counters().count_write(data.len());
+            file.write(offset + start as u64, data, Priority::Background).await?;
+        }
+        Ok(())
+    };
+    try_join_all((0..bytes.len()).step_by(share).map(write_share)).await.map(drop)
+}

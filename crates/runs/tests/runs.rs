@@ -1,0 +1,199 @@
+//! Runs on simulated disks, against a map.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runs::{Edit, Error, Levels, Listed, Prefixer, Settings, Store};
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
+use conclave_storage::testing::{self, Cluster, Shape};
+use conclave_types::{Direction, KeyRange};
+
+type Entries = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// One tree's runs, and what they should hold.
+struct Tree {
+    store: Store,
+    levels: Arc<Levels>,
+    model: Entries,
+}
+
+/// The first two bytes of a key are its account.
+fn prefixer() -> Option<Prefixer> {
+    Some(Arc::new(|_| 2))
+}
+
+async fn start(world: &World, settings: Settings) -> (Cluster, Tree) {
+    let cluster = testing::start(world, Shape::new(1, 4), testing::settings()).await;
+    let life = cluster.next_life(1).await;
+    let store = Store::open(&life.runtime, &life.layers, life.membership.me(), settings);
+    (cluster, Tree { levels: store.no_runs(), store, model: Entries::new() })
+}
+
+impl Tree {
+    async fn flush(&mut self, entries: Entries) {
+        let mut writer = self.store.writer(prefixer(), 0);
+        for (key, value) in &entries {
+            writer.push(key, value.as_deref());
+            writer.drain().await.unwrap();
+        }
+        let meta = writer.finish().await.unwrap().unwrap().meta;
+        let added = vec![Listed { rank: self.levels.next_rank(), meta }];
+        self.apply(&Edit { added, ..Edit::default() }).await;
+        self.model.extend(entries);
+    }
+
+    async fn apply(&mut self, edit: &Edit) {
+        let edited = self.levels.edited(edit);
+        edited.warm(&self.levels).await;
+        edited.put_in_use();
+        self.levels = edited;
+    }
+
+    async fn compact(&mut self) {
+        while let Some(compaction) = self.levels.next_compaction(&BTreeSet::new()) {
+            let edit = match compaction.as_move() {
+                Some(edit) => edit,
+                None => compaction.edit(&compaction.merge(prefixer(), async |_| {}).await.unwrap()),
+            };
+            assert!(self.levels.admits(&edit, compaction.target()));
+            self.apply(&edit).await;
+            assert!(!self.levels.admits(&edit, compaction.target()), "its inputs are gone");
+            for id in
+                compaction.input_ids().filter(|id| edit.added.iter().all(|it| it.meta.id != *id))
+            {
+                self.store.delete(id).await.unwrap();
+            }
+        }
+        assert_eq!(self.levels.debt_bytes(), 0);
+    }
+
+    async fn scan(
+        &self,
+        range: KeyRange,
+        direction: Direction,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let (mut scan, mut rows) = (self.levels.scan(range, direction), Vec::new());
+        while !scan.rest().is_empty() && rows.len() < limit {
+            scan.read().await.unwrap();
+            scan.advance(|key, value| {
+                rows.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+                rows.len() < limit
+            });
+        }
+        rows
+    }
+
+    async fn compare(&self, world: &World) {
+        let rows = |range: &KeyRange| {
+            let entries = self.model.range::<[u8], _>(range.bounds());
+            Vec::from_iter(entries.filter_map(|(key, value)| Some((key.clone(), value.clone()?))))
+        };
+        assert_eq!(
+            self.scan(KeyRange::all(), Direction::Forward, usize::MAX).await,
+            rows(&KeyRange::all())
+        );
+        for _ in 0..30 {
+            let (key, other) = (random_key(world), random_key(world));
+            assert_eq!(
+                self.levels.get(&key).await.unwrap(),
+                self.model.get(&key).cloned().flatten()
+            );
+            let range = KeyRange::new((&key).min(&other), (&key).max(&other));
+            let (expected, limit) = (rows(&range), world.random_in(1..40) as usize);
+            let found = self.scan(range.clone(), Direction::Forward, limit).await;
+            assert!(found.iter().eq(expected.iter().take(limit)));
+            let found = self.scan(range.clone(), Direction::Backward, limit).await;
+            assert!(found.iter().eq(expected.iter().rev().take(limit)));
+            assert_eq!(rows(&self.levels.empty_tail(&range)), []);
+        }
+    }
+}
+
+fn random_key(world: &World) -> Vec<u8> {
+    (0..world.random_in(0..6)).map(|_| *world.choose(&[0, 1, 2, 7, 128, 254])).collect()
+}
+
+async fn runs_hold_what_a_map_holds(world: World) {
+    let memory_bytes = *world.choose(&[0, 2 << 10, 1 << 20]);
+    let (_cluster, mut tree) = start(&world, Settings { memory_bytes, ..Settings::small() }).await;
+    for _ in 0..12 {
+        let value = |_| vec![world.random_in(0..256) as u8; *world.choose(&[0, 9, 9, 30, 300])];
+        let entry = |_| (random_key(&world), world.chance(0.85).then_some(()).map(value));
+        tree.flush((0..world.random_in(1..400)).map(entry).collect()).await;
+        world.sleep(world.random_duration(Duration::ZERO..Duration::from_millis(500))).await;
+        tree.compare(&world).await;
+        if world.chance(0.6) {
+            tree.compact().await;
+        }
+    }
+    tree.compare(&world).await;
+    for (_, run) in tree.levels.runs() {
+        run.verify().await.unwrap();
+    }
+}
+
+#[test]
+fn runs_hold_what_a_map_holds_through_flushes_and_compactions() {
+    simulate(0..12, runs_hold_what_a_map_holds);
+}
+
+#[test]
+fn a_tombstone_that_is_dropped_early_is_noticed() {
+    catch_bug(Bug::DropTombstonesEarly, 0..12, runs_hold_what_a_map_holds);
+}
+
+fn entries_of(accounts: u16, numbers: std::ops::Range<u8>) -> Entries {
+    let key = |account: u16, number| [&account.to_be_bytes()[..], &[number]].concat();
+    let keys = (0..accounts).flat_map(|account| numbers.clone().map(move |it| key(account, it)));
+    keys.map(|key| (key, Some(vec![7; 24]))).collect()
+}
+
+#[test]
+fn a_next_entry_costs_no_read_and_the_last_ones_only_their_own_layer() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut tree) = start(&world, Settings::default()).await;
+        for first in [0, 20, 40] {
+            tree.flush(entries_of(200, first..first + 20)).await;
+        }
+        world.sleep(Duration::from_secs(1)).await;
+        let (reads, account) = (tree.store.statistics().reads, KeyRange::new(&[0, 77], &[0, 78]));
+        assert!(tree.levels.empty_tail(&account).contains(&[0, 77, 60]));
+        assert!(tree.levels.excludes(&[0, 77, 60]));
+        assert_eq!(tree.store.statistics().reads, reads);
+        assert_eq!(tree.scan(account, Direction::Backward, 10).await.len(), 10);
+        assert_eq!(tree.store.statistics().reads, reads + 2, "an index and a block");
+    });
+}
+
+async fn damage_is_mended_or_reported(world: World) {
+    let settings = Settings { memory_bytes: 0, ..Settings::default() };
+    let (cluster, mut tree) = start(&world, settings).await;
+    tree.flush(entries_of(1, 0..9)).await;
+    let (key, run) = ([0, 0, 4], tree.levels.runs().next().unwrap().1.clone());
+    let group = cluster.next_life(1).await.layers;
+    let copies = group.list().await.unwrap().pop().unwrap().extents().next().unwrap();
+    let rot = |copy: usize| {
+        let offset = u64::from(copies[copy].extent) * group.extent_size();
+        cluster.drive(copies[copy].disk.0).corrupt(conclave_disk::RESERVED_BYTES + offset);
+    };
+    for copy in [0, 1] {
+        rot(copy);
+        assert_eq!(tree.levels.get(&key).await, Ok(Some(vec![7; 24])));
+        run.check_copies(0..u64::MAX, true).await.unwrap();
+        assert_eq!(run.check_copies(0..u64::MAX, false).await.unwrap().damaged, 0);
+    }
+    (0..2).for_each(rot);
+    assert!(matches!(tree.levels.get(&key).await, Err(Error::Damaged(..))));
+    assert_eq!(run.check_copies(0..u64::MAX, true).await.unwrap().lost, [0]);
+    tree.store.delete(run.meta().id).await.unwrap();
+    assert_eq!(tree.levels.get(&key).await, Err(Error::Deleted(run.meta().id)));
+}
+
+#[test]
+fn a_damaged_or_deleted_run_never_reads_as_absent() {
+    simulate(0..4, damage_is_mended_or_reported);
+    catch_bug(Bug::DamagedRunReadsAsEmpty, 0..4, damage_is_mended_or_reported);
+}
