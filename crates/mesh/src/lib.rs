@@ -62,6 +62,7 @@ pub enum Channel {
     Checkpoint,
     Backup,
     RedoCheck,
+    Runs,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

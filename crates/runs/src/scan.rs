@@ -96,11 +96,6 @@ impl Scan {
         scan
     }
 
-    /// For a scan that is expected to be long: reads as far ahead as it ever would from the start.
-    pub fn expect_many(&mut self) {
-        self.sources.iter_mut().for_each(|source| source.reader.read_ahead = usize::MAX);
-    }
-
     /// The keys that have not been passed. No run has one between the last passed and these.
     pub fn rest(&self) -> &KeyRange {
         &self.rest
@@ -112,10 +107,29 @@ impl Scan {
     }
 
     /// Shows `take` the next entries until it returns false, or a read is needed. Tombstones have no value.
-    pub fn advance(&mut self, mut take: impl FnMut(&[u8], Option<&[u8]>) -> bool) {
+    pub fn advance(&mut self, take: impl FnMut(&[u8], Option<&[u8]>) -> bool) {
+        self.advance_while(|_| true, take);
+    }
+
+    /// The same, but it also stops where `range` ends.
+    pub fn advance_within(
+        &mut self,
+        range: &KeyRange,
+        take: impl FnMut(&[u8], Option<&[u8]>) -> bool,
+    ) {
+        let (end, is_forward) = (range.end(self.direction), self.direction == Direction::Forward);
+        self.advance_while(|key| (key < end) == is_forward, take);
+    }
+
+    fn advance_while(
+        &mut self,
+        is_wanted: impl Fn(&[u8]) -> bool,
+        mut take: impl FnMut(&[u8], Option<&[u8]>) -> bool,
+    ) {
         let mut wants_more = true;
         while let Some(&first) = self.queue.last().filter(|_| wants_more) {
-            let Some((key, value)) = self.sources[first].entry() else { break };
+            let entry = self.sources[first].entry().filter(|(key, _)| is_wanted(key));
+            let Some((key, value)) = entry else { break };
             wants_more = take(key, value);
             // An older entry with the same key comes next, and no unread source can have one.
             while let Some(older) = self.twin_of(first) {

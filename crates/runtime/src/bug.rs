@@ -71,8 +71,18 @@ bugs! {
     TrustOldStandbyCopies,
 
     // Trees.
+    /// A flush trims a leaf that a later flush has copied.
+    TrimAfterLaterCopy,
 
     // Transactions.
+    /// A look-up in runs is trusted although its leaf has been trimmed since.
+    TrustOldGenerations,
+    /// A row is deleted without a tombstone from a leaf that has been copied, and not yet trimmed.
+    NoTombstoneUntilTrim,
+    /// A flush is published although another has taken its generation.
+    FlushIgnoresRivals,
+    /// A before-image says "absent" of a row that is in a run.
+    BeforeImageIgnoresRuns,
     /// A read is answered from the cache without asking whether the instance is still a member.
     NoMembershipCheckOnReads,
     /// A hub replies to a batch of forwarded reads before what they saw is durable.

@@ -4,7 +4,7 @@ use conclave_pages::{Mode, PageId};
 use conclave_tree::{Side, TreeId, Want};
 use smallvec::SmallVec;
 
-use crate::KeyBuffer;
+use crate::{Direction, KeyBuffer};
 use crate::rows::end_of_prefix;
 
 /// Whether the transaction expects to write what it reads. Only a hint: it saves a second fetch.
@@ -31,11 +31,23 @@ pub struct AccessSet {
 }
 
 #[derive(Clone, Debug)]
-struct Touch {
-    tree: TreeId,
-    key: KeyBuffer,
-    side: Side,
+pub(crate) struct Touch {
+    pub tree: TreeId,
+    pub key: KeyBuffer,
+    pub side: Side,
     intent: Intent,
+    pub extent: Extent,
+}
+
+/// What is read at the place of a touch, and so what the runs should be asked for.
+#[derive(Clone, Debug)]
+pub(crate) enum Extent {
+    Unread,
+    Row,
+    /// Whether some key after the last with this prefix is free.
+    Tail { prefix: KeyBuffer },
+    /// The first rows on the way to `end`.
+    Rows { end: KeyBuffer, limit: usize },
 }
 
 impl AccessSet {
@@ -43,15 +55,40 @@ impl AccessSet {
         self.touches.clear();
     }
 
-    /// A whole key, or where a forward scan starts.
+    /// A key that is looked up.
     pub fn add_key(&mut self, tree: TreeId, key: &[u8], intent: Intent) {
-        self.touches.push(Touch { tree, key: KeyBuffer::from_slice(key), side: Side::At, intent });
+        self.touches.push(Touch { tree, key: key.into(), side: Side::At, intent, extent: Extent::Row });
     }
 
-    /// The end of the run of keys with this prefix (which may be empty): where an insert with an
-    /// unknown suffix most likely lands, or where a backward scan starts.
-    pub fn add_prefix(&mut self, tree: TreeId, prefix: &[u8], intent: Intent) {
-        self.touches.push(Touch { tree, key: end_of_prefix(prefix), side: Side::Below, intent });
+    /// An insert of which only `prefix` is known, which most likely lands after all keys that begin so.
+    pub fn add_append(&mut self, tree: TreeId, prefix: &[u8]) {
+        let (key, extent) = (end_of_prefix(prefix), Extent::Tail { prefix: prefix.into() });
+        self.touches.push(Touch { tree, key, side: Side::Below, intent: Intent::Write, extent });
+    }
+
+    /// A write that reads nothing, to the last key that begins with `prefix`.
+    pub fn add_blind_write(&mut self, tree: TreeId, prefix: &[u8]) {
+        let (key, intent) = (end_of_prefix(prefix), Intent::Write);
+        self.touches.push(Touch { tree, key, side: Side::Below, intent, extent: Extent::Unread });
+    }
+
+    /// A scan of up to `limit` rows whose keys begin with `prefix`, from those that begin with `start`.
+    pub fn add_scan(
+        &mut self,
+        tree: TreeId,
+        (prefix, start): (&[u8], &[u8]),
+        (direction, limit): (Direction, usize),
+        intent: Intent,
+    ) {
+        let (key, side, end) = match direction {
+            Direction::Forward => (start.into(), Side::At, end_of_prefix(prefix)),
+            Direction::Backward => (end_of_prefix(start), Side::Below, prefix.into()),
+        };
+        self.touches.push(Touch { tree, key, side, intent, extent: Extent::Rows { end, limit } });
+    }
+
+    pub(crate) fn touches(&self) -> impl Iterator<Item = &Touch> {
+        self.touches.iter()
     }
 
     /// The leaves that it needs.

@@ -5,14 +5,19 @@ use std::time::Duration;
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_profile::Wait;
 use conclave_runtime::{Bug, Instant};
-use conclave_tree::{Latched, Needs, Side, Supplies, TreeId, Want, Write};
+use conclave_tree::{Generation, Latched, Leaf, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
+use crate::cold::{Entry, TOMBSTONE};
+use crate::growth::Growth;
 use crate::reads::Verdict;
 use crate::snapshot::Stamp;
 use crate::transaction::Attempt;
 use crate::turns::Blocker;
 use crate::{Database, Error, FreshTree, KeyBuffer, RESERVED, Result, Transaction};
+
+/// A commit with so many bytes of writes is always measured.
+const LARGE_COMMIT_BYTES: usize = 16 << 10;
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
 
@@ -43,8 +48,8 @@ impl Validated {
 /// The vote disks' word that this instance was a member after the clock had reached a stamp.
 pub struct Confirmation(Stamp);
 
-/// This instance was a member at `at`, after the transaction began, and after so many pages had
-/// come into its cache. Those hold a state that the cluster has had since then, even if the instance
+/// This instance was a member at `at`, after the transaction began, and after so many pages and manifests
+/// had come to it. Those hold a state that the cluster has had since then, even if the instance
 /// has been evicted meanwhile, so the transaction can be placed there without asking again. A page
 /// that came later could be from after the eviction.
 #[derive(Clone, Copy)]
@@ -67,6 +72,9 @@ enum Obstacle {
     Changed,
     MissingLeaves,
     Split(Vec<(usize, KeyBuffer)>),
+    Flushed(Vec<(usize, Generation)>),
+    /// A snapshot needs the old values of these rows, which are in the runs and were not read.
+    Unread(Vec<(TreeId, KeyBuffer)>),
     Turn(Blocker),
     Supplies(Needs),
 }
@@ -143,8 +151,8 @@ impl Transaction {
 
     async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
-        let wanted =
-            MembershipProof { at: shared.runtime.now(), arrivals: shared.pages.arrivals() };
+        let arrivals = shared.pages.arrivals() + shared.manifests.arrivals();
+        let wanted = MembershipProof { at: shared.runtime.now(), arrivals };
         let is_proved =
             validated.is_some() && self.membership_proof.is_some_and(|it| it.covers(wanted));
         // The question leaves now, so the two waits overlap.
@@ -270,6 +278,18 @@ impl Transaction {
                 self.attempt.reads.cut_segments(cuts);
                 located.clear();
             }
+            Obstacle::Flushed(flushed) => {
+                shared.runtime.probe("transaction: what was read had been flushed");
+                let _waiting = self.stopwatch.wait(Wait::DiskRead);
+                self.attempt.reads.catch_up(&self.database, flushed).await?;
+            }
+            Obstacle::Unread(rows) => {
+                shared.runtime.probe("transaction: a before-image was read from the runs");
+                for (tree, key) in rows {
+                    self.read_for_before_image(tree, &key).await?;
+                }
+                located.clear();
+            }
             Obstacle::Turn(blocker) => {
                 self.attempt.waited_for_a_turn = true;
                 let _waiting = self.stopwatch.wait(Wait::Conflict);
@@ -295,10 +315,11 @@ impl Transaction {
         let shared = &self.database.0;
         let wants = wants(&self.attempt, goal, located);
         let latched = shared.forest.latch(&wants).ok_or(Obstacle::MissingLeaves)?;
-        match self.attempt.reads.check(&latched) {
+        match self.attempt.reads.check(&self.database, &latched) {
             Verdict::Stand => {}
             Verdict::Changed => return Err(Obstacle::Changed),
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
+            Verdict::Flushed(flushed) => return Err(Obstacle::Flushed(flushed)),
         }
         let stamp = Stamp(shared.pages.clock().tick());
         let logged_at = match goal {
@@ -323,17 +344,68 @@ impl Transaction {
             return Err(Obstacle::Turn(blocker));
         }
         // If `apply` then lacks supplies, these rows are still what they were at the cut.
-        if let Some(mut before_images) = shared.snapshots.before_image_writer(stamp) {
-            for (index, write) in indexed() {
-                before_images.keep(write.tree, write.key, &latched.leaf(index));
-            }
-        }
+        self.keep_before_images(&latched, stamp)?;
+        let growth = self.measure_growth(&latched, stamp);
         let writes: SmallVec<[Write; 8]> = indexed()
-            .map(|(want, write)| Write { want, key: write.key, value: write.value })
+            .map(|(want, write)| {
+                let tombstone = || self.keeps_tombstones(&latched.leaf(want)).then_some(TOMBSTONE);
+                Write { want, key: write.key, value: write.value.or_else(tombstone) }
+            })
             .collect();
         let rows = self.attempt.writes.iter().map(|write| (write.tree, write.key));
         let logged = |position| shared.last_writes.note(rows, position);
-        latched.apply_and_tell(&writes, note, supplies, logged).map_err(Obstacle::Supplies)
+        let position = latched.apply_and_tell(&writes, note, supplies, logged);
+        position.inspect(|_| shared.growth.add(&growth)).map_err(Obstacle::Supplies)
+    }
+
+    /// Invariant 6. A flush that has only copied the leaf may yet publish the row.
+    fn keeps_tombstones(&self, leaf: &Leaf) -> bool {
+        let is_late = self.database.0.runtime.planted(Bug::NoTombstoneUntilTrim);
+        (if is_late { leaf.marks().trimmed } else { leaf.marks().copied }) > Generation::NONE
+    }
+
+    /// The reads have just been found to stand, so they give the rows that are in the runs.
+    fn keep_before_images(&self, latched: &Latched, stamp: Stamp) -> Result<(), Obstacle> {
+        let (shared, Attempt { reads, writes, .. }) = (&self.database.0, &self.attempt);
+        let Some(mut before_images) = shared.snapshots.before_image_writer(stamp) else {
+            return Ok(());
+        };
+        let (read, mut unread) = (reads.lookup(), Vec::new());
+        for (index, write) in (reads.len()..).zip(writes.iter()) {
+            if !before_images.covers(write.tree) {
+                continue;
+            }
+            let old = match Entry::of(&latched.leaf(index), write.key) {
+                Entry::Decided(value) => Some(value),
+                Entry::InRuns(_) if shared.runtime.planted(Bug::BeforeImageIgnoresRuns) => Some(None),
+                Entry::InRuns(_) => read.value(write.tree, write.key),
+            };
+            match old {
+                Some(value) => before_images.keep(write.tree, write.key, value),
+                None => unread.push((write.tree, write.key.into())),
+            }
+        }
+        if unread.is_empty() { Ok(()) } else { Err(Obstacle::Unread(unread)) }
+    }
+
+    /// Nothing, unless this commit is large or falls into the sample.
+    fn measure_growth(&self, latched: &Latched, stamp: Stamp) -> Vec<(TreeId, Growth)> {
+        let (Attempt { reads, writes, .. }, mut trees) = (&self.attempt, Vec::<(TreeId, Growth)>::new());
+        let is_large = writes.memory_bytes() > LARGE_COMMIT_BYTES;
+        let weight = if is_large { 1 } else { self.database.0.settings.growth_sampling };
+        if !stamp.0.is_multiple_of(weight) {
+            return trees;
+        }
+        let read = reads.lookup();
+        for (index, write) in (reads.len()..).zip(writes.iter()) {
+            let was_read = || read.value(write.tree, write.key).flatten().is_some();
+            let growth = Growth::of(&write, &latched.leaf(index), weight, was_read);
+            match trees.last_mut() {
+                Some((tree, sum)) if *tree == write.tree => *sum += growth,
+                _ => trees.push((write.tree, growth)),
+            }
+        }
+        trees
     }
 }
 

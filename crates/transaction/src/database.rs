@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use conclave_cluster::Membership;
 use conclave_pages::{Age, Pages};
+use conclave_runs::Store;
 use conclave_runtime::{Instant, Runtime};
 use conclave_tree::Forest;
 use conclave_types::Member;
 
 use crate::fresh::FreshTrees;
+use crate::growth::GrowthMeter;
 use crate::last_writes::LastWrites;
+use crate::manifest::Manifests;
 use crate::memory::Budget;
 use crate::queue::Queues;
 use crate::snapshot::Snapshots;
@@ -38,6 +41,8 @@ pub(crate) struct Shared {
     pub last_writes: LastWrites,
     pub hooks: OnceLock<Arc<dyn Hooks>>,
     pub fresh: FreshTrees,
+    pub manifests: Manifests,
+    pub growth: GrowthMeter,
     pub counters: Counters,
     unique_keys: AtomicU64,
 }
@@ -91,6 +96,7 @@ impl Database {
         forest: &Forest,
         settings: Settings,
     ) -> Self {
+        let runs = Store::open(runtime, pages.group(), membership.me(), settings.runs.clone());
         let database = Self(Arc::new(Shared {
             runtime: runtime.clone(),
             membership: membership.clone(),
@@ -103,10 +109,13 @@ impl Database {
             queues: Queues::start(runtime, membership, &settings),
             hooks: OnceLock::new(),
             fresh: FreshTrees::default(),
+            manifests: Manifests::new(runs),
+            growth: GrowthMeter::default(),
             counters: Counters::default(),
             unique_keys: AtomicU64::new(0),
             settings,
         }));
+        database.serve_notices();
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().spill_before_images());
         runtime.spawn(database.clone().stop_keeping_last_writes());

@@ -51,6 +51,17 @@ impl From<conclave_tree::Error> for Error {
     }
 }
 
+impl From<conclave_runs::Error> for Error {
+    fn from(error: conclave_runs::Error) -> Self {
+        use conclave_runs::Error as Runs;
+        match error {
+            Runs::Deleted(_) => Self::Conflict,
+            Runs::Storage(error) => conclave_pages::Error::from(error).into(),
+            Runs::Damaged(..) => Self::Corrupt(error.to_string()),
+        }
+    }
+}
+
 impl From<conclave_cluster::Evicted> for Error {
     fn from(_: conclave_cluster::Evicted) -> Self {
         Self::Unavailable

@@ -13,6 +13,7 @@
 //! | `transaction`, `reads`, `writes`, `commit` | one transaction, from its first read to its answer |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
+//! | `manifest`, `cold`, `findings`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `memory` | what transactions may hold |
@@ -33,17 +34,27 @@
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
 //!    commit one. (`fresh`)
+//! 5. **A leaf that lacks a key defers to the runs,** of any published generation from its last trim on.
+//!    A read of runs keeps their generation, and the commit checks that under the latch too: by value
+//!    alone, a key that was inserted and flushed meanwhile would still look absent. (`cold`, `reads`)
+//! 6. **Every change goes through a leaf.** From the time that a flush has copied it, a delete leaves a
+//!    tombstone there. Before-images hold what a row was, wherever it lay, so flushes and compactions are
+//!    invisible to snapshots, which pin no run. (`commit`, `scan`)
 //!
 //! Access sets, hooks, turns and row queues make things quick or fair. No invariant rests on them.
 
 mod access_set;
 mod bulk;
+mod cold;
 mod commit;
 mod database;
 mod error;
+mod findings;
 mod fresh;
+mod growth;
 mod hooks;
 mod last_writes;
+mod manifest;
 mod memory;
 mod overflow;
 mod queue;
@@ -61,13 +72,17 @@ mod writes;
 
 pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
+pub use cold::unless_tombstone;
 pub use commit::{Commit, Confirmation, Validated};
 pub use conclave_tree::{Allowance, TreeId};
 pub use database::{Counts, Database};
 pub use error::{Error, Result};
 pub use fresh::FreshTree;
+pub use growth::Growth;
 pub use hooks::Hooks;
-pub use rows::{Cursor, Direction, KeyRange, Rows, prefix_end};
+pub use manifest::Manifest;
+pub use conclave_types::{Direction, KeyBuffer, KeyRange};
+pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use settings::Settings;
 pub use transaction::Transaction;
@@ -78,6 +93,3 @@ pub const KEY_LENGTH_MAX: usize = conclave_tree::KEY_SIZE_MAX - overflow::PIECE_
 
 /// Keys that begin with this byte belong to this crate. Callers neither write nor see them.
 const RESERVED: u8 = 0xFF;
-
-/// Most keys fit without an allocation.
-pub type KeyBuffer = smallvec::SmallVec<[u8; 32]>;

@@ -3,15 +3,16 @@
 //! Such a value is cut into pieces, which are ordinary rows under reserved keys of the same tree.
 //! They are thereby committed, recovered, seen by snapshots and dropped like all other rows. The
 //! value's own row holds a header instead: `MARK`, the length, and a checksum. A short value is
-//! stored as it is, unless it begins with `MARK` and so might be taken for a header.
+//! stored as it is, unless it begins with `MARK` and so might be taken for a header or a tombstone.
 
 use conclave_tree::{ENTRY_SIZE_MAX, TreeId};
 
+use crate::cold::TOMBSTONE;
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::{Error, Intent, KeyBuffer, RESERVED, Result};
 
 /// Rare as the first byte of a row.
-const MARK: u8 = 0xF7;
+pub(crate) const MARK: u8 = 0xF7;
 const HEADER_BYTES: usize = 9;
 
 /// Four of these fill a leaf.
@@ -31,7 +32,7 @@ pub(crate) struct Header {
 impl Header {
     /// The header that stands for `value`, if it needs one.
     pub fn for_value(key: &[u8], value: &[u8]) -> Result<Option<Self>> {
-        if key.len() + value.len() <= ENTRY_SIZE_MAX && !Self::is_one(value) {
+        if key.len() + value.len() <= ENTRY_SIZE_MAX && !Self::is_one(value) && value != TOMBSTONE {
             return Ok(None);
         }
         let length = u32::try_from(value.len()).map_err(|_| Error::TooLarge)?;
@@ -75,18 +76,20 @@ impl Header {
 
     /// Pieces that were read while the row was being changed would fail the check at commit, but
     /// the caller must never be handed bytes that nobody wrote.
-    pub fn verify(self, value: &[u8]) -> Result<()> {
-        let sound = value.len() == self.length as usize && crc32c::crc32c(value) == self.checksum;
-        if sound { Ok(()) } else { Err(Error::Conflict) }
+    pub fn verify(self, mut value: Vec<u8>) -> Result<Vec<u8>> {
+        value.truncate(self.length as usize);
+        let sound = value.len() == self.length as usize && crc32c::crc32c(&value) == self.checksum;
+        if sound { Ok(value) } else { Err(Error::Conflict) }
     }
 }
 
-/// The rows that hold `value`.
+/// The rows that hold `value`. A last piece that would pass for a tombstone gets a byte more.
 pub(crate) fn cut<'a>(
     key: &'a [u8],
     value: &'a [u8],
 ) -> impl Iterator<Item = (KeyBuffer, &'a [u8])> {
-    (0..).zip(value.chunks(PIECE_BYTES)).map(|(number, piece)| (piece_key(key, number), piece))
+    let padded = |piece| if piece == TOMBSTONE { &[MARK, 0][..] } else { piece };
+    (0..).zip(value.chunks(PIECE_BYTES).map(padded)).map(|(number, piece)| (piece_key(key, number), piece))
 }
 
 /// The key's length comes first, so that no other row's pieces sort between those of one row.

@@ -1,16 +1,20 @@
 //! What a transaction has read, and the check that it still stands.
 
-use conclave_pages::{Lsn, Mode, PageId, Version};
-use conclave_tree::{Latched, Leaf, Side, TreeId, Want};
+use std::cell::OnceCell;
 
-use crate::KeyBuffer;
+use conclave_pages::{Lsn, Mode, PageId, Version};
+use conclave_tree::{Generation, Latched, Leaf, Side, TreeId, Want};
+use conclave_types::{Direction, KeyBuffer, KeyRange};
+
+use crate::cold::{Beneath, Cold, Entry, Portion, unless_tombstone};
 use crate::last_writes::LastWrites;
-use crate::rows::{Direction, KeyRange, Rows};
+use crate::{Database, Error, Result, Rows};
 
 /// More lookups than an ordinary transaction makes, and than a table has indexes.
 const RUN_POINTS: usize = 16;
 
-/// The state of a leaf when it was read. While it is unchanged, so is whatever was read from it.
+/// The state of a leaf when it was read. While it is unchanged, so is whatever was read from it, and
+/// from the runs beneath it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Source {
     page: PageId,
@@ -27,14 +31,18 @@ impl Source {
 struct Point {
     tree: TreeId,
     present: bool,
+    /// A generation whose runs are known to give this value, if it is not `NONE`.
+    agrees_with: Generation,
     source: Source,
 }
 
 /// A range of keys within one leaf, and all the rows that it held, in ascending order.
-struct Segment {
+pub(crate) struct Segment {
     tree: TreeId,
     range: KeyRange,
     rows: Rows,
+    /// What the runs have in the range, whether or not the leaf hid it.
+    cold: Cold,
     source: Option<Source>,
 }
 
@@ -43,6 +51,8 @@ pub(crate) enum Verdict {
     Changed,
     /// These segments now span several leaves. Each must be cut at the key, and checked again.
     Split(Vec<(usize, KeyBuffer)>),
+    /// The leaves of these reads have been trimmed, by these generations. Their runs must be read again.
+    Flushed(Vec<(usize, Generation)>),
 }
 
 #[derive(Default)]
@@ -51,6 +61,13 @@ pub(crate) struct ReadSet {
     point_rows: Rows,
     segments: Vec<Segment>,
     segment_bytes: usize,
+}
+
+/// Finds what was read of a key. Few commits ask, so the reads are sorted only for those.
+pub(crate) struct Lookup<'a> {
+    reads: &'a ReadSet,
+    points: OnceCell<Vec<(TreeId, &'a [u8], usize)>>,
+    segments: OnceCell<Vec<&'a Segment>>,
 }
 
 impl ReadSet {
@@ -62,14 +79,19 @@ impl ReadSet {
         self.points.len() * size_of::<Point>() + self.point_rows.memory_bytes() + self.segment_bytes
     }
 
-    pub fn add_point(&mut self, tree: TreeId, key: &[u8], leaf: &Leaf) {
-        let value = leaf.get(key);
+    /// `agrees_with` is the generation of the runs that gave the value, if the leaf did not.
+    pub fn add_point(
+        &mut self,
+        (tree, key): (TreeId, &[u8]),
+        (agrees_with, value): (Generation, Option<&[u8]>),
+        source: Source,
+    ) {
         if self.points.is_empty() {
             // Growing by doubling from nothing would cost a typical transaction eight allocations.
             self.points.reserve(8);
             self.point_rows.reserve(8, 256);
         }
-        self.points.push(Point { tree, present: value.is_some(), source: Source::of(leaf) });
+        self.points.push(Point { tree, present: value.is_some(), agrees_with, source });
         self.point_rows.push(key, value.unwrap_or_default());
     }
 
@@ -97,19 +119,17 @@ impl ReadSet {
         found.map(|(point, _)| point.source.page)
     }
 
+    /// `rows` and `cold` are in the order of `direction`.
     pub fn add_segment(
         &mut self,
-        tree: TreeId,
-        range: KeyRange,
-        (rows, direction): (&Rows, Direction),
+        (tree, range): (TreeId, KeyRange),
+        (rows, cold, direction): (&Rows, Cold, Direction),
         source: Source,
     ) {
-        let rows = match direction {
-            Direction::Forward => rows.clone(),
-            Direction::Backward => collect(rows.iter().rev()),
-        };
-        self.segment_bytes += size_of::<Segment>() + rows.memory_bytes();
-        self.segments.push(Segment { tree, range, rows, source: Some(source) });
+        let rows = rows.clone().ordered(direction);
+        let cold = Cold { rows: cold.rows.ordered(direction), ..cold };
+        self.segment_bytes += size_of::<Segment>() + rows.memory_bytes() + cold.rows.memory_bytes();
+        self.segments.push(Segment { tree, range, rows, cold, source: Some(source) });
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageId> {
@@ -131,27 +151,61 @@ impl ReadSet {
     }
 
     /// Compares the reads with `latched`, whose first leaves are those of `wants`.
-    pub fn check(&self, latched: &Latched) -> Verdict {
+    pub fn check(&self, database: &Database, latched: &Latched) -> Verdict {
+        let (mut cuts, mut flushed) = (Vec::new(), Vec::new());
         for (index, point) in self.points.iter().enumerate() {
             let leaf = latched.leaf(index);
-            let key = self.point_rows.row(index).0;
-            if Source::of(&leaf) != point.source && leaf.get(key) != self.value(index) {
-                return Verdict::Changed;
+            if Source::of(&leaf) == point.source {
+                continue;
+            }
+            match Entry::of(&leaf, self.point_rows.row(index).0) {
+                Entry::Decided(value) if value == self.value(index) => {}
+                Entry::Decided(_) => return Verdict::Changed,
+                Entry::InRuns(trimmed) if database.suffices(point.agrees_with, trimmed) => {}
+                Entry::InRuns(trimmed) => flushed.push((index, trimmed)),
             }
         }
-        let mut cuts = Vec::new();
         for (index, segment) in self.segments.iter().enumerate() {
             let leaf = latched.leaf(self.points.len() + index);
             if segment.source == Some(Source::of(&leaf)) {
                 continue;
             }
+            let trimmed = leaf.marks().trimmed;
             match leaf.high().filter(|&edge| edge < &segment.range.high[..]) {
                 Some(edge) => cuts.push((index, KeyBuffer::from_slice(edge))),
+                None if !database.suffices(segment.cold.generation, trimmed) => {
+                    flushed.push((self.points.len() + index, trimmed));
+                }
                 None if segment.matches(&leaf) => {}
                 None => return Verdict::Changed,
             }
         }
-        if cuts.is_empty() { Verdict::Stand } else { Verdict::Split(cuts) }
+        match (cuts.is_empty(), flushed.is_empty()) {
+            (true, true) => Verdict::Stand,
+            (true, false) => Verdict::Flushed(flushed),
+            (false, _) => Verdict::Split(cuts),
+        }
+    }
+
+    /// Reads the runs again for the reads that `check` found flushed. So a flush aborts nobody.
+    pub async fn catch_up(
+        &mut self,
+        database: &Database,
+        flushed: Vec<(usize, Generation)>,
+    ) -> Result<()> {
+        for (index, trimmed) in flushed {
+            if let Some(segment) = index.checked_sub(self.points.len()) {
+                self.segments[segment].catch_up(database, trimmed).await?;
+                continue;
+            }
+            let (tree, key) = (self.points[index].tree, self.point_rows.row(index).0);
+            let (generation, value) = database.cold_value(tree, key, trimmed).await?;
+            if value.as_deref() != self.value(index) {
+                return Err(Error::Conflict);
+            }
+            self.points[index].agrees_with = generation;
+        }
+        Ok(())
     }
 
     /// What the reads saw is durable once the log is, up to this position. They must have stood.
@@ -170,28 +224,77 @@ impl ReadSet {
         for (index, edge) in cuts {
             let lower = &mut self.segments[index];
             let high = std::mem::replace(&mut lower.range.high, edge.clone());
-            let rows = collect(lower.rows.iter().filter(|row| row.0 >= &edge[..]));
-            lower.rows = collect(lower.rows.iter().filter(|row| row.0 < &edge[..]));
+            let (rows, generation) = (lower.rows.split_off(&edge), lower.cold.generation);
+            let cold = Cold { generation, rows: lower.cold.rows.split_off(&edge) };
             let range = KeyRange { low: edge, high };
-            let upper = Segment { tree: lower.tree, range, rows, source: None };
+            let upper = Segment { tree: lower.tree, range, rows, cold, source: None };
             self.segments.push(upper);
         }
+    }
+
+    pub fn lookup(&self) -> Lookup<'_> {
+        Lookup { reads: self, points: OnceCell::new(), segments: OnceCell::new() }
+    }
+}
+
+impl<'a> Lookup<'a> {
+    /// The value that was read for `key`. It finds any that was looked up, and most that were scanned.
+    pub fn value(&self, tree: TreeId, key: &[u8]) -> Option<Option<&'a [u8]>> {
+        let reads = self.reads;
+        let points = self.points.get_or_init(|| {
+            let point = |at: usize| (reads.points[at].tree, reads.point_rows.row(at).0, at);
+            let mut points = Vec::from_iter((0..reads.points.len()).map(point));
+            points.sort_unstable();
+            points
+        });
+        if let Ok(found) = points.binary_search_by(|it| (it.0, it.1).cmp(&(tree, key))) {
+            return Some(reads.value(points[found].2));
+        }
+        let segments = self.segments.get_or_init(|| {
+            let mut segments = Vec::from_iter(&reads.segments);
+            segments.sort_by_key(|&segment| (segment.tree, &segment.range.low));
+            segments
+        });
+        let after = segments.partition_point(|it| (it.tree, &it.range.low[..]) <= (tree, key));
+        let segment = segments[after.checked_sub(1)?];
+        (segment.tree == tree && segment.range.contains(key)).then(|| segment.rows.find(key))
     }
 }
 
 impl Segment {
+    /// The runs must have been read at a generation that is good for `leaf`.
     fn matches(&self, leaf: &Leaf) -> bool {
         let KeyRange { low, high } = &self.range;
         let mut found = leaf.range(low, Some(high));
+        if leaf.marks().copied > Generation::NONE {
+            let mut delta = Rows::default();
+            found.for_each(|(key, value)| delta.push_parts(key.prefix, key.suffix, value));
+            let changes = delta.iter().map(|(key, stored)| (key, unless_tombstone(stored)));
+            let rows = self.cold.rows.clone().overlaid(Direction::Forward, changes);
+            return rows.iter().eq(self.rows.iter());
+        }
         let all_there = self.rows.iter().all(|(key, value)| {
             found.next().is_some_and(|row| row.0.compare(key).is_eq() && row.1 == value)
         });
         all_there && found.next().is_none()
     }
-}
 
-fn collect<'a>(source: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Rows {
-    let mut rows = Rows::default();
-    source.for_each(|(key, value)| rows.push(key, value));
-    rows
+    async fn catch_up(&mut self, database: &Database, trimmed: Generation) -> Result<()> {
+        // Beyond the rows that were seen, the runs can have only what the leaf's tombstones hide.
+        let most = self.rows.len() + conclave_pages::BODY_SIZE;
+        let (mut rest, mut cursor) = (self.range.clone(), None);
+        let mut cold = Cold { generation: Generation(u32::MAX), rows: Rows::default() };
+        while !rest.is_empty() {
+            let beneath = Beneath { tree: self.tree, range: &rest, rest: &rest, trimmed };
+            let portion = Portion::rows(Direction::Forward, most);
+            let (more, covered) = database.cold_rows(&mut cursor, beneath, portion).await?;
+            more.rows.iter().for_each(|(key, value)| cold.rows.push(key, value));
+            (cold.generation, rest.low) = (cold.generation.min(more.generation), covered.high);
+            if cold.rows.len() > most {
+                return Err(Error::Conflict);
+            }
+        }
+        self.cold = cold;
+        Ok(())
+    }
 }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use conclave_pages::Mode;
 use conclave_runtime::Task;
-pub use conclave_tree::Direction;
 use conclave_tree::{Leaf, LeafCopy, Side, TreeId, Want};
-use serde::{Deserialize, Serialize};
+pub(crate) use conclave_types::{Direction, KeyRange, key_after};
 
+use crate::cold::{ColdCursor, unless_tombstone};
 use crate::scan::Batch;
 use crate::{Intent, KeyBuffer, RESERVED, Result, Savepoint};
 
@@ -26,41 +26,6 @@ fn successor(prefix: &[u8]) -> Option<KeyBuffer> {
     let mut end = KeyBuffer::from_slice(&prefix[..=last]);
     end[last] += 1;
     Some(end)
-}
-
-/// The smallest key above `key`.
-pub(crate) fn key_after(key: &[u8]) -> KeyBuffer {
-    let mut next = KeyBuffer::from_slice(key);
-    next.push(0);
-    next
-}
-
-/// The keys from `low`, included, to `high`, excluded.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRange {
-    pub low: KeyBuffer,
-    pub high: KeyBuffer,
-}
-
-impl KeyRange {
-    /// Above every key, reserved ones included.
-    pub const END: &[u8] = &[RESERVED, u8::MAX];
-
-    pub fn new(low: &[u8], high: &[u8]) -> Self {
-        Self { low: KeyBuffer::from_slice(low), high: KeyBuffer::from_slice(high) }
-    }
-
-    pub fn of_leaf(leaf: &Leaf) -> Self {
-        Self::new(leaf.low(), leaf.high().unwrap_or(Self::END))
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.low >= self.high
-    }
-
-    pub fn bounds(&self) -> (std::ops::Bound<&[u8]>, std::ops::Bound<&[u8]>) {
-        (std::ops::Bound::Included(&self.low), std::ops::Bound::Excluded(&self.high))
-    }
 }
 
 /// A batch of rows in scan order, in one allocation.
@@ -88,7 +53,7 @@ impl Rows {
         (0..self.len()).map(|index| self.row(index))
     }
 
-    pub(crate) fn row(&self, index: usize) -> (&[u8], &[u8]) {
+    pub fn row(&self, index: usize) -> (&[u8], &[u8]) {
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before].1);
         let (middle, end) = self.ends[index];
         self.bytes[start as usize..end as usize].split_at((middle - start) as usize)
@@ -98,7 +63,7 @@ impl Rows {
         self.push_parts(&[], key, value);
     }
 
-    fn push_parts(&mut self, key_prefix: &[u8], key_suffix: &[u8], value: &[u8]) {
+    pub fn push_parts(&mut self, key_prefix: &[u8], key_suffix: &[u8], value: &[u8]) {
         self.bytes.extend_from_slice(key_prefix);
         self.bytes.extend_from_slice(key_suffix);
         let middle = self.bytes.len();
@@ -112,8 +77,48 @@ impl Rows {
         self.bytes.reserve(bytes);
     }
 
-    pub(crate) fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         self.bytes.len() + self.ends.len() * size_of::<(u32, u32)>()
+    }
+
+    /// How many of these rows, which ascend, are below `key`.
+    pub fn count_below(&self, key: &[u8]) -> usize {
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.row(middle).0 < key { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+
+    /// The value of `key` among these rows, which ascend.
+    pub(crate) fn find(&self, key: &[u8]) -> Option<&[u8]> {
+        self.get(self.count_below(key)).filter(|row| row.0 == key).map(|row| row.1)
+    }
+
+    /// Takes out those of these rows, which ascend, from `key` on.
+    pub(crate) fn split_off(&mut self, key: &[u8]) -> Self {
+        let count = self.count_below(key);
+        let upper = self.iter().skip(count).collect();
+        self.ends.truncate(count);
+        self.bytes.truncate(self.ends.last().map_or(0, |end| end.1 as usize));
+        upper
+    }
+
+    /// Turns ascending rows into the order of `direction`, or back.
+    pub(crate) fn ordered(self, direction: Direction) -> Self {
+        match direction {
+            Direction::Forward => self,
+            Direction::Backward => self.iter().rev().collect(),
+        }
+    }
+
+    pub(crate) fn append(&mut self, more: Self) {
+        if self.is_empty() {
+            *self = more;
+        } else {
+            more.iter().for_each(|(key, value)| self.push(key, value));
+        }
     }
 
     /// These rows with `changes` made to them. Both are in the order of `direction`.
@@ -146,6 +151,14 @@ impl Rows {
     }
 }
 
+impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Rows {
+    fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(source: I) -> Self {
+        let mut rows = Self::default();
+        source.into_iter().for_each(|(key, value)| rows.push(key, value));
+        rows
+    }
+}
+
 /// What is left of a scan. It does not borrow the transaction, but dies with a `restart`.
 pub struct Cursor {
     pub(crate) tree: TreeId,
@@ -160,6 +173,7 @@ pub struct Cursor {
     pub(crate) read_ahead: usize,
     pub(crate) max_read_ahead: usize,
     pub(crate) next_batch: Option<Task<Result<Batch>>>,
+    pub(crate) runs: Option<Box<ColdCursor>>,
     /// Rows that were looked at, of which the first `delivered` have been returned.
     pub(crate) ready: Rows,
     pub(crate) delivered: usize,
@@ -202,6 +216,7 @@ impl Cursor {
             read_ahead: 1,
             max_read_ahead: crate::scan::READ_AHEAD_MAX,
             next_batch,
+            runs: None,
             ready,
             delivered: 0,
         }
@@ -222,39 +237,26 @@ impl Cursor {
         leaf.covers(want.key, want.side)
     }
 
-    /// Cuts off what `rest` has lost since it was `before`.
-    pub(crate) fn covered_since(&self, before: KeyRange) -> KeyRange {
-        match self.direction {
-            Direction::Forward => KeyRange { high: self.rest.low.clone(), ..before },
-            Direction::Backward => KeyRange { low: self.rest.high.clone(), ..before },
-        }
-    }
-
-    /// Copies the next rows of `leaf`, at which the scan must be, until `rows` holds `limit`.
-    pub(crate) fn take_from(&mut self, leaf: &Leaf, limit: usize, rows: &mut Rows) {
-        let KeyRange { low, high } = &self.rest;
-        let room = limit - rows.len();
+    /// Copies the next entries of `leaf`, at which the scan must be, until `limit` of them are rows
+    /// rather than tombstones. Returns them, and the range that they are all of.
+    pub(crate) fn copy_from(&self, leaf: &Leaf, limit: usize) -> (Rows, KeyRange) {
+        let (mut entries, mut left, mut rows) = (Rows::default(), self.rest.clone(), 0);
         let push = |(key, value): (conclave_tree::Key, &[u8])| {
-            rows.push_parts(key.prefix, key.suffix, value);
+            entries.push_parts(key.prefix, key.suffix, value);
+            rows += usize::from(unless_tombstone(value).is_some());
+            rows < limit
         };
-        let inside = leaf.range(low, Some(high));
-        match self.direction {
-            Direction::Forward => inside.take(room).for_each(push),
-            Direction::Backward => inside.rev().take(room).for_each(push),
-        }
+        let mut inside = leaf.range(&left.low, Some(&left.high));
+        let (is_whole, edge) = match self.direction {
+            Direction::Forward => (inside.all(push), leaf.high().unwrap_or(KeyRange::END)),
+            Direction::Backward => (inside.rev().all(push), leaf.low()),
+        };
         // A full batch vouches for nothing beyond its last row.
-        let last = (rows.len() == limit).then(|| rows.row(limit - 1).0);
-        match (self.direction, last) {
-            (Direction::Forward, Some(last)) => self.rest.low = key_after(last),
-            (Direction::Backward, Some(last)) => self.rest.high = KeyBuffer::from_slice(last),
-            (Direction::Forward, None) => {
-                let edge = leaf.high().map_or(&high[..], |edge| edge.min(high));
-                self.rest.low = KeyBuffer::from_slice(edge);
-            }
-            (Direction::Backward, None) => {
-                self.rest.high = KeyBuffer::from_slice(leaf.low().max(low));
-            }
+        match is_whole {
+            true => left.advance_to(edge, self.direction),
+            false => left.advance_past(entries.row(entries.len() - 1).0, self.direction),
         }
+        (entries, self.rest.before(&left, self.direction))
     }
 
     pub(crate) fn has_ready(&self) -> bool {

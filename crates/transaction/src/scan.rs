@@ -2,9 +2,12 @@
 
 use conclave_pages::{Mode, PageId};
 use conclave_profile::Wait;
-use conclave_tree::{Forest, Leaf, TreeId};
+use conclave_tree::{Forest, Generation, Leaf, Marks, TreeId};
+use conclave_types::BLOCK_SIZE;
+use futures::future::BoxFuture;
 
-use crate::database::Shared;
+use crate::cold::{Beneath, Cold, Portion, unless_tombstone};
+use crate::findings::Findings;
 use crate::overflow::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
@@ -76,7 +79,7 @@ impl Transaction {
             let pieces = self.scan_stored(&mut cursor, usize::MAX).await?;
             pieces.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
         }
-        header.verify(&value).map(|()| value)
+        header.verify(value)
     }
 
     /// Like `scan`, but overflow values come as their headers.
@@ -107,13 +110,11 @@ impl Transaction {
         if !self.will_write && self.is_long(&self.attempt) {
             return Err(Error::Conflict);
         }
-        let before = cursor.rest.clone();
-        let mut rows = Rows::default();
         let mut patience = self.database.patience();
         let mut near = None;
-        let source = loop {
-            if let Some(source) = self.take_from_leaf_at_hand(cursor, near, limit, &mut rows) {
-                break source;
+        let (slice, source) = loop {
+            if let Some(copied) = self.copy_from_leaf_at_hand(cursor, near, limit) {
+                break copied;
             }
             patience.check(&self.database.0.runtime)?;
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
@@ -121,8 +122,18 @@ impl Transaction {
             self.blame_delay(waiting);
         };
         let (tree, direction) = (cursor.tree, cursor.direction);
-        let range = cursor.covered_since(before);
-        self.attempt.reads.add_segment(tree, range.clone(), (&rows, direction), source);
+        let (mut cold, mut range) = (Cold::default(), slice.range.clone());
+        if slice.marks.trimmed > Generation::NONE {
+            let _waiting = self.stopwatch.wait(Wait::DiskRead);
+            // As with leaves, a long scan is noticed before it has read much.
+            let bytes = self.attempt.leaves_scanned.saturating_mul(BLOCK_SIZE);
+            let portion = Portion { direction, rows: limit, bytes };
+            let read = slice.read_beneath(&self.database, &self.findings, cursor, portion);
+            (cold, range) = Box::pin(read).await?;
+            self.attempt.leaves_scanned += cold.rows.memory_bytes() / BLOCK_SIZE;
+        }
+        let rows = slice.over(cold.rows.clone(), &range, cursor);
+        self.attempt.reads.add_segment((tree, range.clone()), (&rows, cold, direction), source);
         self.account_for_memory()?;
         let written = self.attempt.writes.within(tree, &range, cursor.as_of);
         Ok(match direction {
@@ -131,26 +142,18 @@ impl Transaction {
         })
     }
 
-    fn take_from_leaf_at_hand(
+    fn copy_from_leaf_at_hand(
         &self,
         cursor: &mut Cursor,
         near: Option<PageId>,
         limit: usize,
-        rows: &mut Rows,
-    ) -> Option<Source> {
-        let mut take = |cursor: &mut Cursor, leaf: &Leaf| {
-            cursor.take_from(leaf, limit, rows);
-            Source::of(leaf)
-        };
-        while let Some(copy) = cursor.copies.pop_front() {
-            if cursor.is_at(&copy.leaf()) {
-                let source = take(cursor, &copy.leaf());
-                cursor.copies.push_front(copy);
-                return Some(source);
-            }
+    ) -> Option<(Slice, Source)> {
+        cursor.drop_passed_copies();
+        let copy = |leaf: &Leaf| (Slice::of(leaf, cursor, limit), Source::of(leaf));
+        match cursor.copies.front() {
+            Some(leaf) => Some(copy(&leaf.leaf())),
+            None => self.database.0.forest.read(cursor.want(Mode::Shared).near(near), copy),
         }
-        let here = cursor.fork();
-        self.database.0.forest.read(here.want(Mode::Shared).near(near), |leaf| take(cursor, leaf))
     }
 
     /// Returns the next leaf's page, if it was brought into the cache.
@@ -187,8 +190,7 @@ impl Database {
                 let batch = self.scan_still_stored(&mut pieces).await?;
                 batch.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
             }
-            header.verify(&value)?;
-            rows.push(key, &value);
+            rows.push(key, &header.verify(value)?);
         }
         Ok(rows)
     }
@@ -203,10 +205,21 @@ impl Database {
 }
 
 impl Cursor {
-    /// Another cursor for the keys that have not been looked at.
-    fn fork(&self) -> Self {
+    /// Another cursor for the keys that have not been looked at, with all that was fetched for them.
+    fn fork(&mut self) -> Self {
         let fresh = Self::over(self.tree, self.rest.clone(), self.direction, self.intent);
-        Self { read_ahead: self.read_ahead, max_read_ahead: self.max_read_ahead, ..fresh }
+        let (copies, runs) = (std::mem::take(&mut self.copies), self.runs.take());
+        Self { read_ahead: self.read_ahead, max_read_ahead: self.max_read_ahead, copies, runs, ..fresh }
+    }
+
+    fn read_further(&mut self) {
+        self.read_ahead = (self.read_ahead * 2).min(self.max_read_ahead);
+    }
+
+    fn drop_passed_copies(&mut self) {
+        while self.copies.front().is_some_and(|copy| !self.is_at(&copy.leaf())) {
+            self.copies.pop_front();
+        }
     }
 
     /// Takes back the rows of the batch just delivered, from `index` on.
@@ -234,16 +247,54 @@ async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {
     let copies =
         forest.borrow_leaves(cursor.tree, low, Some(high), cursor.direction, cursor.read_ahead);
     cursor.copies = copies.await?.into();
-    cursor.read_ahead = (cursor.read_ahead * 2).min(cursor.max_read_ahead);
+    cursor.read_further();
     Ok(())
 }
 
-/// Rows that were copied, each as it was at some instant since the scan began.
+/// The next entries of one leaf, tombstones included, and the range that they are all of.
+struct Slice {
+    entries: Rows,
+    range: KeyRange,
+    marks: Marks,
+}
+
+impl Slice {
+    fn of(leaf: &Leaf, cursor: &Cursor, limit: usize) -> Self {
+        let (entries, range) = cursor.copy_from(leaf, limit);
+        Self { entries, range, marks: leaf.marks() }
+    }
+
+    /// The first rows of the runs beneath it, and the part of its range that they are all of.
+    async fn read_beneath(
+        &self,
+        database: &Database,
+        findings: &Findings,
+        cursor: &mut Cursor,
+        portion: Portion,
+    ) -> Result<(Cold, KeyRange)> {
+        let (tree, trimmed) = (cursor.tree, self.marks.trimmed);
+        let beneath = Beneath { tree, range: &self.range, rest: &cursor.rest, trimmed };
+        match findings.rows(database, &beneath, cursor.direction) {
+            Some(found) => Ok(found),
+            None => database.cold_rows(&mut cursor.runs, beneath, portion).await,
+        }
+    }
+
+    /// The rows of `range`, in which the runs have `cold`. Moves the cursor past them.
+    fn over(self, cold: Rows, range: &KeyRange, cursor: &mut Cursor) -> Rows {
+        cursor.rest.advance_to(range.end(cursor.direction), cursor.direction);
+        if self.marks.copied == Generation::NONE {
+            return self.entries;
+        }
+        let inside = self.entries.iter().take_while(|(key, _)| range.contains(key));
+        cold.overlaid(cursor.direction, inside.map(|(key, stored)| (key, unless_tombstone(stored))))
+    }
+}
+
+/// Rows that were copied, each as it was at some instant since the scan began, and the cursor after them.
 pub(crate) struct Batch {
     rows: Rows,
-    /// The keys that are left after them.
-    rest: KeyRange,
-    read_ahead: usize,
+    cursor: Box<Cursor>,
 }
 
 /// The next range of keys and its rows. A long scan fetches the batch after it meanwhile.
@@ -251,28 +302,42 @@ pub(crate) async fn next_batch(
     database: &Database,
     cursor: &mut Cursor,
 ) -> Result<(KeyRange, Rows)> {
-    let Shared { forest, runtime, .. } = &*database.0;
-    let Batch { rows, rest, read_ahead } = match cursor.next_batch.take() {
+    let Batch { rows, cursor: after } = match cursor.next_batch.take() {
         Some(fetching) => fetching.await.map_err(|_| Error::Unavailable)??,
-        None => copy_batch(forest.clone(), cursor.fork()).await?,
+        None => copy_batch(database.clone(), cursor.fork()).await?,
     };
-    let before = std::mem::replace(&mut cursor.rest, rest);
-    cursor.read_ahead = read_ahead;
+    let covered = cursor.rest.before(&after.rest, cursor.direction);
+    let Cursor { rest, read_ahead, copies, runs, .. } = *after;
+    (cursor.rest, cursor.read_ahead, cursor.copies, cursor.runs) = (rest, read_ahead, copies, runs);
     if read_ahead == cursor.max_read_ahead && !cursor.rest.is_empty() {
-        cursor.next_batch = Some(runtime.spawn_owned(copy_batch(forest.clone(), cursor.fork())));
+        let fetching = copy_batch(database.clone(), cursor.fork());
+        cursor.next_batch = Some(database.0.runtime.spawn_owned(fetching));
     }
-    Ok((cursor.covered_since(before), rows))
+    Ok((covered, rows))
 }
 
-async fn copy_batch(forest: Forest, mut cursor: Cursor) -> Result<Batch> {
-    let before = cursor.rest.clone();
-    borrow_leaves(&forest, &mut cursor).await?;
-    let mut rows = Rows::default();
-    for copy in std::mem::take(&mut cursor.copies) {
-        if !cursor.rest.is_empty() && cursor.is_at(&copy.leaf()) {
-            cursor.take_from(&copy.leaf(), usize::MAX, &mut rows);
+/// The runs give about as many bytes as the leaves that are read ahead, so short scans read little.
+fn copy_batch(database: Database, mut cursor: Cursor) -> BoxFuture<'static, Result<Batch>> {
+    Box::pin(async move {
+        let (before, mut room) = (cursor.rest.clone(), cursor.read_ahead * BLOCK_SIZE);
+        match cursor.copies.is_empty() {
+            true => borrow_leaves(&database.0.forest, &mut cursor).await?,
+            false => cursor.read_further(),
         }
-    }
-    assert!(cursor.rest != before, "the first leaf borrowed holds the first key asked for");
-    Ok(Batch { rows, rest: cursor.rest, read_ahead: cursor.read_ahead })
+        let mut rows = Rows::default();
+        while let Some(copy) = cursor.copies.front().filter(|_| room > 0 && !cursor.rest.is_empty()) {
+            let slice = Slice::of(&copy.leaf(), &cursor, usize::MAX);
+            let (mut cold, mut range) = (Cold::default(), slice.range.clone());
+            if slice.marks.trimmed > Generation::NONE {
+                let portion = Portion { direction: cursor.direction, rows: usize::MAX, bytes: room };
+                let findings = Findings::default();
+                (cold, range) = slice.read_beneath(&database, &findings, &mut cursor, portion).await?;
+                room = room.saturating_sub(cold.rows.memory_bytes().max(1));
+            }
+            rows.append(slice.over(cold.rows, &range, &mut cursor));
+            cursor.drop_passed_copies();
+        }
+        assert!(cursor.rest != before, "the first leaf borrowed holds the first key asked for");
+        Ok(Batch { rows, cursor: cursor.into() })
+    })
 }

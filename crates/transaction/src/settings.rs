@@ -29,6 +29,11 @@ pub struct Settings {
     pub queue_check_interval: Duration,
     /// How often trees that nobody keeps are looked for.
     pub reclaim_interval: Duration,
+    /// How long an edit of a manifest waits for every member to be ready for its runs.
+    pub notice_patience: Duration,
+    /// One small commit in so many is measured for how it makes its trees grow.
+    pub growth_sampling: u64,
+    pub runs: conclave_runs::Settings,
 }
 
 impl Default for Settings {
@@ -46,6 +51,9 @@ impl Default for Settings {
             queue_lease: Duration::from_secs(10),
             queue_check_interval: Duration::from_millis(200),
             reclaim_interval: Duration::from_secs(10),
+            notice_patience: Duration::from_millis(500),
+            growth_sampling: 31,
+            runs: conclave_runs::Settings::default(),
         }
     }
 }

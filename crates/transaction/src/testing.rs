@@ -97,6 +97,8 @@ impl Settings {
             merge_fan_in: 6,
             long_read_leaves: 3,
             reclaim_interval: Duration::from_secs(2),
+            growth_sampling: 1,
+            runs: conclave_runs::Settings::small(),
             ..Self::default()
         }
     }

@@ -8,13 +8,7 @@ use crate::find::{Descent, Search};
 use crate::key::Place;
 use crate::node::{Bearing, Node};
 use crate::space::require_written;
-use crate::{Forest, LeafCopy, Result, Side, TreeId, Want};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    Forward,
-    Backward,
-}
+use crate::{Direction, Forest, LeafCopy, Result, Side, TreeId, Want};
 
 /// A range of keys on one level of a tree, and the end to start from.
 #[derive(Clone, Copy)]
@@ -114,7 +108,7 @@ impl Forest {
         Ok(copies)
     }
 
-    fn likely_pages(&self, stretch: Stretch, count: usize) -> Option<Vec<PageId>> {
+    pub(crate) fn likely_pages(&self, stretch: Stretch, count: usize) -> Option<Vec<PageId>> {
         let Stretch { tree, level, .. } = stretch;
         self.0.inner_cache.with_parent(tree, level, stretch.first().place(), |_, parent| {
             let is_root = parent.node().level() <= level;

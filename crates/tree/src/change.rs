@@ -6,7 +6,7 @@
 use conclave_pages::{BODY_SIZE, Body, PageId};
 use conclave_types::codec;
 
-use crate::TreeId;
+use crate::{Marks, TreeId};
 use crate::key::{Key, common_prefix_length};
 use crate::node::{self, Cell, Kind, Node, SLOT_SIZE, Shape, entry_size, put_length, take_length};
 
@@ -22,8 +22,10 @@ const TRUNCATE: u8 = 4;
 const IMAGE: u8 = 5;
 /// The start of the body. The rest becomes zero.
 const STORE: u8 = 6;
+/// The leaf's new marks.
+const MARK: u8 = 7;
 
-type EncodedShape<'a> = (TreeId, u8, &'a [u8], Option<(&'a [u8], u64)>);
+type EncodedShape<'a> = (TreeId, u8, &'a [u8], Option<(&'a [u8], u64)>, Marks);
 
 /// Applies a logged change to a page, both when it is made and in recovery.
 pub fn apply(body: &mut Body, change: &[u8]) {
@@ -65,9 +67,9 @@ fn step(body: &mut Body, tag: u8, input: &mut &[u8]) -> Option<()> {
                 .then(|| node::build(body, shape, entries))
         }
         IMAGE => {
-            let (tree, level, low, next): EncodedShape = take(input)?;
-            let shape =
-                Shape { tree, level, low, next: next.map(|(high, right)| (high, PageId(right))) };
+            let (tree, level, low, next, marks): EncodedShape = take(input)?;
+ let next = next.map(|(high, right)| (high, PageId(right)));
+ let shape = Shape { tree, level, low, next, marks };
             (shape.size(std::iter::empty()) <= BODY_SIZE).then(|| node::format(body, shape))?;
             (0..take_length(input)?).try_for_each(|index| add(body, index, take_cell(input)?))
         }
@@ -77,6 +79,7 @@ fn step(body: &mut Body, tag: u8, input: &mut &[u8]) -> Option<()> {
             body.fill(0);
             body.get_mut(..bytes.len()).map(|start| start.copy_from_slice(bytes))
         }
+        MARK => Node::any(body).and(take(input)).map(|marks| node::set_marks(body, marks)),
         _ => None,
     }
 }
@@ -124,11 +127,16 @@ pub(crate) fn image<'e>(
 ) {
     output.push(IMAGE);
     let next = shape.next.map(|(high, right)| (high, right.0));
-    codec::encode_into::<EncodedShape>(&(shape.tree, shape.level, shape.low, next), output);
+    codec::encode_into::<EncodedShape>(&(shape.tree, shape.level, shape.low, next, shape.marks), output);
     put_length(entries.len(), output);
     for (index, (key, value)) in entries.enumerate() {
         Cell::encode(shape.stored(index, key), value, output);
     }
+}
+
+pub(crate) fn mark(marks: Marks, output: &mut Vec<u8>) {
+    output.push(MARK);
+    codec::encode_into(&marks, output);
 }
 
 /// Replaces the whole body with `bytes` and zeros.
@@ -166,7 +174,7 @@ mod tests {
 
     /// The change that makes a small node on this level.
     fn sample(level: u8) -> Vec<u8> {
-        let shape = Shape { tree: TreeId::ROOT, level, low: b"ka", next: Some((b"kz", PageId(9))) };
+        let shape = Shape { low: b"ka", next: Some((b"kz", PageId(9))), ..Shape::whole(TreeId::ROOT, level) };
         let keys: [&[u8]; 5] = [b"ka", b"kb", b"kbbb", b"kbbc", b"km"];
         let mut change = Vec::new();
         image(

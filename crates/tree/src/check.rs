@@ -100,7 +100,7 @@ impl Forest {
         let searched = first.max(FIRST_ALLOCATED_PAGE)..pages.min(first + LEAK_SEARCH_PAGES);
         let seen = Arc::new(PageSet::new(searched.clone()));
         let registered = self.trees().await?.into_iter().map(|entry| entry.id);
-        for tree in [TreeId::REGISTRY, TreeId::ROOT].into_iter().chain(registered) {
+        for tree in TreeId::FIXED.into_iter().chain(registered) {
             let report = match self.check_tree(tree, &seen).await {
                 Err(Error::Destroyed(_)) if tree.root.0 >= FIRST_ALLOCATED_PAGE => continue,
                 report => report?,
@@ -211,7 +211,7 @@ impl Forest {
         let borrows: Vec<_> = suspects.iter().map(|&page| self.borrow_page(page)).collect();
         let copies = try_join_all(borrows).await?;
         let mut trees: HashSet<_> = self.trees().await?.iter().map(|entry| entry.id).collect();
-        trees.extend([TreeId::REGISTRY, TreeId::ROOT]);
+        trees.extend(TreeId::FIXED);
         let (mut listed, mut leaked) = (None, Vec::new());
         for copy in &copies {
             let is_accounted_for = if let Some(condemned) = Condemned::read(copy.body()) {

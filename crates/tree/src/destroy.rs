@@ -46,7 +46,7 @@ impl Forest {
     /// after a failure, and by several instances at once. Whoever still uses the tree sees its last
     /// contents, or gets [`Error::Destroyed`](crate::Error::Destroyed).
     pub async fn destroy(&self, tree: TreeId) -> Result<()> {
-        assert!(tree != TreeId::ROOT, "the root tree is never destroyed");
+        assert!(!TreeId::FIXED.contains(&tree), "a fixed tree is never destroyed");
         // The level that is being freed, and a node above it whose children come next.
         let mut guide = (usize::MAX, None);
         loop {

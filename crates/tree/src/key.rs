@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+pub(crate) use conclave_types::common_prefix_length;
+
 /// A key as a node stores it: the part that the whole node shares, and the rest.
 #[derive(Clone, Copy, Debug)]
 pub struct Key<'a> {
@@ -78,8 +80,4 @@ impl<'a> Place<'a> {
             Side::Last => true,
         }
     }
-}
-
-pub(crate) fn common_prefix_length(left: &[u8], right: &[u8]) -> usize {
-    left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }

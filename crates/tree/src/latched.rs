@@ -176,9 +176,9 @@ impl Latched<'_> {
         }
 
         let spare_pages = splits.iter().map(|(page, split)| new_page_count(*page, split)).sum();
-        // Nothing can be dropped or emptied without a change to these two.
+        // Nothing can be dropped or emptied without a change to these.
         let is_vital = |(page, _): &(PageId, _)| {
-            [TreeId::ROOT, TreeId::REGISTRY].contains(&Node::new(self.latches.body(*page)).tree())
+            TreeId::FIXED.contains(&Node::new(self.latches.body(*page)).tree())
         };
         supplies.spares.allowance =
             if splits.iter().all(is_vital) { Allowance::Reserve } else { Allowance::Ordinary };
@@ -200,6 +200,20 @@ impl Latched<'_> {
         supplies.spares.spend(spare_pages);
         effects.publish(forest);
         Ok(position)
+    }
+
+    /// Makes `changes`, which need no new page. `before` sees the leaves once nothing can fail.
+    pub(crate) fn rewrite(
+        self,
+        changes: &Changes,
+        supplies: &mut Supplies,
+        before: impl FnOnce(&Self),
+    ) -> Result<Lsn, Needs> {
+        let log_bytes = changes.log_size(&[]);
+        let reservation = self.forest.reserve(&mut supplies.reservation, log_bytes);
+        let reservation = reservation.ok_or(Needs { spare_pages: 0, log_bytes })?;
+        before(&self);
+        Ok(self.latches.commit(reservation, changes, &[], drop))
     }
 
     /// Where to cut a leaf whose writers keep waiting for each other. Cuts beside the rows that they

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use conclave_pages::{Lsn, PageCopy, PageId, Version};
 
+use crate::Marks;
 use crate::key::{Key, Place, Side};
 use crate::node::Node;
 
@@ -39,6 +40,10 @@ impl<'a> Leaf<'a> {
     /// The lowest key that belongs to the next leaf, if there is one.
     pub fn high(&self) -> Option<&'a [u8]> {
         self.node.high()
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.node.marks()
     }
 
     /// The page of the next leaf.

@@ -8,6 +8,7 @@
 //! | `node`, `key`, `change` | the bytes of a page, and of its redo |
 //! | `find`, `inner_cache`, `announce`, `borrow` | the way from a key to its leaf |
 //! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
+//! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
 //! | `registry`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
@@ -51,6 +52,7 @@ mod key;
 mod latched;
 mod latches;
 mod leaf;
+mod marks;
 mod muster;
 mod node;
 mod registry;
@@ -69,14 +71,15 @@ use conclave_runtime::Runtime;
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
-pub use borrow::Direction;
 pub use builder::Builder;
 pub use change::apply;
 pub use check::{ForestReport, TreeReport};
+pub use conclave_types::Direction;
 pub use find::Want;
 pub use key::{Key, Side};
 pub use latched::{Latched, Needs, Supplies, Write};
 pub use leaf::{Entries, Leaf, LeafCopy};
+pub use marks::{Generation, Marks, Step};
 pub use muster::Muster;
 pub use registry::TreeEntry;
 pub use space::FORMAT;
@@ -105,10 +108,21 @@ pub struct TreeId {
 
 impl TreeId {
     /// The tree that every database has from the start, for the layers above to begin from.
-    pub const ROOT: Self = Self { root: PageId(2), birth: 0 };
+    pub const ROOT: Self = Self { root: PageId(3), birth: 0 };
 
-    /// The tree that lists all trees but itself and [`TreeId::ROOT`].
+    /// Another such tree, in which the layers above list the runs beneath all others.
+    pub const MANIFESTS: Self = Self { root: PageId(2), birth: 0 };
+
+    /// The tree that lists all trees but the fixed ones.
     const REGISTRY: Self = Self { root: PageId(1), birth: 0 };
+
+    /// The trees that are never made or destroyed, and never have runs.
+    pub const FIXED: [Self; 3] = [Self::REGISTRY, Self::MANIFESTS, Self::ROOT];
+
+    /// The tree and key of a row that exists from when this tree is made until it has been destroyed.
+    pub fn registration(self) -> (Self, Vec<u8>) {
+        (Self::REGISTRY, conclave_types::codec::encode(&self))
+    }
 }
 
 impl fmt::Display for TreeId {

@@ -5,7 +5,8 @@
 //!
 //! header  kind u8, level u8, then u16 each: count, start of the cells, live bytes in cells,
 //!         slot after the latest insertion, prefix length, low length, high length (0 = no bound);
-//!         then u64 each: the tree's root, the tree's birth, the right sibling
+//!         then u64 each: the tree's root, the tree's birth, the right sibling;
+//!         then u32 each: a leaf's marks, copied and trimmed
 //! slot    offset of the cell u16, first two bytes of the suffix (padded with zeros)
 //! cell    suffix length, value length (one byte below 128, else two), suffix, value
 //! ```
@@ -24,10 +25,10 @@ use std::cmp::Ordering;
 use conclave_pages::PageId;
 use smallvec::SmallVec;
 
-use crate::TreeId;
+use crate::{Generation, Marks, TreeId};
 use crate::key::{Key, Place, Side, common_prefix_length};
 
-pub(crate) const HEADER_SIZE: usize = 40;
+pub(crate) const HEADER_SIZE: usize = 48;
 pub(crate) const SLOT_SIZE: usize = 4;
 
 const LEVEL: usize = 1;
@@ -41,6 +42,7 @@ const HIGH_LENGTH: usize = 14;
 const TREE_ROOT: usize = 16;
 const TREE_BIRTH: usize = 24;
 const RIGHT: usize = 32;
+const MARKS: usize = 40;
 
 /// The first byte of every page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,12 +70,13 @@ pub(crate) struct Shape<'a> {
     pub low: &'a [u8],
     /// The high fence, and the right sibling, whose low fence it is.
     pub next: Option<(&'a [u8], PageId)>,
+    pub marks: Marks,
 }
 
 impl<'a> Shape<'a> {
     /// The only node of its level.
     pub fn whole(tree: TreeId, level: u8) -> Self {
-        Self { tree, level, low: &[], next: None }
+        Self { tree, level, low: &[], next: None, marks: Marks::default() }
     }
 
     /// The high fence as it is stored: empty if there is none.
@@ -178,7 +181,13 @@ impl<'a> Node<'a> {
     }
 
     pub fn shape(self) -> Shape<'a> {
-        Shape { tree: self.tree(), level: self.level(), low: self.low(), next: self.next() }
+        let (low, next, marks) = (self.low(), self.next(), self.marks());
+        Shape { tree: self.tree(), level: self.level(), low, next, marks }
+    }
+
+    pub fn marks(self) -> Marks {
+        let both = get_wide(self.body, MARKS);
+        Marks { copied: Generation(both as u32), trimmed: Generation((both >> 32) as u32) }
     }
 
     pub fn prefix(self) -> &'a [u8] {
@@ -261,6 +270,7 @@ impl<'a> Node<'a> {
             get(self.body, PREFIX_LENGTH) == self.shape().prefix_length(),
             "its prefix is wrong",
         )?;
+        require(self.marks().trimmed <= self.marks().copied, "it was trimmed and not copied")?;
         require(self.level() == 0 || self.count() > 0, "it has no child")?;
         let cells_start = get(self.body, CELLS_START);
         let slots_end = slots_start(self.body) + self.count() * SLOT_SIZE;
@@ -355,9 +365,15 @@ pub(crate) fn format(body: &mut [u8], shape: Shape) {
     {
         body[at..at + 8].copy_from_slice(&number.to_le_bytes());
     }
+    set_marks(body, shape.marks);
     let (low, high) = body[HEADER_SIZE..].split_at_mut(shape.low.len());
     low.copy_from_slice(shape.low);
     high[..shape.high().len()].copy_from_slice(shape.high());
+}
+
+pub(crate) fn set_marks(body: &mut [u8], marks: Marks) {
+    let both = u64::from(marks.trimmed.0) << 32 | u64::from(marks.copied.0);
+    body[MARKS..HEADER_SIZE].copy_from_slice(&both.to_le_bytes());
 }
 
 /// Makes `body` a node that holds `entries`, which must fit.

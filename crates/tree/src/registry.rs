@@ -60,7 +60,7 @@ impl Forest {
         Some((TreeId { root: latch.page(), birth: latch.version().0 }, latch))
     }
 
-    /// Every tree that existed throughout the call, except [`TreeId::ROOT`].
+    /// Every tree that existed throughout the call, except the fixed ones.
     pub async fn trees(&self) -> Result<Vec<TreeEntry>> {
         let (mut trees, mut from) = (Vec::new(), Vec::new());
         loop {

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! page 0        the space page: how far pages have been handed out, and what has been freed
-//! pages 1, 2    the roots of the registry and of `TreeId::ROOT`
-//! pages 3..256  a ledger for each node: the batches of pages that it is using up
+//! pages 1..4    the roots of the fixed trees
+//! pages 4..256  a ledger for each node: the batches of pages that it is using up
 //! ```
 //!
 //! Freed pages are listed on the space page until they make a batch. The next page to be freed then
@@ -27,7 +27,7 @@ use crate::node::{Kind, Shape};
 use crate::{Error, Forest, Result, TreeId, change};
 
 /// The version of every layout in this crate.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 4;
 
 pub(crate) const SPACE_PAGE: PageId = PageId(0);
 pub(crate) const FIRST_ALLOCATED_PAGE: u64 = 256;
@@ -140,8 +140,8 @@ impl Forest {
         let is_new = !self.pages().has_grown_beyond(FIRST_ALLOCATED_PAGE);
         self.pages().ensure_capacity(FIRST_ALLOCATED_PAGE).await?;
         if is_new && self.pages().borrow(SPACE_PAGE).await?.version() == Version(0) {
-            let trees = [TreeId::REGISTRY, TreeId::ROOT];
-            let pages = [SPACE_PAGE, trees[0].root, trees[1].root];
+            let trees = TreeId::FIXED;
+            let pages = [SPACE_PAGE, trees[0].root, trees[1].root, trees[2].root];
             self.rewrite_unchecked(&mut self.claim(), &pages, |latches, changes| {
                 if pages.iter().any(|&page| latches.state(page).1 != Version(0)) {
                     return;

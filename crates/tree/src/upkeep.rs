@@ -217,11 +217,13 @@ impl<'a> Merge<'a> {
     fn plan(latches: &'a Latches, wants: &[Want; 3]) -> Option<Self> {
         let [left, right, parent] = wants.map(|want| want.found_in(latches.body(want.near?)));
         let (left, right, parent, fence) = (left?, right?, parent?, wants[0].key);
-        let shape = Shape { next: right.next(), ..left.shape() };
+        let marks = left.marks().merged(right.marks());
+        let shape = Shape { next: right.next(), marks, ..left.shape() };
         let size = (right.low() == fence && parent.low() != fence)
             .then(|| shape.size(left.entries().chain(right.entries())))?;
-        let has_empty = left.count().min(right.count()) == 0;
-        let has_underfull = left.size().min(right.size()) < UNDERFULL_SIZE;
+        let idle = || [left, right].into_iter().filter(|node| !node.marks().is_refilling());
+        let has_empty = idle().any(|node| node.count() == 0);
+        let has_underfull = idle().any(|node| node.size() < UNDERFULL_SIZE);
         let is_useful = (has_empty && size <= BODY_SIZE) || (has_underfull && size <= MERGED_SIZE);
         is_useful.then_some(Self { left, right, parent, shape, size })
     }

@@ -101,6 +101,14 @@ impl KeyRange {
         }
     }
 
+    /// The keys that a walk in `direction` has passed when `rest` is left.
+    pub fn before(&self, rest: &Self, direction: Direction) -> Self {
+        match direction {
+            Direction::Forward => Self::new(&self.low, &rest.low),
+            Direction::Backward => Self::new(&rest.high, &self.high),
+        }
+    }
+
     /// Drops every key, as a walk in `direction` that has reached the end.
     pub fn exhaust(&mut self, direction: Direction) {
         let end = KeyBuffer::from_slice(self.end(direction));

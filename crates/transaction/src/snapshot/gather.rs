@@ -68,8 +68,7 @@ impl Snapshot {
                 continue;
             };
             let value = overflows.next().flatten().unwrap_or_default();
-            header.verify(&value)?;
-            rows.push(key, &value);
+            rows.push(key, &header.verify(value)?);
         }
         Ok(rows)
     }

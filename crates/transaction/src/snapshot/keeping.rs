@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_pages::Pages;
 use conclave_runtime::{Runtime, Watched};
-use conclave_tree::{Leaf, TreeId};
+use conclave_tree::TreeId;
 use conclave_types::{Epoch, codec};
 use futures::future::{Either, Ready, ready};
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ pub(super) struct Keeping {
     spill_is_due: Notify,
     /// Commits from this stamp on keep before-images. A copy of what `state` implies, read without a lock.
     keep_from: AtomicU64,
+    /// Of which trees. Likewise.
+    coverage: ArcSwap<Coverage>,
     /// Answers from this stamp on are held back. Likewise.
     hold_from: AtomicU64,
     /// Wakes the held answers whenever `hold_from` may have risen.
@@ -74,9 +77,13 @@ pub(crate) struct BeforeImageWriter<'a> {
 }
 
 impl BeforeImageWriter<'_> {
-    /// Keeps the row `key` as it is in `leaf`, if a snapshot may need it.
-    pub fn keep(&mut self, tree: TreeId, key: &[u8], leaf: &Leaf) {
-        codec::encode_into::<Arrival>(&(self.stamp, tree, key, leaf.get(key)), &mut self.encoded);
+    /// Whether a snapshot may need the rows of `tree`.
+    pub fn covers(&self, tree: TreeId) -> bool {
+        self.keeping.coverage.load().includes(tree)
+    }
+
+    pub fn keep(&mut self, tree: TreeId, key: &[u8], old: Option<&[u8]>) {
+        codec::encode_into::<Arrival>(&(self.stamp, tree, key, old), &mut self.encoded);
         if self.encoded.len() > self.keeping.inbox_bytes() {
             self.hand_in();
         }
@@ -116,6 +123,7 @@ impl Keeping {
             spill_bytes: settings.snapshot_spill_bytes,
             spill_is_due: Notify::new(),
             keep_from: AtomicU64::new(NEVER.start().0),
+            coverage: ArcSwap::from_pointee(Coverage::of(&[])),
             hold_from: AtomicU64::new(NEVER.start().0),
             releases: Watched::new(()),
             inbox: Mutex::default(),
@@ -138,7 +146,7 @@ impl Keeping {
 
     pub fn before_image_writer(&self, stamp: Stamp) -> Option<BeforeImageWriter<'_>> {
         let needed = stamp.0 >= self.keep_from.load(Ordering::SeqCst);
-        needed.then(|| BeforeImageWriter { keeping: self, stamp, encoded: Vec::with_capacity(512) })
+        needed.then(|| BeforeImageWriter { keeping: self, stamp, encoded: Vec::with_capacity(256) })
     }
 
     fn inbox_bytes(&self) -> usize {
@@ -282,6 +290,7 @@ impl Keeping {
         // A commit takes its stamp and then looks at these. So one that misses the zeros has a
         // stamp no higher than the reading below, and the rows of one that sees them are filed
         // only after `publish`.
+        self.coverage.store(Coverage::All.into());
         self.keep_from.store(0, Ordering::SeqCst);
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Stamp(self.pages.clock().now()).era();
@@ -317,6 +326,9 @@ impl Keeping {
             open.map(|open| open.first_era).min().unwrap_or(NEVER)
         };
         let (keep_from, hold_from) = (first_era(false), first_era(true));
+        let mut coverage = Coverage::of(&[]);
+        state.open.values().for_each(|open| coverage.widen(&open.coverage));
+        self.coverage.store(coverage.into());
         self.keep_from.store(keep_from.start().0, Ordering::SeqCst);
         self.hold_from.store(hold_from.start().0, Ordering::SeqCst);
         self.releases.set(());

@@ -10,15 +10,18 @@ use std::sync::Arc;
 use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
-use conclave_tree::{Leaf, Side, TreeId, Want};
+use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::HashMap;
 
 use crate::access_set::Landmarks;
+use crate::cold::Entry;
 use crate::commit::MembershipProof;
+use crate::findings::Findings;
+use crate::manifest::Manifest;
 use crate::memory::Share;
 use crate::overflow::{self, Header};
 use crate::queue::Places;
-use crate::reads::ReadSet;
+use crate::reads::{ReadSet, Source};
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
 use crate::snapshot::{Coverage, ReadAhead, Snapshot};
 use crate::turns::Turn;
@@ -39,6 +42,7 @@ pub struct Transaction {
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
     pub(crate) stopwatch: Stopwatch,
+    pub(crate) findings: Findings,
     conflicts: u32,
     reads_lost: usize,
     /// When the present run of conflicts began.
@@ -76,6 +80,14 @@ enum Found {
     Nowhere,
 }
 
+/// What a leaf that is here came to.
+enum Lead {
+    /// The key has been added to the reads.
+    Read,
+    /// Runs of this generation, or a later one, have to be read from the disks.
+    InRuns(Generation, Source),
+}
+
 impl Transaction {
     pub(crate) fn new(database: Database, age: Age) -> Self {
         Self {
@@ -90,6 +102,7 @@ impl Transaction {
             will_write: false,
             coverage: Coverage::All,
             stopwatch: Stopwatch::default(),
+            findings: Findings::default(),
             conflicts: 0,
             reads_lost: 0,
             conflicting_since: None,
@@ -123,11 +136,13 @@ impl Transaction {
         intent: Intent,
         as_of: Option<Savepoint>,
     ) -> Result<Option<&[u8]>> {
-        let is_written = self.attempt.writes.get(tree, key, as_of).is_some();
-        let written = is_written.then_some(Found::Written(as_of));
-        let mut found = match written.or_else(|| self.look_up_here(tree, key, None)) {
-            Some(found) => found,
-            None => Box::pin(self.look_up(tree, key, intent)).await?,
+        let mut found = if self.attempt.writes.get(tree, key, as_of).is_some() {
+            Found::Written(as_of)
+        } else {
+            match self.look_up_here(tree, key, None) {
+                Some(Lead::Read) => Found::Read,
+                lead => Box::pin(self.look_up(tree, key, intent, lead)).await?,
+            }
         };
         self.account_for_memory()?;
         if let Some(header) = self.stored(found, tree, key).and_then(Header::parse) {
@@ -138,7 +153,7 @@ impl Transaction {
         Ok(self.stored(found, tree, key))
     }
 
-    fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Found> {
+    fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Lead> {
         if self.is_on_snapshot() {
             return None;
         }
@@ -147,13 +162,40 @@ impl Transaction {
         let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
         let (forest, reads) = (&self.database.0.forest, &mut self.attempt.reads);
         let last = reads.page_of_run(tree);
-        let mut add = |leaf: &Leaf| reads.add_point(tree, key, leaf);
-        last.and_then(|page| forest.read_at(page, want, &mut add))
-            .or_else(|| forest.read(want, add))?;
-        Some(Found::Read)
+        let mut look = |leaf: &Leaf| match Entry::of(leaf, key) {
+            Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Source::of(leaf)),
+            Entry::Decided(value) => {
+                reads.add_point((tree, key), (Generation::NONE, value), Source::of(leaf));
+                Lead::Read
+            }
+        };
+        let lead = last.and_then(|page| forest.read_at(page, want, &mut look));
+        let lead = lead.or_else(|| forest.read(want, look))?;
+        let Lead::InRuns(trimmed, source) = lead else { return Some(lead) };
+        let excluded = |manifest: &Manifest| {
+            let is_absent = manifest.generation() >= trimmed && manifest.levels.excludes(key);
+            is_absent.then_some((manifest.generation(), None))
+        };
+        let found = self.findings.value(&self.database, (tree, key), trimmed);
+        let found = found.or_else(|| self.database.0.manifests.with_known(tree, excluded)?);
+        let Some(value) = found else { return Some(lead) };
+        reads.add_point((tree, key), value, source);
+        Some(Lead::Read)
     }
 
-    async fn look_up(&mut self, tree: TreeId, key: &[u8], intent: Intent) -> Result<Found> {
+    /// Adds a key to the reads, whatever the transaction has written to it.
+    pub(crate) async fn read_for_before_image(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        let lead = self.look_up_here(tree, key, None);
+        self.look_up(tree, key, Intent::Write, lead).await.map(drop)
+    }
+
+    async fn look_up(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        intent: Intent,
+        mut lead: Option<Lead>,
+    ) -> Result<Found> {
         if self.is_on_snapshot() {
             if let Some(value) = self.attempt.read_ahead.take(tree, key) {
                 (self.attempt.value, self.attempt.unconfirmed) = (value, true);
@@ -168,16 +210,20 @@ impl Transaction {
         }
         let mut wants = [Want::new(tree, key, Side::At, intent.mode())];
         let mut patience = self.database.patience();
-        loop {
+        while lead.is_none() {
             patience.check(&self.database.0.runtime)?;
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
             self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
             self.blame_delay(waiting);
             // The inner-node cache may not lead there: nodes are dropped when splits outrun their parent.
-            if let Some(found) = self.look_up_here(tree, key, wants[0].near) {
-                return Ok(found);
-            }
+            lead = self.look_up_here(tree, key, wants[0].near);
         }
+        if let Some(Lead::InRuns(trimmed, source)) = lead {
+            let _waiting = self.stopwatch.wait(Wait::DiskRead);
+            let (generation, value) = self.database.cold_value(tree, key, trimmed).await?;
+            self.attempt.reads.add_point((tree, key), (generation, value.as_deref()), source);
+        }
+        Ok(Found::Read)
     }
 
     fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
@@ -319,7 +365,7 @@ impl Transaction {
         assert!(self.is_on_snapshot(), "only a snapshot can be shared");
         let (forest, mut parts) = (&self.database.0.forest, Vec::new());
         // More parts than tasks, since they are not equal.
-        let mut keys = forest.dividers(tree, 8 * forest.check_tasks()).await?;
+        let mut keys = self.database.dividers(tree, 8 * forest.check_tasks()).await?;
         keys.retain(|key| key[..] < [RESERVED][..]);
         keys.insert(0, Vec::new());
         for (index, low) in keys.iter().enumerate() {

@@ -1,0 +1,186 @@
+//! Reading the runs ahead of a transaction, on whichever instance has the time.
+//!
+//! Runs need no lock, so a transaction's origin can do its disk reads, all at once, and send the hub
+//! what it found. Each finding names its generation, and is used only for a leaf that has not been
+//! trimmed since. Anything else is simply read again, so no answer depends on what is here.
+
+use conclave_pages::Mode;
+use conclave_profile::Wait;
+use conclave_tree::{Generation, Side, TreeId, Want};
+use conclave_types::{Direction, KeyRange, codec, key_after};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::access_set::{Extent, Touch};
+use crate::cold::{Beneath, Cold, Entry, Portion};
+use crate::manifest::Manifest;
+use crate::{AccessSet, Database, Rows, Transaction};
+
+/// The findings are searched one by one, and travel with their transaction.
+const TOUCHES_MAX: usize = 128;
+const BYTES_MAX: usize = 24 << 10;
+const BYTES_OF_ONE_MAX: usize = 8 << 10;
+
+/// Encoded [`Finding`]s, each followed by its rows in ascending order.
+#[derive(Default)]
+pub(crate) struct Findings(Vec<u8>);
+
+/// The runs of this generation have just so many rows from `low` up to `high`.
+#[derive(Serialize, Deserialize)]
+struct Finding<'a> {
+    tree: TreeId,
+    generation: Generation,
+    low: &'a [u8],
+    /// Empty if `low` is the only key.
+    high: &'a [u8],
+    rows: &'a [u8],
+}
+
+impl<'a> Finding<'a> {
+    fn contains(&self, key: &[u8]) -> bool {
+        key == self.low || (self.low < key && key < self.high)
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        decode_all(self.rows)
+    }
+}
+
+fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let (item, rest) = (!bytes.is_empty()).then(|| codec::decode_prefix(bytes))?.expect("members encode them");
+        bytes = rest;
+        Some(item)
+    })
+}
+
+impl Findings {
+    fn add(&mut self, tree: TreeId, (low, high): (&[u8], &[u8]), cold: &Cold) {
+        let mut rows = Vec::new();
+        cold.rows.iter().for_each(|row| codec::encode_into(&row, &mut rows));
+        if self.0.len() + rows.len() <= BYTES_MAX {
+            self.0.reserve(128);
+            let finding = Finding { tree, generation: cold.generation, low, high, rows: &rows };
+            codec::encode_into(&finding, &mut self.0);
+        }
+    }
+
+    /// A generation that has not arrived here may be from after this member's eviction.
+    fn usable<'a>(
+        &'a self,
+        database: &Database,
+        tree: TreeId,
+        trimmed: Generation,
+    ) -> impl Iterator<Item = Finding<'a>> {
+        let known = database.0.manifests.with_known(tree, Manifest::generation).unwrap_or_default();
+        decode_all(&self.0).filter(move |it: &Finding| {
+            it.tree == tree && it.generation <= known && database.suffices(it.generation, trimmed)
+        })
+    }
+
+    pub fn value(
+        &self,
+        database: &Database,
+        (tree, key): (TreeId, &[u8]),
+        trimmed: Generation,
+    ) -> Option<(Generation, Option<&[u8]>)> {
+        let finding = self.usable(database, tree, trimmed).find(|it| it.contains(key))?;
+        Some((finding.generation, finding.rows().find(|row| row.0 == key).map(|row| row.1)))
+    }
+
+    /// Like [`Database::cold_rows`], if a finding has the start of the range.
+    pub fn rows(
+        &self,
+        database: &Database,
+        &Beneath { tree, range, trimmed, .. }: &Beneath,
+        direction: Direction,
+    ) -> Option<(Cold, KeyRange)> {
+        self.usable(database, tree, trimmed).find_map(|finding| {
+            let covered = KeyRange::new(finding.low.max(&range.low), finding.high.min(&range.high));
+            (!covered.is_empty() && covered.start(direction) == range.start(direction)).then_some(())?;
+            let rows = Rows::from_iter(finding.rows().filter(|row| covered.contains(row.0)));
+            Some((Cold { generation: finding.generation, rows: rows.ordered(direction) }, covered))
+        })
+    }
+}
+
+impl Transaction {
+    /// Reads, in one wave, what the runs have for the rows that the transaction is expected to touch.
+    pub async fn look_ahead(&mut self, access_set: &AccessSet) {
+        self.findings.0.clear();
+        let (database, mut unsettled) = (&self.database, Vec::new());
+        if database.0.manifests.is_empty() || self.is_on_snapshot() {
+            return;
+        }
+        for touch in access_set.touches().take(TOUCHES_MAX) {
+            let settle = |it: &Manifest| settle_in_memory(it, touch, &mut self.findings);
+            let is_settled = database.0.manifests.with_known(touch.tree, settle).unwrap_or(true);
+            unsettled.extend((!is_settled && !database.is_decided_here(touch)).then_some(touch));
+        }
+        if unsettled.is_empty() {
+            return;
+        }
+        let _waiting = self.stopwatch.wait(Wait::DiskRead);
+        let reads = Vec::from_iter(unsettled.iter().map(|touch| database.read_ahead_of(touch)));
+        // Whoever needs what could not be read will meet the error itself.
+        for (touch, found) in unsettled.iter().zip(join_all(reads).await) {
+            if let Some((cold, range)) = found {
+                let high = if range.high == key_after(&range.low) { &[] } else { &range.high[..] };
+                self.findings.add(touch.tree, (&range.low, high), &cold);
+            }
+        }
+    }
+
+    /// What [`Self::look_ahead`] found, for another member's [`Self::take_findings`].
+    pub fn findings(&self) -> &[u8] {
+        &self.findings.0
+    }
+
+    pub fn take_findings(&mut self, findings: &[u8]) {
+        findings.clone_into(&mut self.findings.0);
+    }
+}
+
+/// Returns whether that is all that is to be done for the touch.
+fn settle_in_memory(manifest: &Manifest, touch: &Touch, findings: &mut Findings) -> bool {
+    let nothing = Cold { generation: manifest.generation(), rows: Rows::default() };
+    match &touch.extent {
+        Extent::Unread => {}
+        Extent::Row if manifest.levels.excludes(&touch.key) => {
+            findings.add(touch.tree, (&touch.key, &[]), &nothing);
+        }
+        Extent::Tail { prefix } => {
+            let tail = manifest.levels.empty_tail(&KeyRange::new(prefix, &touch.key));
+            if !tail.is_empty() {
+                findings.add(touch.tree, (&tail.low, &tail.high), &nothing);
+            }
+        }
+        Extent::Row | Extent::Rows { .. } => return false,
+    }
+    true
+}
+
+impl Database {
+    fn is_decided_here(&self, touch: &Touch) -> bool {
+        let want = Want::new(touch.tree, &touch.key, Side::At, Mode::Shared);
+        let decides = |leaf: &_| matches!(Entry::of(leaf, &touch.key), Entry::Decided(_));
+        matches!(touch.extent, Extent::Row) && self.0.forest.read(want, decides) == Some(true)
+    }
+
+    async fn read_ahead_of(&self, touch: &Touch) -> Option<(Cold, KeyRange)> {
+        let (range, direction, rows) = match (&touch.extent, touch.side) {
+            (Extent::Rows { end, limit }, Side::At) => {
+                (KeyRange::new(&touch.key, end), Direction::Forward, *limit)
+            }
+            (Extent::Rows { end, limit }, _) => {
+                (KeyRange::new(end, &touch.key), Direction::Backward, *limit)
+            }
+            _ => (KeyRange::only(&touch.key), Direction::Forward, 1),
+        };
+        let (tree, trimmed) = (touch.tree, Generation::NONE);
+        let beneath = Beneath { tree, range: &range, rest: &range, trimmed };
+        let portion = Portion { direction, rows, bytes: BYTES_OF_ONE_MAX };
+        let (Cold { generation, rows }, covered) = self.cold_rows(&mut None, beneath, portion).await.ok()?;
+        (!covered.is_empty()).then(|| (Cold { generation, rows: rows.ordered(direction) }, covered))
+    }
+}

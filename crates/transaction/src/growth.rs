@@ -1,0 +1,70 @@
+//! How the commits of this instance make each tree grow, from which it is decided what to flush.
+
+use conclave_tree::{Leaf, TreeId};
+use conclave_types::HashMap;
+use parking_lot::Mutex;
+
+use crate::Database;
+use crate::cold::Entry;
+use crate::writes::Pending;
+
+/// What a leaf takes for an entry beyond its key and value.
+const ENTRY_OVERHEAD: usize = 6;
+
+/// Bytes of leaves, by what became of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Growth {
+    /// New rows and tombstones.
+    pub added: u64,
+    /// Rows of the runs that were updated, and so are in the leaves again.
+    pub promoted: u64,
+    /// Rows that were deleted without a tombstone.
+    pub removed: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct GrowthMeter(Mutex<HashMap<TreeId, Growth>>);
+
+impl std::ops::AddAssign for Growth {
+    fn add_assign(&mut self, other: Self) {
+        self.added += other.added;
+        self.promoted += other.promoted;
+        self.removed += other.removed;
+    }
+}
+
+impl Growth {
+    /// What `write` does to `leaf`, taken `weight` times. `is_in_runs` is asked if the leaf cannot tell.
+    pub(crate) fn of(
+        write: &Pending,
+        leaf: &Leaf,
+        weight: u64,
+        is_in_runs: impl FnOnce() -> bool,
+    ) -> Self {
+        let bytes = |value: &[u8]| weight * (ENTRY_OVERHEAD + write.key.len() + value.len()) as u64;
+        let (nothing, keeps_tombstones) = (Self::default(), leaf.marks().copied.0 > 0);
+        match (Entry::of(leaf, write.key), write.value) {
+            (_, None) if keeps_tombstones => Self { added: bytes(&[]), ..nothing },
+            (Entry::Decided(old), None) => Self { removed: old.map_or(0, bytes), ..nothing },
+            (Entry::Decided(Some(_)), Some(_)) => nothing,
+            (Entry::InRuns(_), Some(new)) if is_in_runs() => Self { promoted: bytes(new), ..nothing },
+            (_, Some(new)) => Self { added: bytes(new), ..nothing },
+        }
+    }
+}
+
+impl GrowthMeter {
+    pub fn add(&self, growth: &[(TreeId, Growth)]) {
+        if !growth.is_empty() {
+            let mut trees = self.0.lock();
+            growth.iter().for_each(|&(tree, more)| *trees.entry(tree).or_default() += more);
+        }
+    }
+}
+
+impl Database {
+    /// How trees have grown since the last call, estimated from a sample of the commits.
+    pub fn take_growth(&self) -> HashMap<TreeId, Growth> {
+        std::mem::take(&mut self.0.growth.0.lock())
+    }
+}

@@ -1,0 +1,375 @@
+//! Which runs each tree has.
+//!
+//! A tree's manifest is ordinary rows of [`TreeId::MANIFESTS`], so redo and fencing cover it, and no
+//! commit but its own edits touches its pages. Each member keeps a copy, which may be stale: a leaf says
+//! when a newer one is needed, and so does a run that has been deleted. Notices of edits only spare
+//! that delay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use conclave_mesh::Channel;
+use conclave_runs::{Edit, Levels, Listed, NewRun, Rank, RunId, Store};
+use conclave_runtime::Bug;
+use conclave_tree::{Generation, TreeId};
+use conclave_types::{HashMap, codec, number_type};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, Database, Direction, Error, Intent, Result, Transaction};
+
+number_type! {
+    /// Counts the edits of one manifest: flushes and compactions.
+    Revision(u64)
+}
+
+/// One tree's runs at one time. Its publication is durable.
+pub struct Manifest {
+    header: Header,
+    pub levels: Arc<Levels>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Header {
+    revision: Revision,
+    generation: Generation,
+}
+
+/// An edit, and the header that it led to.
+#[derive(Serialize, Deserialize)]
+struct Notice {
+    tree: TreeId,
+    header: Header,
+    edit: Edit,
+}
+
+/// The header's key begins those of the runs.
+fn header_key(tree: TreeId) -> Vec<u8> {
+    codec::encode(&(b'm', tree))
+}
+
+fn run_key(tree: TreeId, run: RunId) -> Vec<u8> {
+    codec::encode(&(b'm', tree, run))
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    codec::decode_prefix(bytes).map_err(|_| Error::Corrupt("a manifest is malformed".to_owned()))
+}
+
+impl Manifest {
+    pub fn generation(&self) -> Generation {
+        self.header.generation
+    }
+}
+
+/// This member's copies.
+pub(crate) struct Manifests {
+    store: Store,
+    known: ArcSwap<HashMap<TreeId, Arc<Manifest>>>,
+    /// Held to change `known`.
+    changing: Mutex<()>,
+    /// Rises before a newer manifest can be used.
+    arrivals: AtomicU64,
+    /// Those who find their copy too old come in crowds, and one read serves them all.
+    reading: tokio::sync::Mutex<()>,
+}
+
+impl Manifests {
+    pub fn new(store: Store) -> Self {
+        let (known, changing, arrivals, reading) = Default::default();
+        Self { store, known, changing, arrivals, reading }
+    }
+
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals.load(Ordering::SeqCst)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.known.load().is_empty()
+    }
+
+    pub fn known(&self, tree: TreeId) -> Option<Arc<Manifest>> {
+        self.known.load().get(&tree).cloned()
+    }
+
+    /// Like [`Self::known`], without touching a count that all threads share.
+    pub fn with_known<R>(&self, tree: TreeId, look: impl FnOnce(&Manifest) -> R) -> Option<R> {
+        self.known.load().get(&tree).map(|manifest| look(manifest))
+    }
+
+    fn known_or_empty(&self, tree: TreeId) -> Arc<Manifest> {
+        let empty = || Manifest { header: Header::default(), levels: self.store.no_runs() };
+        self.known(tree).unwrap_or_else(|| empty().into())
+    }
+
+    /// Keeps `manifest`, unless a later one is known.
+    fn install(&self, tree: TreeId, manifest: &Arc<Manifest>) {
+        let _changing = self.changing.lock();
+        let known = self.known(tree).map(|it| it.header).unwrap_or_default();
+        if known.revision < manifest.header.revision {
+            assert!(known.generation <= manifest.generation(), "invariant 5: generations rise");
+            manifest.levels.put_in_use();
+            self.arrivals.fetch_add(1, Ordering::SeqCst);
+            let mut known = HashMap::clone(&self.known.load());
+            known.insert(tree, manifest.clone());
+            self.known.store(known.into());
+        }
+    }
+
+    fn forget(&self, is_gone: impl Fn(TreeId) -> bool) {
+        let _changing = self.changing.lock();
+        let mut known = HashMap::clone(&self.known.load());
+        known.retain(|&tree, _| !is_gone(tree));
+        self.known.store(known.into());
+    }
+}
+
+impl Database {
+    pub fn runs(&self) -> &Store {
+        &self.0.manifests.store
+    }
+
+    /// This member's copies of all manifests.
+    pub fn known_manifests(&self) -> BTreeMap<TreeId, Arc<Manifest>> {
+        self.0.manifests.known.load().iter().map(|(&tree, it)| (tree, it.clone())).collect()
+    }
+
+    /// The tree's manifest at some instant during the call.
+    pub async fn read_manifest(&self, tree: TreeId) -> Result<Arc<Manifest>> {
+        let read = async |transaction: &mut Transaction| transaction.manifest(tree).await;
+        let manifest = self.transact(read).await?;
+        self.0.manifests.install(tree, &manifest);
+        Ok(manifest)
+    }
+
+    /// Every manifest at some instant during the call.
+    pub async fn read_manifests(&self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
+        let before = self.known_manifests();
+        let read = async |transaction: &mut Transaction| transaction.manifests(b"m").await;
+        let all = self.transact(read).await?;
+        all.iter().for_each(|(&tree, manifest)| self.0.manifests.install(tree, manifest));
+        self.0.manifests.forget(|tree| before.contains_key(&tree) && !all.contains_key(&tree));
+        Ok(all)
+    }
+
+    /// A manifest that has all that a leaf has given up, and does not list the run that is `deleted`.
+    pub(crate) async fn manifest_for(
+        &self,
+        tree: TreeId,
+        trimmed: Generation,
+        deleted: Option<RunId>,
+    ) -> Result<Arc<Manifest>> {
+        let lists = |it: &Manifest, id| it.levels.runs().any(|(_, run)| run.meta().id == id);
+        let is_stale = |it: &Manifest| deleted.is_some_and(|id| lists(it, id));
+        let will_do = |it: &Arc<Manifest>| it.generation() >= trimmed && !is_stale(it);
+        let manifests = &self.0.manifests;
+        if let Some(manifest) = manifests.known(tree).filter(will_do) {
+            return Ok(manifest);
+        }
+        let read = async {
+            let _reading = manifests.reading.lock().await;
+            if let Some(manifest) = manifests.known(tree).filter(will_do) {
+                return Ok(manifest);
+            }
+            self.0.runtime.probe("transaction: a manifest was too old");
+            self.read_manifest(tree).await
+        };
+        match (Box::pin(self.unless_blocked(read)).await?, deleted) {
+            (manifest, _) if will_do(&manifest) => Ok(manifest),
+            // Whatever told the transaction of this tree has changed since.
+            (manifest, _) if manifest.header == Header::default() => Err(Error::Conflict),
+            (_, Some(run)) => Err(Error::Corrupt(format!("run {run} is listed, and has no file"))),
+            (_, None) => Err(Error::Corrupt(format!("tree {tree} lacks its flush {trimmed}"))),
+        }
+    }
+
+    /// Lists `runs` above all others as generation `flush`. Their rows must have been copied from leaves
+    /// that were marked with it, durably. Returns false if another flush has taken that generation.
+    pub async fn publish_flush(
+        &self,
+        tree: TreeId,
+        flush: Generation,
+        runs: &[NewRun],
+    ) -> Result<bool> {
+        let ignores_rivals = self.0.runtime.planted(Bug::FlushIgnoresRivals);
+        self.publish(tree, |manifest| {
+            let rank = manifest.levels.next_rank();
+            let added = runs.iter().map(|run| Listed { rank, meta: run.meta.clone() }).collect();
+            let is_next = manifest.generation().next() == flush || ignores_rivals;
+            is_next.then(|| (manifest.generation().max(flush), Edit { added, ..Edit::default() }))
+        })
+        .await
+    }
+
+    /// Swaps a compaction's inputs for its outputs, which the caller holds meanwhile. Returns false if
+    /// the runs have changed so that it may not.
+    pub async fn publish_compaction(&self, tree: TreeId, edit: &Edit, target: Rank) -> Result<bool> {
+        self.publish(tree, |manifest| {
+            manifest.levels.admits(edit, target).then(|| (manifest.generation(), edit.clone()))
+        })
+        .await
+    }
+
+    /// Commits the edit that `decide` makes of the current manifest, and tells the members.
+    async fn publish(
+        &self,
+        tree: TreeId,
+        decide: impl Fn(&Manifest) -> Option<(Generation, Edit)>,
+    ) -> Result<bool> {
+        let write = async |transaction: &mut Transaction| {
+            // A tree's manifest is removed after the tree, and must not then begin again.
+            let (registry, key) = tree.registration();
+            if transaction.get(registry, &key, Intent::Read).await?.is_none() {
+                return Ok(None);
+            }
+            let manifest = transaction.manifest(tree).await?;
+            let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
+            let header = Header { revision: manifest.header.revision.next(), generation };
+            let notice = Notice { tree, header, edit };
+            transaction.write_edit(&notice).await.map(|()| Some(notice))
+        };
+        let Some(notice) = self.transact(write).await? else { return Ok(false) };
+        self.0.runtime.probe("transaction: an edit of a manifest was committed");
+        let (membership, message) = (&self.0.membership, codec::encode(&notice));
+        let (view, mesh) = (membership.view(), membership.mesh());
+        let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Runs, &message));
+        let _ = self.0.runtime.timeout(self.0.settings.notice_patience, join_all(calls)).await;
+        Ok(true)
+    }
+
+    /// Has the members' notices heeded. Each is answered once the new runs' filters are here.
+    pub(crate) fn serve_notices(&self) {
+        let weak = Arc::downgrade(&self.0);
+        self.0.membership.mesh().serve_calls(Channel::Runs, move |_, message| {
+            let notice: Notice = codec::decode(&message).expect("a member sends only notices");
+            let database = weak.upgrade().map(Database);
+            async move {
+                if let Some(database) = database
+                    && let Err(error) = database.heed(notice).await
+                {
+                    tracing::debug!(%error, "a manifest was left as it was");
+                }
+                Vec::new()
+            }
+        });
+    }
+
+    async fn heed(&self, Notice { tree, header, edit }: Notice) -> Result<()> {
+        let known = self.0.manifests.known_or_empty(tree);
+        let is_lost = self.0.runtime.buggify("transaction: a notice of an edit is lost");
+        if known.header.revision >= header.revision || is_lost {
+            return Ok(());
+        }
+        let manifest = match known.header.revision.next() == header.revision {
+            true => Arc::new(Manifest { header, levels: known.levels.edited(&edit) }),
+            false => self.transact(async |it: &mut Transaction| it.manifest(tree).await).await?,
+        };
+        manifest.levels.warm(&known.levels).await;
+        self.0.manifests.install(tree, &manifest);
+        Ok(())
+    }
+
+    /// Removes the manifests of trees that have been destroyed. Returns the runs that stay listed.
+    pub async fn remove_dead_manifests(&self) -> Result<BTreeSet<RunId>> {
+        let mut manifests = self.read_manifests().await?;
+        if !manifests.is_empty() {
+            // Listed second: each of those trees was registered before its manifest was read.
+            let trees = BTreeSet::from_iter(self.0.forest.trees().await?.iter().map(|it| it.id));
+            for (tree, _) in manifests.extract_if(.., |tree, _| !trees.contains(tree)) {
+                self.transact(async |it: &mut Transaction| it.remove_manifest(tree).await).await?;
+                self.0.manifests.forget(|other| other == tree);
+            }
+        }
+        let runs = manifests.values().flat_map(|manifest| manifest.levels.runs());
+        Ok(runs.map(|(_, run)| run.meta().id).collect())
+    }
+
+    /// Runs `body` until it commits. It stays off snapshots, which cost every writer.
+    async fn transact<T>(&self, body: impl AsyncFn(&mut Transaction) -> Result<T>) -> Result<T> {
+        let mut transaction = self.begin();
+        transaction.expect_writes();
+        loop {
+            let attempt = async {
+                let result = body(&mut transaction).await?;
+                transaction.commit().await.map(|()| result)
+            };
+            match attempt.await {
+                Err(Error::Conflict) => transaction.restart().await?,
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl Transaction {
+    async fn manifest(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
+        let (key, known) = (header_key(tree), self.database.0.manifests.known_or_empty(tree));
+        let header = self.get(TreeId::MANIFESTS, &key, Intent::Read).await?.map(decode).transpose()?;
+        if header.map_or(Header::default(), |(header, _)| header) == known.header {
+            return Ok(known);
+        }
+        let empty = Manifest { header: Header::default(), levels: known.levels.replaced_by([]) };
+        Ok(self.manifests(&key).await?.remove(&tree).unwrap_or_else(|| empty.into()))
+    }
+
+    /// The manifests whose keys begin with `prefix`.
+    async fn manifests(&mut self, prefix: &[u8]) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
+        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, prefix, Direction::Forward, Intent::Read);
+        let mut found = BTreeMap::<TreeId, (Header, Vec<Listed>)>::new();
+        loop {
+            let rows = self.scan(&mut cursor, usize::MAX).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for (key, value) in rows.iter() {
+                let ((_, tree), run): ((u8, TreeId), _) = decode(key)?;
+                let (header, runs) = found.entry(tree).or_default();
+                match run {
+                    [] => *header = decode(value)?.0,
+                    _ => runs.push(decode(value)?.0),
+                }
+            }
+        }
+        // Rows of two revisions together might not make levels at all.
+        self.confirm().await?;
+        let assemble = |(tree, (header, runs))| {
+            let known = self.database.0.manifests.known_or_empty(tree);
+            let newer = || Manifest { header, levels: known.levels.replaced_by(runs) }.into();
+            (tree, if known.header == header { known.clone() } else { newer() })
+        };
+        Ok(found.into_iter().map(assemble).collect())
+    }
+
+    async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {
+        for &(_, run) in &edit.removed {
+            // A row with long keys in it has pieces, which only a read of it finds.
+            self.get(TreeId::MANIFESTS, &run_key(*tree, run), Intent::Write).await?;
+            self.delete(TreeId::MANIFESTS, &run_key(*tree, run))?;
+        }
+        for listed in &edit.added {
+            self.put(TreeId::MANIFESTS, &run_key(*tree, listed.meta.id), &codec::encode(listed))?;
+        }
+        self.put(TreeId::MANIFESTS, &header_key(*tree), &codec::encode(header))
+    }
+
+    async fn remove_manifest(&mut self, tree: TreeId) -> Result<()> {
+        let manifest = self.manifest(tree).await?;
+        let removed = manifest.levels.runs().map(|(rank, run)| (rank, run.meta().id)).collect();
+        let edit = Edit { removed, ..Edit::default() };
+        self.write_edit(&Notice { tree, header: manifest.header, edit }).await?;
+        self.delete(TreeId::MANIFESTS, &header_key(tree))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_notices() {
+        conclave_simulator::fuzz_codec!(Notice);
+    }
+}

@@ -1,0 +1,114 @@
+//! What a leaf knows of the runs beneath its tree, and the two steps by which its rows move there.
+//!
+//! The layers above give the marks their meaning. Here they only ever rise: a split gives both halves
+//! the same, and a merge takes the greater of each.
+
+use conclave_pages::{Lsn, Mode};
+use conclave_types::number_type;
+use serde::{Deserialize, Serialize};
+
+use crate::announce::Boundary;
+use crate::borrow::Stretch;
+use crate::latches::Changes;
+use crate::node::{Node, Shape};
+use crate::upkeep::UNDERFULL_SIZE;
+use crate::{Direction, Forest, Key, Latched, Leaf, Result, Side, Supplies, TreeId, Want, change};
+
+number_type! {
+    /// Counts the flushes of one tree that have been published.
+    Generation(u32)
+}
+
+impl Generation {
+    /// That of a tree without runs.
+    pub const NONE: Self = Self(0);
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// The latest flush that has copied rows of the leaf's range. It may never have been published.
+    pub copied: Generation,
+    /// The latest flush that may have removed rows from it.
+    pub trimmed: Generation,
+}
+
+impl Marks {
+    pub(crate) fn merged(self, other: Self) -> Self {
+        Self { copied: self.copied.max(other.copied), trimmed: self.trimmed.max(other.trimmed) }
+    }
+
+    /// Such a leaf is left where it is, however empty: the traffic that filled it will do so again.
+    pub(crate) fn is_refilling(self) -> bool {
+        self.trimmed > Generation::NONE && self.trimmed == self.copied
+    }
+}
+
+/// Where a walk along the leaves goes on, if anywhere, and where its last change was logged.
+pub struct Step {
+    pub next: Option<Vec<u8>>,
+    pub logged_at: Lsn,
+}
+
+impl Forest {
+    /// Marks the leaf that holds `key` as copied by `flush`, and shows it to `copy` at that instant.
+    /// If the leaf has hardly filled since its last trim, it is offered to its neighbours.
+    pub async fn mark_copied(
+        &self,
+        (tree, key): (TreeId, &[u8]),
+        flush: Generation,
+        mut copy: impl FnMut(&Leaf),
+    ) -> Result<Step> {
+        let mark = |latched: Latched, supplies: &mut Supplies| {
+            let (leaf, mut changes) = (latched.leaf(0), Changes::default());
+            let marks = leaf.marks().merged(Marks { copied: flush, ..Marks::default() });
+            changes.add(leaf.page(), |output| change::mark(marks, output));
+            let next = leaf.high().map(<[u8]>::to_vec);
+            let is_idle = leaf.node.size() < UNDERFULL_SIZE;
+            let boundaries = Vec::from_iter(Boundary::around(leaf.node.shape()).filter(|_| is_idle));
+            let logged_at = latched.rewrite(&changes, supplies, |latched| copy(&latched.leaf(0)))?;
+            boundaries.into_iter().for_each(|boundary| self.0.chores.merge(boundary));
+            Ok(Step { next, logged_at })
+        };
+        self.commit(&mut [Want::new(tree, key, Side::At, Mode::Exclusive)], mark).await
+    }
+
+    /// Removes from the leaf that holds `key` the entries that are in the run of `flush`, which must
+    /// have been published. `in_run` makes a judge, which is asked of each entry in order. Nothing is
+    /// removed once a later flush has copied the leaf: it may have seen other values in between.
+    pub async fn trim<Judge: FnMut(Key, &[u8]) -> bool>(
+        &self,
+        (tree, key): (TreeId, &[u8]),
+        flush: Generation,
+        in_run: impl Fn(&Leaf) -> Judge,
+    ) -> Result<Step> {
+        let ignores_marks = self.0.runtime.planted(conclave_runtime::Bug::TrimAfterLaterCopy);
+        let trim = |latched: Latched, supplies: &mut Supplies| {
+            let (leaf, mut changes) = (latched.leaf(0), Changes::default());
+            let next = leaf.high().map(<[u8]>::to_vec);
+            if leaf.marks().copied > flush && !ignores_marks {
+                self.0.runtime.probe("tree: a trim came after a later copy");
+                return Ok(Step { next, logged_at: leaf.logged_at() });
+            }
+            let marks = leaf.marks().merged(Marks { copied: flush, trimmed: flush });
+            changes.add(leaf.page(), |output| retain(leaf.node, marks, in_run(&leaf), output));
+            Ok(Step { next, logged_at: latched.rewrite(&changes, supplies, |_| ())? })
+        };
+        self.commit(&mut [Want::new(tree, key, Side::At, Mode::Exclusive)], trim).await
+    }
+
+    /// Brings the next few leaves from `key` on here in one wave, so that a walk over leaves that are
+    /// elsewhere does not wait for each. Returns how many. It is only a guess.
+    pub async fn fetch_for_walk(&self, tree: TreeId, key: &[u8]) -> Result<usize> {
+        let stretch = Stretch { tree, level: 0, low: key, high: None, direction: Direction::Forward };
+        let pages = self.likely_pages(stretch, self.0.settings.batch_pages.div_ceil(4));
+        let wave = Vec::from_iter(pages.into_iter().flatten().map(|page| (page, Mode::Exclusive)));
+        self.claim().acquire(&wave).await?;
+        Ok(wave.len().max(1))
+    }
+}
+
+/// Logs the entries that stay, since those are the fewer.
+fn retain(node: Node, marks: Marks, mut goes: impl FnMut(Key, &[u8]) -> bool, output: &mut Vec<u8>) {
+    let staying = Vec::from_iter(node.entries().filter(|&(key, value)| !goes(key, value)));
+    change::image(Shape { marks, ..node.shape() }, staying.into_iter(), output);
+}
