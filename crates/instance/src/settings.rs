@@ -8,6 +8,9 @@ use crate::scrub;
 /// Disks that share a device are slow together, so a hedge is only for one that has stopped.
 const HEDGE_AFTER_ON_ONE_MACHINE: Duration = Duration::from_millis(12);
 
+/// A much larger delta outlasts a checkpoint round, and then costs page writes again.
+const DELTA_BYTES_MAX: u64 = 256 << 20;
+
 /// The timeouts and sizes of every layer.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -17,6 +20,7 @@ pub struct Settings {
     pub tree: conclave_tree::Settings,
     pub transaction: conclave_transaction::Settings,
     pub routing: conclave_routing::Settings,
+    pub compaction: conclave_compaction::Settings,
     pub sql: conclave_sql::Settings,
     pub wire: conclave_wire::Settings,
     pub departure: crate::DepartureSettings,
@@ -33,6 +37,11 @@ impl Settings {
         let more_inner_nodes = instance.cache.0 / 64;
         settings.tree.inner_cache_bytes += more_inner_nodes as usize;
         pages.cache_bytes = instance.cache.0 - more_inner_nodes;
+        settings.transaction.runs.memory_bytes = instance.cache.0 / 4;
+        let delta_bytes = (instance.cache.0 / 8).min(DELTA_BYTES_MAX);
+        settings.compaction.delta_bytes = delta_bytes;
+        settings.compaction.promoted_bytes = instance.cache.0 / 2;
+        settings.transaction.runs.level_bytes = 2 * delta_bytes;
         pages.redo.capacity_bytes = instance.redo.0;
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {

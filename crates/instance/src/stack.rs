@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
+use conclave_compaction::{Compactor, Prefixers};
 use conclave_pages::{EmptyCache, Pages};
 use conclave_profile::Profiler;
 use conclave_routing::Router;
@@ -30,6 +31,7 @@ pub struct Stack {
     pub database: Database,
     pub router: Router,
     pub engine: Engine,
+    pub compactor: Compactor,
     pub backups: conclave_backup::Service,
     pub scrubber: Scrubber,
 }
@@ -56,6 +58,7 @@ impl Stack {
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
+        let compactor = Compactor::start(&router, prefixers_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&group, &forest, settings.scrub);
         Ok(Self {
             runtime,
@@ -67,8 +70,17 @@ impl Stack {
             database,
             router,
             engine,
+            compactor,
             backups,
             scrubber,
         })
     }
+}
+
+fn prefixers_of(engine: &Engine) -> Prefixers {
+    let engine = engine.clone();
+    Arc::new(move |tree| {
+        let engine = engine.clone();
+        Box::pin(async move { engine.prefixer(tree).await })
+    })
 }

@@ -39,6 +39,10 @@ pub(crate) struct DataFile {
 }
 
 impl DataFile {
+    pub fn group(&self) -> &DiskGroup {
+        &self.group
+    }
+
     pub async fn open(context: &Context, group: &DiskGroup) -> Result<Self, Error> {
         let file = group.open_file(DATA_FILE).await?;
         Ok(Self {

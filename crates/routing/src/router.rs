@@ -88,6 +88,7 @@ impl Router {
         transaction: &mut Transaction,
         access_set: &AccessSet,
     ) -> Result<Option<Member>> {
+        transaction.look_ahead(access_set).await;
         if let Some(hub) = self.route(access_set) {
             return Ok(Some(hub));
         }

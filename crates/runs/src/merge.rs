@@ -1,6 +1,6 @@
 //! Carrying out a compaction.
 
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Instant};
 use conclave_storage::Priority;
 use conclave_types::{Direction, KeyRange};
 
@@ -12,12 +12,12 @@ use crate::{Compaction, Error, NewRun, Prefixer, Result, Scan, Writer};
 const ENTRIES_PER_TURN: usize = 512;
 
 impl Compaction {
-    /// Writes the runs that are to replace the inputs. After each turn it awaits `pace`, which is
-    /// told how many bytes have been written so far.
+    /// Writes the runs that are to replace the inputs. `due` says when so many bytes of them
+    /// are to have been written at the earliest.
     pub async fn merge(
         &self,
         prefixer: Option<Prefixer>,
-        mut pace: impl AsyncFnMut(u64),
+        due: impl Fn(u64) -> Instant,
     ) -> Result<Vec<NewRun>> {
         let (store, run_bytes) = (&self.levels.store, self.run_bytes());
         let reading = (Priority::Background, usize::MAX);
@@ -35,8 +35,12 @@ impl Compaction {
                 scan.read().await?;
                 self.copy_some(&mut scan, &mut writer, &mut dropped);
                 writer.drain().await?;
-                pace(written + writer.bytes()).await;
-                store.runtime().yield_now().await;
+                match due(written + writer.bytes()) {
+                    later if later > store.runtime().now() => {
+                        store.runtime().sleep_until(later).await
+                    }
+                    _ => store.runtime().yield_now().await,
+                }
             }
             written += writer.bytes();
             outputs.extend(writer.finish().await?);

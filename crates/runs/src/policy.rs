@@ -61,11 +61,6 @@ impl Levels {
         })
     }
 
-    /// Merges every run into the bottom level.
-    pub fn full_compaction(self: &Arc<Self>) -> Compaction {
-        Compaction { levels: self.clone(), inputs: self.runs.clone(), target: Rank::BOTTOM }
-    }
-
     fn flushed(&self) -> impl Iterator<Item = Ranked<'_>> {
         self.runs().take_while(|(rank, _)| rank.is_flushed())
     }

@@ -247,7 +247,8 @@ async fn write_in_pieces(
 ) -> Result<(), conclave_storage::Error> {
     let piece = store.settings().write_blocks * BLOCK_SIZE;
     let share = bytes.len().div_ceil(WRITES_AT_ONCE).next_multiple_of(piece);
-    let write_share = async |first: usize| {
+    let bytes = &bytes;
+    let write_share = |first: usize| async move {
         for start in (first..bytes.len().min(first + share)).step_by(piece) {
             let data = bytes.slice(start..bytes.len().min(start + piece));
             store.counters().count_write(data.len());

@@ -55,7 +55,8 @@ impl Tree {
         while let Some(compaction) = self.levels.next_compaction(&BTreeSet::new()) {
             let edit = match compaction.as_move() {
                 Some(edit) => edit,
-                None => compaction.edit(&compaction.merge(prefixer(), async |_| {}).await.unwrap()),
+                None => compaction
+                    .edit(&compaction.merge(prefixer(), |_| Default::default()).await.unwrap()),
             };
             assert!(self.levels.admits(&edit, compaction.target()));
             self.apply(&edit).await;

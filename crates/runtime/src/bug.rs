@@ -92,6 +92,14 @@ bugs! {
     /// A later run takes a bulk load whenever its tables are the same.
     ReuseLoadByTables,
 
+    // Flushes and compactions.
+    /// A flush trims its leaves before its run is published.
+    TrimBeforePublishing,
+    /// A compaction deletes its inputs before its outputs are published.
+    DeleteRunsBeforePublishing,
+    /// A sweep deletes runs that their maker is about to publish.
+    SweepUnpublishedRuns,
+
     // Backups.
     /// A backup ends each log wherever it is when asked, instead of all at one instant.
     BackupEndsRaggedly,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_routing::Router;
 use conclave_runtime::Runtime;
-use conclave_transaction::{Database, Transaction};
+use conclave_transaction::{Database, Prefixer, Transaction, TreeId};
 use conclave_value::SqlError;
 
 use crate::catalog::{Catalog, Loader, read_version};
@@ -164,6 +164,14 @@ impl Engine {
     /// Checks every row against its table, and every index against its table. Returns what is wrong.
     pub async fn check(&self) -> Result<Vec<String>, SqlError> {
         self.serving(crate::check::check(self)).await
+    }
+
+    /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
+    pub async fn prefixer(&self, tree: TreeId) -> Option<Prefixer> {
+        let catalog = self.current_catalog().await.ok()?;
+        let mut paths = catalog.tables().flat_map(|it| it.paths().map(move |path| (it, path)));
+        let (table, path) = paths.find(|&(table, path)| table.tree_of(path) == tree)?;
+        table.prefixer(path)
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {

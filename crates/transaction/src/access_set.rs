@@ -4,8 +4,8 @@ use conclave_pages::{Mode, PageId};
 use conclave_tree::{Side, TreeId, Want};
 use smallvec::SmallVec;
 
-use crate::{Direction, KeyBuffer};
 use crate::rows::end_of_prefix;
+use crate::{Direction, KeyBuffer};
 
 /// Whether the transaction expects to write what it reads. Only a hint: it saves a second fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,9 +45,14 @@ pub(crate) enum Extent {
     Unread,
     Row,
     /// Whether some key after the last with this prefix is free.
-    Tail { prefix: KeyBuffer },
+    Tail {
+        prefix: KeyBuffer,
+    },
     /// The first rows on the way to `end`.
-    Rows { end: KeyBuffer, limit: usize },
+    Rows {
+        end: KeyBuffer,
+        limit: usize,
+    },
 }
 
 impl AccessSet {
@@ -57,7 +62,13 @@ impl AccessSet {
 
     /// A key that is looked up.
     pub fn add_key(&mut self, tree: TreeId, key: &[u8], intent: Intent) {
-        self.touches.push(Touch { tree, key: key.into(), side: Side::At, intent, extent: Extent::Row });
+        self.touches.push(Touch {
+            tree,
+            key: key.into(),
+            side: Side::At,
+            intent,
+            extent: Extent::Row,
+        });
     }
 
     /// An insert of which only `prefix` is known, which most likely lands after all keys that begin so.

@@ -377,7 +377,9 @@ impl Transaction {
             }
             let old = match Entry::of(&latched.leaf(index), write.key) {
                 Entry::Decided(value) => Some(value),
-                Entry::InRuns(_) if shared.runtime.planted(Bug::BeforeImageIgnoresRuns) => Some(None),
+                Entry::InRuns(_) if shared.runtime.planted(Bug::BeforeImageIgnoresRuns) => {
+                    Some(None)
+                }
                 Entry::InRuns(_) => read.value(write.tree, write.key),
             };
             match old {
@@ -390,7 +392,8 @@ impl Transaction {
 
     /// Nothing, unless this commit is large or falls into the sample.
     fn measure_growth(&self, latched: &Latched, stamp: Stamp) -> Vec<(TreeId, Growth)> {
-        let (Attempt { reads, writes, .. }, mut trees) = (&self.attempt, Vec::<(TreeId, Growth)>::new());
+        let (Attempt { reads, writes, .. }, mut trees) =
+            (&self.attempt, Vec::<(TreeId, Growth)>::new());
         let is_large = writes.memory_bytes() > LARGE_COMMIT_BYTES;
         let weight = if is_large { 1 } else { self.database.0.settings.growth_sampling };
         if !stamp.0.is_multiple_of(weight) {

@@ -6,7 +6,7 @@
 
 use conclave_pages::Mode;
 use conclave_profile::Wait;
-use conclave_tree::{Generation, Side, TreeId, Want};
+use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::{Direction, KeyRange, codec, key_after};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,8 @@ impl<'a> Finding<'a> {
 
 fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {
-        let (item, rest) = (!bytes.is_empty()).then(|| codec::decode_prefix(bytes))?.expect("members encode them");
+        let (item, rest) =
+            (!bytes.is_empty()).then(|| codec::decode_prefix(bytes))?.expect("members encode them");
         bytes = rest;
         Some(item)
     })
@@ -97,7 +98,8 @@ impl Findings {
     ) -> Option<(Cold, KeyRange)> {
         self.usable(database, tree, trimmed).find_map(|finding| {
             let covered = KeyRange::new(finding.low.max(&range.low), finding.high.min(&range.high));
-            (!covered.is_empty() && covered.start(direction) == range.start(direction)).then_some(())?;
+            (!covered.is_empty() && covered.start(direction) == range.start(direction))
+                .then_some(())?;
             let rows = Rows::from_iter(finding.rows().filter(|row| covered.contains(row.0)));
             Some((Cold { generation: finding.generation, rows: rows.ordered(direction) }, covered))
         })
@@ -163,7 +165,7 @@ fn settle_in_memory(manifest: &Manifest, touch: &Touch, findings: &mut Findings)
 impl Database {
     fn is_decided_here(&self, touch: &Touch) -> bool {
         let want = Want::new(touch.tree, &touch.key, Side::At, Mode::Shared);
-        let decides = |leaf: &_| matches!(Entry::of(leaf, &touch.key), Entry::Decided(_));
+        let decides = |leaf: &Leaf| matches!(Entry::of(leaf, &touch.key), Entry::Decided(_));
         matches!(touch.extent, Extent::Row) && self.0.forest.read(want, decides) == Some(true)
     }
 
@@ -180,7 +182,8 @@ impl Database {
         let (tree, trimmed) = (touch.tree, Generation::NONE);
         let beneath = Beneath { tree, range: &range, rest: &range, trimmed };
         let portion = Portion { direction, rows, bytes: BYTES_OF_ONE_MAX };
-        let (Cold { generation, rows }, covered) = self.cold_rows(&mut None, beneath, portion).await.ok()?;
+        let (Cold { generation, rows }, covered) =
+            self.cold_rows(&mut None, beneath, portion).await.ok()?;
         (!covered.is_empty()).then(|| (Cold { generation, rows: rows.ordered(direction) }, covered))
     }
 }

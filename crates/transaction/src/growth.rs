@@ -45,9 +45,11 @@ impl Growth {
         let (nothing, keeps_tombstones) = (Self::default(), leaf.marks().copied.0 > 0);
         match (Entry::of(leaf, write.key), write.value) {
             (_, None) if keeps_tombstones => Self { added: bytes(&[]), ..nothing },
-            (Entry::Decided(old), None) => Self { removed: old.map_or(0, bytes), ..nothing },
-            (Entry::Decided(Some(_)), Some(_)) => nothing,
-            (Entry::InRuns(_), Some(new)) if is_in_runs() => Self { promoted: bytes(new), ..nothing },
+            (Entry::Decided(Some(old)), None) => Self { removed: bytes(old), ..nothing },
+            (_, None) | (Entry::Decided(Some(_)), Some(_)) => nothing,
+            (Entry::InRuns(_), Some(new)) if is_in_runs() => {
+                Self { promoted: bytes(new), ..nothing }
+            }
             (_, Some(new)) => Self { added: bytes(new), ..nothing },
         }
     }

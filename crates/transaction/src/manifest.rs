@@ -15,11 +15,30 @@ use conclave_runs::{Edit, Levels, Listed, NewRun, Rank, RunId, Store};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
 use conclave_types::{HashMap, codec, number_type};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Database, Direction, Error, Intent, Result, Transaction};
+
+/// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
+macro_rules! transact {
+    ($database:expr, |$transaction:ident| $body:expr) => {{
+        let mut $transaction = $database.begin();
+        $transaction.expect_writes();
+        loop {
+            let attempt = async {
+                let result: Result<_> = $body;
+                let result = result?;
+                $transaction.commit().await.map(|()| result)
+            };
+            match attempt.await {
+                Err(Error::Conflict) => $transaction.restart().await?,
+                outcome => break outcome?,
+            }
+        }
+    }};
+}
 
 number_type! {
     /// Counts the edits of one manifest: flushes and compactions.
@@ -138,18 +157,19 @@ impl Database {
     }
 
     /// The tree's manifest at some instant during the call.
-    pub async fn read_manifest(&self, tree: TreeId) -> Result<Arc<Manifest>> {
-        let read = async |transaction: &mut Transaction| transaction.manifest(tree).await;
-        let manifest = self.transact(read).await?;
-        self.0.manifests.install(tree, &manifest);
-        Ok(manifest)
+    pub fn read_manifest(&self, tree: TreeId) -> BoxFuture<'_, Result<Arc<Manifest>>> {
+        // Boxed, since reading any tree may come to this.
+        Box::pin(async move {
+            let manifest = transact!(self, |transaction| transaction.manifest(tree).await);
+            self.0.manifests.install(tree, &manifest);
+            Ok(manifest)
+        })
     }
 
     /// Every manifest at some instant during the call.
     pub async fn read_manifests(&self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
         let before = self.known_manifests();
-        let read = async |transaction: &mut Transaction| transaction.manifests(b"m").await;
-        let all = self.transact(read).await?;
+        let all = transact!(self, |transaction| transaction.manifests(b"m").await);
         all.iter().for_each(|(&tree, manifest)| self.0.manifests.install(tree, manifest));
         self.0.manifests.forget(|tree| before.contains_key(&tree) && !all.contains_key(&tree));
         Ok(all)
@@ -177,7 +197,7 @@ impl Database {
             self.0.runtime.probe("transaction: a manifest was too old");
             self.read_manifest(tree).await
         };
-        match (Box::pin(self.unless_blocked(read)).await?, deleted) {
+        match (self.unless_blocked(read).await?, deleted) {
             (manifest, _) if will_do(&manifest) => Ok(manifest),
             // Whatever told the transaction of this tree has changed since.
             (manifest, _) if manifest.header == Header::default() => Err(Error::Conflict),
@@ -206,7 +226,12 @@ impl Database {
 
     /// Swaps a compaction's inputs for its outputs, which the caller holds meanwhile. Returns false if
     /// the runs have changed so that it may not.
-    pub async fn publish_compaction(&self, tree: TreeId, edit: &Edit, target: Rank) -> Result<bool> {
+    pub async fn publish_compaction(
+        &self,
+        tree: TreeId,
+        edit: &Edit,
+        target: Rank,
+    ) -> Result<bool> {
         self.publish(tree, |manifest| {
             manifest.levels.admits(edit, target).then(|| (manifest.generation(), edit.clone()))
         })
@@ -219,19 +244,8 @@ impl Database {
         tree: TreeId,
         decide: impl Fn(&Manifest) -> Option<(Generation, Edit)>,
     ) -> Result<bool> {
-        let write = async |transaction: &mut Transaction| {
-            // A tree's manifest is removed after the tree, and must not then begin again.
-            let (registry, key) = tree.registration();
-            if transaction.get(registry, &key, Intent::Read).await?.is_none() {
-                return Ok(None);
-            }
-            let manifest = transaction.manifest(tree).await?;
-            let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
-            let header = Header { revision: manifest.header.revision.next(), generation };
-            let notice = Notice { tree, header, edit };
-            transaction.write_edit(&notice).await.map(|()| Some(notice))
-        };
-        let Some(notice) = self.transact(write).await? else { return Ok(false) };
+        let notice = transact!(self, |transaction| transaction.edit(tree, &decide).await);
+        let Some(notice) = notice else { return Ok(false) };
         self.0.runtime.probe("transaction: an edit of a manifest was committed");
         let (membership, message) = (&self.0.membership, codec::encode(&notice));
         let (view, mesh) = (membership.view(), membership.mesh());
@@ -265,7 +279,7 @@ impl Database {
         }
         let manifest = match known.header.revision.next() == header.revision {
             true => Arc::new(Manifest { header, levels: known.levels.edited(&edit) }),
-            false => self.transact(async |it: &mut Transaction| it.manifest(tree).await).await?,
+            false => transact!(self, |transaction| transaction.manifest(tree).await),
         };
         manifest.levels.warm(&known.levels).await;
         self.0.manifests.install(tree, &manifest);
@@ -279,35 +293,20 @@ impl Database {
             // Listed second: each of those trees was registered before its manifest was read.
             let trees = BTreeSet::from_iter(self.0.forest.trees().await?.iter().map(|it| it.id));
             for (tree, _) in manifests.extract_if(.., |tree, _| !trees.contains(tree)) {
-                self.transact(async |it: &mut Transaction| it.remove_manifest(tree).await).await?;
+                transact!(self, |transaction| transaction.remove_manifest(tree).await);
                 self.0.manifests.forget(|other| other == tree);
             }
         }
         let runs = manifests.values().flat_map(|manifest| manifest.levels.runs());
         Ok(runs.map(|(_, run)| run.meta().id).collect())
     }
-
-    /// Runs `body` until it commits. It stays off snapshots, which cost every writer.
-    async fn transact<T>(&self, body: impl AsyncFn(&mut Transaction) -> Result<T>) -> Result<T> {
-        let mut transaction = self.begin();
-        transaction.expect_writes();
-        loop {
-            let attempt = async {
-                let result = body(&mut transaction).await?;
-                transaction.commit().await.map(|()| result)
-            };
-            match attempt.await {
-                Err(Error::Conflict) => transaction.restart().await?,
-                outcome => return outcome,
-            }
-        }
-    }
 }
 
 impl Transaction {
     async fn manifest(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
         let (key, known) = (header_key(tree), self.database.0.manifests.known_or_empty(tree));
-        let header = self.get(TreeId::MANIFESTS, &key, Intent::Read).await?.map(decode).transpose()?;
+        let header =
+            self.get(TreeId::MANIFESTS, &key, Intent::Read).await?.map(decode).transpose()?;
         if header.map_or(Header::default(), |(header, _)| header) == known.header {
             return Ok(known);
         }
@@ -317,7 +316,8 @@ impl Transaction {
 
     /// The manifests whose keys begin with `prefix`.
     async fn manifests(&mut self, prefix: &[u8]) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
-        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, prefix, Direction::Forward, Intent::Read);
+        let mut cursor =
+            Cursor::prefix(TreeId::MANIFESTS, prefix, Direction::Forward, Intent::Read);
         let mut found = BTreeMap::<TreeId, (Header, Vec<Listed>)>::new();
         loop {
             let rows = self.scan(&mut cursor, usize::MAX).await?;
@@ -341,6 +341,23 @@ impl Transaction {
             (tree, if known.header == header { known.clone() } else { newer() })
         };
         Ok(found.into_iter().map(assemble).collect())
+    }
+
+    async fn edit(
+        &mut self,
+        tree: TreeId,
+        decide: &impl Fn(&Manifest) -> Option<(Generation, Edit)>,
+    ) -> Result<Option<Notice>> {
+        // A tree's manifest is removed after the tree, and must not then begin again.
+        let (registry, key) = tree.registration();
+        if self.get(registry, &key, Intent::Read).await?.is_none() {
+            return Ok(None);
+        }
+        let manifest = self.manifest(tree).await?;
+        let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
+        let header = Header { revision: manifest.header.revision.next(), generation };
+        let notice = Notice { tree, header, edit };
+        self.write_edit(&notice).await.map(|()| Some(notice))
     }
 
     async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {

@@ -89,7 +89,9 @@ pub(crate) fn cut<'a>(
     value: &'a [u8],
 ) -> impl Iterator<Item = (KeyBuffer, &'a [u8])> {
     let padded = |piece| if piece == TOMBSTONE { &[MARK, 0][..] } else { piece };
-    (0..).zip(value.chunks(PIECE_BYTES).map(padded)).map(|(number, piece)| (piece_key(key, number), piece))
+    (0..)
+        .zip(value.chunks(PIECE_BYTES).map(padded))
+        .map(|(number, piece)| (piece_key(key, number), piece))
 }
 
 /// The key's length comes first, so that no other row's pieces sort between those of one row.

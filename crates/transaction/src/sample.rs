@@ -1,7 +1,11 @@
 //! What a planner and its workers need: samples of trees, and readers that share a snapshot.
 
-use conclave_tree::TreeId;
+use conclave_runs::Levels;
+use conclave_tree::{Generation, TreeId};
+use conclave_types::{BLOCK_SIZE, Direction, KeyBuffer, KeyRange};
+use futures::future::try_join_all;
 
+use crate::cold::{Beneath, Portion, unless_tombstone};
 use crate::overflow::Header;
 use crate::{Database, RESERVED, Result, Rows, Transaction};
 
@@ -16,11 +20,23 @@ pub struct Sample {
 impl Database {
     /// Reads at most `stretches` places of the tree.
     pub async fn sample(&self, tree: TreeId, stretches: usize) -> Result<Sample> {
+        let mut sample = self.sample_leaves(tree, stretches).await?;
+        let Some(manifest) = self.0.manifests.known(tree) else { return Ok(sample) };
+        let digests = manifest.levels.runs().map(|(_, run)| run.meta().digest);
+        let rows = digests.map(|it| it.entries as f64 - 2.0 * it.tombstones as f64).sum::<f64>();
+        if rows > sample.row_count {
+            sample.stretches = self.sample_runs(tree, &manifest.levels, stretches).await?;
+        }
+        sample.row_count += rows.max(0.0);
+        Ok(sample)
+    }
+
+    async fn sample_leaves(&self, tree: TreeId, stretches: usize) -> Result<Sample> {
         let (leaves, total) = self.0.forest.sample_leaves(tree, stretches).await?;
         let rows_of = |copy: &conclave_tree::LeafCopy| {
             let mut rows = Rows::default();
-            for (key, value) in copy.leaf().range(&[], Some(&[RESERVED])) {
-                rows.push(&key.to_vec(), if Header::is_one(value) { &[] } else { value });
+            for (key, stored) in copy.leaf().range(&[], Some(&[RESERVED])) {
+                unless_tombstone(stored).inspect(|value| rows.push(&key.to_vec(), short(value)));
             }
             rows
         };
@@ -28,6 +44,25 @@ impl Database {
         let seen: usize = stretches.iter().map(Rows::len).sum();
         Ok(Sample { row_count: seen as f64 * total / stretches.len().max(1) as f64, stretches })
     }
+
+    async fn sample_runs(&self, tree: TreeId, levels: &Levels, count: usize) -> Result<Vec<Rows>> {
+        let dividers = self.unless_blocked(levels.dividers(count)).await.unwrap_or_default();
+        let starts =
+            [KeyBuffer::new()].into_iter().chain(dividers).filter(|it| it[..] < [RESERVED][..]);
+        let read = |low: KeyBuffer| async move {
+            let range = KeyRange::new(&low, &[RESERVED]);
+            let beneath = Beneath { tree, range: &range, rest: &range, trimmed: Generation::NONE };
+            let portion =
+                Portion { direction: Direction::Forward, rows: usize::MAX, bytes: BLOCK_SIZE };
+            let (cold, _) = self.cold_rows(&mut None, beneath, portion).await?;
+            Ok(cold.rows.iter().map(|(key, value)| (key, short(value))).collect())
+        };
+        try_join_all(Vec::from_iter(starts.map(read))).await
+    }
+}
+
+fn short(value: &[u8]) -> &[u8] {
+    if Header::is_one(value) { &[] } else { value }
 }
 
 impl Transaction {

@@ -209,7 +209,13 @@ impl Cursor {
     fn fork(&mut self) -> Self {
         let fresh = Self::over(self.tree, self.rest.clone(), self.direction, self.intent);
         let (copies, runs) = (std::mem::take(&mut self.copies), self.runs.take());
-        Self { read_ahead: self.read_ahead, max_read_ahead: self.max_read_ahead, copies, runs, ..fresh }
+        Self {
+            read_ahead: self.read_ahead,
+            max_read_ahead: self.max_read_ahead,
+            copies,
+            runs,
+            ..fresh
+        }
     }
 
     fn read_further(&mut self) {
@@ -325,13 +331,16 @@ fn copy_batch(database: Database, mut cursor: Cursor) -> BoxFuture<'static, Resu
             false => cursor.read_further(),
         }
         let mut rows = Rows::default();
-        while let Some(copy) = cursor.copies.front().filter(|_| room > 0 && !cursor.rest.is_empty()) {
+        while let Some(copy) = cursor.copies.front().filter(|_| room > 0 && !cursor.rest.is_empty())
+        {
             let slice = Slice::of(&copy.leaf(), &cursor, usize::MAX);
             let (mut cold, mut range) = (Cold::default(), slice.range.clone());
             if slice.marks.trimmed > Generation::NONE {
-                let portion = Portion { direction: cursor.direction, rows: usize::MAX, bytes: room };
+                let portion =
+                    Portion { direction: cursor.direction, rows: usize::MAX, bytes: room };
                 let findings = Findings::default();
-                (cold, range) = slice.read_beneath(&database, &findings, &mut cursor, portion).await?;
+                (cold, range) =
+                    slice.read_beneath(&database, &findings, &mut cursor, portion).await?;
                 room = room.saturating_sub(cold.rows.memory_bytes().max(1));
             }
             rows.append(slice.over(cold.rows, &range, &mut cursor));

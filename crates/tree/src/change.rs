@@ -6,9 +6,9 @@
 use conclave_pages::{BODY_SIZE, Body, PageId};
 use conclave_types::codec;
 
-use crate::{Marks, TreeId};
 use crate::key::{Key, common_prefix_length};
 use crate::node::{self, Cell, Kind, Node, SLOT_SIZE, Shape, entry_size, put_length, take_length};
+use crate::{Marks, TreeId};
 
 /// Index, cell.
 const INSERT: u8 = 1;
@@ -68,8 +68,8 @@ fn step(body: &mut Body, tag: u8, input: &mut &[u8]) -> Option<()> {
         }
         IMAGE => {
             let (tree, level, low, next, marks): EncodedShape = take(input)?;
- let next = next.map(|(high, right)| (high, PageId(right)));
- let shape = Shape { tree, level, low, next, marks };
+            let next = next.map(|(high, right)| (high, PageId(right)));
+            let shape = Shape { tree, level, low, next, marks };
             (shape.size(std::iter::empty()) <= BODY_SIZE).then(|| node::format(body, shape))?;
             (0..take_length(input)?).try_for_each(|index| add(body, index, take_cell(input)?))
         }
@@ -127,7 +127,10 @@ pub(crate) fn image<'e>(
 ) {
     output.push(IMAGE);
     let next = shape.next.map(|(high, right)| (high, right.0));
-    codec::encode_into::<EncodedShape>(&(shape.tree, shape.level, shape.low, next, shape.marks), output);
+    codec::encode_into::<EncodedShape>(
+        &(shape.tree, shape.level, shape.low, next, shape.marks),
+        output,
+    );
     put_length(entries.len(), output);
     for (index, (key, value)) in entries.enumerate() {
         Cell::encode(shape.stored(index, key), value, output);
@@ -174,7 +177,11 @@ mod tests {
 
     /// The change that makes a small node on this level.
     fn sample(level: u8) -> Vec<u8> {
-        let shape = Shape { low: b"ka", next: Some((b"kz", PageId(9))), ..Shape::whole(TreeId::ROOT, level) };
+        let shape = Shape {
+            low: b"ka",
+            next: Some((b"kz", PageId(9))),
+            ..Shape::whole(TreeId::ROOT, level)
+        };
         let keys: [&[u8]; 5] = [b"ka", b"kb", b"kbbb", b"kbbc", b"km"];
         let mut change = Vec::new();
         image(

@@ -64,8 +64,10 @@ impl Forest {
             changes.add(leaf.page(), |output| change::mark(marks, output));
             let next = leaf.high().map(<[u8]>::to_vec);
             let is_idle = leaf.node.size() < UNDERFULL_SIZE;
-            let boundaries = Vec::from_iter(Boundary::around(leaf.node.shape()).filter(|_| is_idle));
-            let logged_at = latched.rewrite(&changes, supplies, |latched| copy(&latched.leaf(0)))?;
+            let boundaries =
+                Vec::from_iter(Boundary::around(leaf.node.shape()).filter(|_| is_idle));
+            let logged_at =
+                latched.rewrite(&changes, supplies, |latched| copy(&latched.leaf(0)))?;
             boundaries.into_iter().for_each(|boundary| self.0.chores.merge(boundary));
             Ok(Step { next, logged_at })
         };
@@ -99,7 +101,8 @@ impl Forest {
     /// Brings the next few leaves from `key` on here in one wave, so that a walk over leaves that are
     /// elsewhere does not wait for each. Returns how many. It is only a guess.
     pub async fn fetch_for_walk(&self, tree: TreeId, key: &[u8]) -> Result<usize> {
-        let stretch = Stretch { tree, level: 0, low: key, high: None, direction: Direction::Forward };
+        let stretch =
+            Stretch { tree, level: 0, low: key, high: None, direction: Direction::Forward };
         let pages = self.likely_pages(stretch, self.0.settings.batch_pages.div_ceil(4));
         let wave = Vec::from_iter(pages.into_iter().flatten().map(|page| (page, Mode::Exclusive)));
         self.claim().acquire(&wave).await?;
@@ -108,7 +111,12 @@ impl Forest {
 }
 
 /// Logs the entries that stay, since those are the fewer.
-fn retain(node: Node, marks: Marks, mut goes: impl FnMut(Key, &[u8]) -> bool, output: &mut Vec<u8>) {
+fn retain(
+    node: Node,
+    marks: Marks,
+    mut goes: impl FnMut(Key, &[u8]) -> bool,
+    output: &mut Vec<u8>,
+) {
     let staying = Vec::from_iter(node.entries().filter(|&(key, value)| !goes(key, value)));
     change::image(Shape { marks, ..node.shape() }, staying.into_iter(), output);
 }

@@ -25,8 +25,8 @@ use std::cmp::Ordering;
 use conclave_pages::PageId;
 use smallvec::SmallVec;
 
-use crate::{Generation, Marks, TreeId};
 use crate::key::{Key, Place, Side, common_prefix_length};
+use crate::{Generation, Marks, TreeId};
 
 pub(crate) const HEADER_SIZE: usize = 48;
 pub(crate) const SLOT_SIZE: usize = 4;

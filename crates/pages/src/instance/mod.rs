@@ -174,6 +174,10 @@ impl Pages {
         &self.0.post.clock
     }
 
+    pub fn group(&self) -> &DiskGroup {
+        self.0.file.group()
+    }
+
     pub fn membership(&self) -> &Membership {
         &self.0.context.membership
     }

@@ -8,8 +8,10 @@
 //! null, the entry's key is those values and its value is the row's key, so that one `get` checks
 //! uniqueness. Otherwise the row's key follows the values in the entry's key.
 
+use std::sync::Arc;
+
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::TreeId;
+use conclave_transaction::{Prefixer, TreeId};
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
@@ -281,6 +283,20 @@ impl Table {
             }
         }
         Ok(())
+    }
+
+    /// How runs should group the keys of `path`: by all but the last column if they are unique, and
+    /// otherwise by the indexed values, which many rows may share.
+    pub fn prefixer(&self, path: Path) -> Option<Prefixer> {
+        let columns = self.columns_of(path);
+        let shared = &columns[..columns.len().saturating_sub(self.is_unique(path).into())];
+        let types = Vec::from_iter(shared.iter().map(|&column| self.columns[column].declared.base));
+        let length = move |whole: &[u8]| {
+            let mut rest = whole;
+            let is_row = types.iter().all(|&base| key::decode(base, &mut rest).is_ok());
+            if is_row { whole.len() - rest.len() } else { 1 }
+        };
+        (!shared.is_empty()).then(|| Arc::new(length) as Prefixer)
     }
 
     /// The key of the row that an entry of `index` leads to.

@@ -274,6 +274,7 @@ impl Changer<'_, '_> {
                 access_set.add_key(table.tree_of(path), &self.executor.work.key, Intent::Write);
             }
         }
+        self.executor.work.transaction.look_ahead(&access_set).await;
         Ok(self.executor.work.transaction.prefetch(&access_set).await?)
     }
 

@@ -9,10 +9,14 @@
 use conclave_transaction::{AccessSet, Direction, Intent, KEY_LENGTH_MAX, TreeId};
 use conclave_value::{Context, Value, key};
 
+use smallvec::SmallVec;
+
 use super::*;
 use crate::routine::{Instruction, Program};
 
 const TOUCHES_MAX: usize = 64;
+/// The most rows of a scan that are read ahead of it.
+const ROWS_MAX: usize = 100;
 const CALLS_MAX: usize = 64;
 /// In parts. A variable whose value is a larger expression of the parameters counts as unknown.
 const EXPRESSION_SIZE_MAX: usize = 32;
@@ -21,11 +25,26 @@ const EXPRESSION_SIZE_MAX: usize = 32;
 pub(crate) struct Touch {
     tree: TreeId,
     key: Vec<Expression>,
-    /// The place is the end of the keys that begin so, not their start.
-    is_at_end: bool,
+    manner: Manner,
     intent: Intent,
     /// It happens only if each of these has the truth that is given.
     guards: Vec<(Expression, bool)>,
+}
+
+/// What is done at a touch's key.
+#[derive(Clone, PartialEq)]
+enum Manner {
+    LookUp,
+    /// An insert whose key begins so, and is checked for being free.
+    Append,
+    /// An insert that is not checked.
+    Blind,
+    /// The first `equal` parts of the key are those of every row, and a further one is where it starts.
+    Scan {
+        equal: usize,
+        direction: Direction,
+        limit: Option<Expression>,
+    },
 }
 
 impl Plan {
@@ -62,17 +81,27 @@ impl Plan {
             |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
         for touch in touches.iter().filter(|touch| touch.guards.iter().all(holds)) {
             buffer.clear();
-            let mut parts = touch
-                .key
-                .iter()
-                .map(|part| evaluate(part).map(|value| key::encode(&value, buffer)));
-            match (
-                parts.all(|encoded| encoded.is_some()) && buffer.len() <= KEY_LENGTH_MAX,
-                touch.is_at_end,
-            ) {
-                (true, true) => access_set.add_prefix(touch.tree, buffer, touch.intent),
-                (true, false) => access_set.add_key(touch.tree, buffer, touch.intent),
-                (false, _) => {}
+            let mut ends = SmallVec::<[usize; 4]>::new();
+            for value in touch.key.iter().map_while(evaluate) {
+                key::encode(&value, buffer);
+                ends.push(buffer.len());
+            }
+            if ends.len() < touch.key.len() || buffer.len() > KEY_LENGTH_MAX {
+                continue;
+            }
+            match &touch.manner {
+                Manner::LookUp => access_set.add_key(touch.tree, buffer, touch.intent),
+                Manner::Append => access_set.add_append(touch.tree, buffer),
+                Manner::Blind => access_set.add_blind_write(touch.tree, buffer),
+                Manner::Scan { equal, direction, limit } => {
+                    let prefix = &buffer[..ends[..*equal].last().copied().unwrap_or(0)];
+                    let limit = match limit.as_ref().and_then(evaluate) {
+                        Some(Value::Int(count)) => count.clamp(1, ROWS_MAX as i64) as usize,
+                        _ => ROWS_MAX,
+                    };
+                    let manner = (*direction, limit);
+                    access_set.add_scan(touch.tree, (prefix, buffer), manner, touch.intent);
+                }
             }
         }
     }
@@ -104,8 +133,8 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    fn note(&mut self, tree: TreeId, key: Vec<Expression>, is_at_end: bool, intent: Intent) {
-        let mut touch = Touch { tree, key, is_at_end, intent, guards: self.guards.clone() };
+    fn note(&mut self, tree: TreeId, key: Vec<Expression>, manner: Manner, intent: Intent) {
+        let mut touch = Touch { tree, key, manner, intent, guards: self.guards.clone() };
         // What both branches of a condition touch does not depend on it.
         while let Some(last) = touch.guards.last_mut() {
             last.1 = !last.1;
@@ -187,11 +216,16 @@ impl Walk<'_> {
         }
         let backward = access.direction == Direction::Backward && !scan.has_whole_keys();
         let start = if backward { &access.upper } else { &access.lower };
+        let limit = scan.enough.as_ref().and_then(|limit| resolve(&limit.count, known));
+        let manner = match scan.has_whole_keys() {
+            true => Manner::LookUp,
+            false => Manner::Scan { equal: access.equal.len(), direction: access.direction, limit },
+        };
         for mut key in keys {
             key.extend(start.as_ref().and_then(|(value, _)| resolve(value, known)));
             // A scan of a whole table belongs on a snapshot, wherever its first page is.
             if !key.is_empty() {
-                self.note(tree, key, backward, scan.intent);
+                self.note(tree, key, manner.clone(), scan.intent);
             }
         }
     }
@@ -223,10 +257,13 @@ impl Walk<'_> {
                 columns.extend(&table.key);
             }
             let key = prefix(&columns);
-            let is_whole =
-                key.len() == columns.len() && (table.is_unique(path) || !table.key.is_empty());
+            let manner = match (table.is_unique(path), key.len() == columns.len()) {
+                (true, true) => Manner::LookUp,
+                (true, false) => Manner::Append,
+                (false, _) => Manner::Blind,
+            };
             if !key.is_empty() {
-                self.note(table.tree_of(path), key, !is_whole, Intent::Write);
+                self.note(table.tree_of(path), key, manner, Intent::Write);
             }
         }
         for foreign_key in &table.foreign_keys {
@@ -235,7 +272,7 @@ impl Walk<'_> {
                 && let Some(path) = parent.unique_path_on(&foreign_key.parent_columns)
                 && key.len() == foreign_key.columns.len()
             {
-                self.note(parent.tree_of(path), key, false, Intent::Read);
+                self.note(parent.tree_of(path), key, Manner::LookUp, Intent::Read);
             }
         }
     }

@@ -274,6 +274,7 @@ async fn read_batch(
         } else {
             let mut access_set = AccessSet::default();
             keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
+            transaction.look_ahead(&access_set).await;
             transaction.prefetch(&access_set).await?;
         }
     }

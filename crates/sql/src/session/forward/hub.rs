@@ -166,6 +166,7 @@ fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>)
     };
     (script.work.is_interactive, script.work.patience) =
         (patience.is_some(), patience.unwrap_or_default());
+    script.work.transaction.take_findings(request.findings);
     script.site = Site::Forwarded(ForwardedRequest { id, version: request.version });
     Some(script)
 }

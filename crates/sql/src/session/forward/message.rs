@@ -18,7 +18,7 @@ use crate::statement::Template;
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
 pub(super) enum Message<'a> {
-    Request(Request<'a>),
+    Request(#[serde(borrow)] Request<'a>),
     /// The transaction of this number has ended elsewhere.
     Farewell(u64),
 }
@@ -46,6 +46,9 @@ pub(super) struct Request<'a> {
     /// The answers that have left, and how many of the calls gave them.
     pub given: Option<Seal>,
     pub answered: usize,
+    /// What the origin has read from the runs.
+    #[serde(serialize_with = "crate::protocol::as_bytes")]
+    pub findings: &'a [u8],
     pub calls: SmallVec<[Call<'a>; 1]>,
 }
 

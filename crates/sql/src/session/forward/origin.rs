@@ -34,6 +34,10 @@ impl Script {
     ) -> Flow<Option<Ended>> {
         let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
         let deadlines = self.deadlines(runtime);
+        // A whole transaction has done so on its way here.
+        if self.first > 0 || self.work.is_interactive {
+            self.work.transaction.look_ahead(access_set).await;
+        }
         if !self.work.is_interactive {
             assert!(self.phase != Phase::Behind || self.first == 0, "it has no writes to commit");
             self.phase = Phase::InDoubt;
@@ -153,6 +157,7 @@ impl Script {
         let request = Request {
             stay,
             version: work.catalog.version,
+            findings: work.transaction.findings(),
             now: work.context.now,
             zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
             role: configuration.role.clone(),

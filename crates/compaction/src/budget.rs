@@ -1,0 +1,51 @@
+//! Deciding which tree to flush, from nothing but how the trees grow.
+//!
+//! Rows that are updated where they lie cost no space, so such trees stay B-trees. So do those that
+//! delete much of what they add: in a queue, tombstones would pile up just where everybody reads.
+
+use std::collections::BTreeMap;
+
+use conclave_transaction::{Growth, TreeId};
+
+use crate::Settings;
+
+/// A tree that deletes one byte for so many that it adds is taken for a queue.
+const ADDED_PER_REMOVED: u64 = 4;
+
+/// How each tree has grown since its last flush.
+#[derive(Default)]
+pub(crate) struct Budget(BTreeMap<TreeId, Growth>);
+
+impl Budget {
+    pub fn add(&mut self, growth: impl IntoIterator<Item = (TreeId, Growth)>, settings: &Settings) {
+        for (tree, more) in growth.into_iter().filter(|(tree, _)| !TreeId::FIXED.contains(tree)) {
+            let sum = self.0.entry(tree).or_default();
+            *sum += more;
+            // What a queue did long ago must not decide for ever.
+            if is_queue(sum) && sum.added.max(sum.removed) / 4 > settings.delta_bytes {
+                (sum.added, sum.removed) = (sum.added / 2, sum.removed / 2);
+            }
+        }
+    }
+
+    /// The tree that is to be flushed next among those that `may` be, whose count then begins again.
+    pub fn take_due(
+        &mut self,
+        settings: &Settings,
+        may: impl Fn(TreeId) -> bool,
+    ) -> Option<TreeId> {
+        let largest = |bytes: fn(&Growth) -> u64, limit: u64| {
+            let trees = || self.0.iter().filter(|&(&tree, it)| !is_queue(it) && may(tree));
+            let is_due = trees().map(|(_, growth)| bytes(growth)).sum::<u64>() >= limit;
+            trees().filter(|_| is_due).max_by_key(|(_, it)| bytes(it)).map(|(&tree, _)| tree)
+        };
+        let tree = largest(|growth| growth.added, settings.delta_bytes)
+            .or_else(|| largest(|growth| growth.promoted, settings.promoted_bytes))?;
+        self.0.remove(&tree);
+        Some(tree)
+    }
+}
+
+fn is_queue(growth: &Growth) -> bool {
+    growth.removed * ADDED_PER_REMOVED > growth.added + growth.promoted
+}

@@ -1,0 +1,133 @@
+//! Compacting runs, away from the hub.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use conclave_runs::{Compaction, Edit, NewRun, RunId};
+use conclave_runtime::Bug;
+use conclave_transaction::{Error, Result, TreeId};
+use conclave_types::Member;
+use parking_lot::Mutex;
+
+use crate::Compactor;
+
+/// This member's compactions under way.
+#[derive(Default)]
+struct Busy {
+    compactions: usize,
+    inputs: BTreeSet<RunId>,
+}
+
+impl Compactor {
+    pub(crate) async fn keep_compacting(self) {
+        let busy = Arc::new(Mutex::new(Busy::default()));
+        loop {
+            self.runtime().sleep(self.settings.tick).await;
+            let (members, me) = (self.compacting_members(), self.database().me());
+            // The trees are dealt out in turn. Members that disagree on that only waste some work.
+            let dealt = self.database().known_manifests().into_iter().zip(members.iter().cycle());
+            let is_mine = |member| member == me || self.runtime().buggify("compaction: a rival");
+            let mut trees = Vec::from_iter(dealt.filter(|(_, it)| is_mine(**it)).map(|it| it.0));
+            trees.sort_by_key(|(_, manifest)| std::cmp::Reverse(manifest.levels.depth()));
+            for (tree, manifest) in trees {
+                let mut state = busy.lock();
+                if state.compactions < self.settings.compactions_max
+                    && let Some(compaction) = manifest.levels.next_compaction(&state.inputs)
+                {
+                    state.compactions += 1;
+                    state.inputs.extend(compaction.input_ids());
+                    let debt = manifest.levels.debt_bytes();
+                    self.runtime().spawn(self.clone().work_on(
+                        tree,
+                        compaction,
+                        debt,
+                        busy.clone(),
+                    ));
+                }
+            }
+        }
+    }
+
+    fn compacting_members(&self) -> Vec<Member> {
+        let view = self.database().forest().pages().membership().view();
+        let hub = self.router.other_hub().unwrap_or(self.database().me());
+        let mut members = Vec::from_iter(view.on_duty());
+        if members.len() > 1 {
+            members.retain(|&member| member != hub);
+        }
+        members
+    }
+
+    async fn work_on(
+        self,
+        tree: TreeId,
+        compaction: Compaction,
+        debt: u64,
+        busy: Arc<Mutex<Busy>>,
+    ) {
+        if let Err(error) = self.compact(tree, &compaction, debt).await {
+            self.rest_after(&error, "a compaction", tree).await;
+        }
+        // The next must not be chosen from the runs as they were.
+        let _ = self.database().read_manifest(tree).await;
+        let mut busy = busy.lock();
+        busy.compactions -= 1;
+        compaction.input_ids().for_each(|id| _ = busy.inputs.remove(&id));
+    }
+
+    /// Carries out and publishes `compaction`, the quicker the greater its tree's `debt`.
+    pub async fn compact(&self, tree: TreeId, compaction: &Compaction, debt: u64) -> Result<()> {
+        if let Some(edit) = compaction.as_move() {
+            self.runtime().probe("compaction: runs were moved down as they were");
+            return self.publish_edit(tree, compaction, &edit).await;
+        }
+        let outputs = self.merge(tree, compaction, debt).await?;
+        self.runtime().probe("compaction: merged");
+        if self.runtime().planted(Bug::DeleteRunsBeforePublishing) {
+            self.clone().delete(compaction.input_ids().collect()).await;
+        }
+        let published = self.publish_edit(tree, compaction, &compaction.edit(&outputs)).await;
+        let unlisted = match published {
+            Ok(()) => compaction.input_ids().collect(),
+            Err(Error::Conflict) => outputs.iter().map(|run| run.meta.id).collect(),
+            // Either may be listed, which a sweep will find out.
+            Err(_) => Vec::new(),
+        };
+        self.runtime().spawn(self.clone().delete(unlisted));
+        self.counters
+            .compacted_bytes
+            .fetch_add(outputs.iter().map(|it| it.meta.bytes()).sum(), Relaxed);
+        published
+    }
+
+    async fn merge(&self, tree: TreeId, compaction: &Compaction, debt: u64) -> Result<Vec<NewRun>> {
+        let (runtime, settings) = (self.runtime().clone(), &self.settings);
+        let owed = (compaction.input_bytes() + debt) as f64;
+        let pace = (owed / settings.debt_horizon.as_secs_f64()).max(settings.least_pace as f64);
+        let began = runtime.now();
+        let due = move |bytes: u64| began + Duration::from_secs_f64(bytes as f64 / pace);
+        Ok(compaction.merge((self.prefixers)(tree).await, due).await?)
+    }
+
+    /// `Conflict` means that the edit surely has not been made.
+    async fn publish_edit(&self, tree: TreeId, compaction: &Compaction, edit: &Edit) -> Result<()> {
+        if !self.database().publish_compaction(tree, edit, compaction.target()).await? {
+            self.runtime().probe("compaction: a rival came first");
+            return Err(Error::Conflict);
+        }
+        self.runtime().probe("compaction: published");
+        self.counters.compactions.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    async fn delete(self, runs: Vec<RunId>) {
+        self.runtime().sleep(self.settings.delete_delay).await;
+        for run in runs {
+            if let Err(error) = self.database().runs().delete(run).await {
+                tracing::debug!(%run, %error, "a run was left for a sweep");
+            }
+        }
+    }
+}

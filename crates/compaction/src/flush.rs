@@ -1,0 +1,173 @@
+//! Moving a tree's rows into runs, a slice of its leaves at a time.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use conclave_runs::NewRun;
+use conclave_runtime::Bug;
+use conclave_transaction::{Error, Result, Rows, TreeId, unless_tombstone};
+use conclave_tree::{Generation, Key, Leaf, Step};
+
+use crate::Compactor;
+use crate::budget::Budget;
+
+/// About a tenth of a millisecond of work, after which payments get a turn.
+const ROWS_PER_TURN: usize = 1024;
+const LEAVES_PER_TURN: usize = 8;
+
+/// Neighbouring leaves' entries, each as it was when its leaf was marked.
+struct Slice {
+    tree: TreeId,
+    flush: Generation,
+    low: Vec<u8>,
+    /// Where the next slice begins, unless this is the last.
+    high: Option<Vec<u8>>,
+    entries: Rows,
+}
+
+impl Compactor {
+    pub(crate) async fn keep_flushing(self) {
+        let (database, mut budget) = (self.database(), Budget::default());
+        loop {
+            self.runtime().sleep(self.settings.tick).await;
+            budget.add(database.take_growth(), &self.settings);
+            let manifests = database.known_manifests();
+            let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
+            let has_room = |tree| depth(tree) < self.settings.depth_max;
+            if let Some(tree) = budget.take_due(&self.settings, has_room)
+                && let Err(error) = self.flush(tree).await
+            {
+                self.rest_after(&error, "a flush", tree).await;
+            }
+        }
+    }
+
+    /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
+    pub async fn flush(&self, tree: TreeId) -> Result<()> {
+        assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
+        let (hub, mut next) = (self.router.other_hub(), Some(Vec::new()));
+        // Going on would take the leaves from a new hub.
+        while let Some(low) =
+            next.filter(|_| self.router.other_hub().is_none_or(|it| Some(it) == hub))
+        {
+            let slice = self.copy(tree, low).await?;
+            if let Some(run) = self.write(&slice).await? {
+                self.publish(&slice, run).await?;
+                self.trim(&slice).await?;
+            }
+            next = slice.high;
+        }
+        Ok(())
+    }
+
+    async fn copy(&self, tree: TreeId, low: Vec<u8>) -> Result<Slice> {
+        let forest = self.database().forest();
+        let flush = self.database().read_manifest(tree).await?.generation().next();
+        let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low));
+        while let Some(key) = walk.next(self).await? {
+            let copy = |leaf: &Leaf| {
+                let rest = leaf.range(&key, None);
+                rest.for_each(|(key, value)| entries.push_parts(key.prefix, key.suffix, value));
+            };
+            walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
+            if entries.memory_bytes() >= self.settings.slice_bytes {
+                break;
+            }
+        }
+        self.runtime().probe("flush: copied");
+        // Leaves that have stayed empty are merged now, while the others are still full.
+        forest.tidy().await;
+        self.database().unless_blocked(forest.pages().durable(walk.step.logged_at)).await?;
+        Ok(Slice { tree, flush, low, high: walk.step.next, entries })
+    }
+
+    async fn write(&self, slice: &Slice) -> Result<Option<NewRun>> {
+        let prefixer = (self.prefixers)(slice.tree).await;
+        let mut writer =
+            self.database().runs().writer(prefixer, slice.entries.memory_bytes() as u64 * 5 / 8);
+        for (index, (key, stored)) in slice.entries.iter().enumerate() {
+            writer.push(key, unless_tombstone(stored));
+            if index % ROWS_PER_TURN == 0 {
+                writer.drain().await?;
+                self.runtime().yield_now().await;
+            }
+        }
+        let run = writer.finish().await?;
+        self.runtime().probe("flush: written");
+        Ok(run)
+    }
+
+    async fn publish(&self, slice: &Slice, run: NewRun) -> Result<()> {
+        if self.runtime().planted(Bug::TrimBeforePublishing) {
+            self.trim(slice).await?;
+        }
+        let runs = [run];
+        if !self.database().publish_flush(slice.tree, slice.flush, &runs).await? {
+            self.runtime().probe("flush: a rival came first");
+            self.database().runs().delete(runs[0].meta.id).await?;
+            return Err(Error::Conflict);
+        }
+        self.runtime().probe("flush: published");
+        self.counters.flushes.fetch_add(1, Relaxed);
+        self.counters.flushed_bytes.fetch_add(runs[0].meta.bytes(), Relaxed);
+        self.runtime().sleep(self.settings.trim_delay).await;
+        Ok(())
+    }
+
+    async fn trim(&self, slice: &Slice) -> Result<()> {
+        let (forest, mut walk) = (self.database().forest(), Walk::from(slice.tree, &slice.low));
+        let is_inside = |key: &Vec<u8>| slice.high.as_ref().is_none_or(|high| key < high);
+        while let Some(key) = walk.next(self).await?.filter(is_inside) {
+            if self.runtime().buggify("flush: a trim is slow") {
+                self.runtime().sleep(self.settings.retry_pause / 8).await;
+            }
+            let judge = |leaf: &Leaf| slice.judge_from(leaf.low());
+            walk.step = forest.trim((slice.tree, &key), slice.flush, judge).await?;
+        }
+        self.runtime().probe("flush: trimmed");
+        Ok(())
+    }
+}
+
+impl Slice {
+    /// Says of ascending entries from `low` on whether the slice has just the same.
+    fn judge_from<'a>(&'a self, low: &[u8]) -> impl FnMut(Key, &[u8]) -> bool + use<'a> {
+        let mut index = self.entries.count_below(low);
+        move |key, value| {
+            while let Some(copied) = self.entries.get(index) {
+                match key.compare(copied.0) {
+                    std::cmp::Ordering::Greater => index += 1,
+                    order => return order.is_eq() && value == copied.1,
+                }
+            }
+            false
+        }
+    }
+}
+
+/// Goes along a tree's leaves, and fetches those that are not here in waves.
+struct Walk {
+    tree: TreeId,
+    step: Step,
+    leaves: usize,
+    fetched: usize,
+}
+
+impl Walk {
+    fn from(tree: TreeId, low: &[u8]) -> Self {
+        let step = Step { next: Some(low.to_vec()), logged_at: Default::default() };
+        Self { tree, step, leaves: 0, fetched: 0 }
+    }
+
+    /// A key of the next leaf.
+    async fn next(&mut self, compactor: &Compactor) -> Result<Option<Vec<u8>>> {
+        let Some(key) = self.step.next.take() else { return Ok(None) };
+        if self.leaves == self.fetched {
+            self.fetched += compactor.database().forest().fetch_for_walk(self.tree, &key).await?;
+        }
+        self.leaves += 1;
+        if self.leaves.is_multiple_of(LEAVES_PER_TURN) {
+            compactor.runtime().yield_now().await;
+        }
+        Ok(Some(key))
+    }
+}

@@ -1,0 +1,185 @@
+//! The background work that keeps trees small: flushing their rows into runs, compacting the runs, and
+//! deleting the files that nothing lists.
+//!
+//! | module | runs on | idea |
+//! |---|---|---|
+//! | `budget` | whoever writes | which tree has grown enough, and is of a kind that gains from runs |
+//! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
+//! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
+//! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
+//!
+//! # Invariants
+//!
+//! 1. **Neither a flush nor a compaction changes any answer,** and each may stop at any step. Nobody owns
+//!    a tree: of two rivals, the transaction that publishes lets only one through.
+//! 2. **Only what is durable is published:** the redo of the marks, and so of the rows that were copied
+//!    under them, and every copy of the run.
+//! 3. **A leaf is trimmed only by the flush that published its rows,** after that was durable.
+//! 4. **A file is deleted only when it is not listed and never will be.** That its maker has let go of
+//!    it, or has been evicted, is settled before the manifests are read.
+//! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
+
+mod budget;
+mod compact;
+mod flush;
+mod sweep;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use conclave_routing::Router;
+use conclave_runs::Prefixer;
+use conclave_runtime::Runtime;
+use conclave_transaction::{Database, TreeId};
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+/// Says how a tree's keys fall into groups, if they do.
+pub type Prefixers = Arc<dyn Fn(TreeId) -> BoxFuture<'static, Option<Prefixer>> + Send + Sync>;
+
+/// Sizes and times. No promise depends on any of them.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// When all trees together have grown by this much, the one that has grown most is flushed.
+    pub delta_bytes: u64,
+    /// The same for rows that came back from the runs by being updated, and are likely to be again.
+    pub promoted_bytes: u64,
+    /// How many bytes of rows make one flushed run.
+    pub slice_bytes: usize,
+    /// The pause between telling the members of a flush and trimming, for their requests under way.
+    pub trim_delay: Duration,
+    /// A tree with so many layers of runs is not flushed.
+    pub depth_max: usize,
+    /// How many compactions one member does at a time.
+    pub compactions_max: usize,
+    /// A compaction aims to pay its tree's debt, and its own share of it, in this long,
+    pub debt_horizon: Duration,
+    /// but writes at least so many bytes a second.
+    pub least_pace: u64,
+    /// How long a replaced run is kept for those who are still reading it.
+    pub delete_delay: Duration,
+    /// How often it is asked whether anything is due.
+    pub tick: Duration,
+    /// The pause after a failure.
+    pub retry_pause: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            delta_bytes: 128 << 20,
+            promoted_bytes: 512 << 20,
+            slice_bytes: 16 << 20,
+            trim_delay: Duration::from_millis(25),
+            depth_max: 24,
+            compactions_max: 2,
+            debt_horizon: Duration::from_secs(10),
+            least_pace: 32 << 20,
+            delete_delay: Duration::from_secs(1),
+            tick: Duration::from_millis(100),
+            retry_pause: Duration::from_secs(1),
+        }
+    }
+}
+
+impl Settings {
+    /// Flushes after a few dozen rows.
+    pub fn small() -> Self {
+        Self {
+            delta_bytes: 2 << 10,
+            promoted_bytes: 2 << 10,
+            slice_bytes: 6 << 10,
+            trim_delay: Duration::from_millis(2),
+            delete_delay: Duration::from_millis(2),
+            ..Self::default()
+        }
+    }
+
+    /// Never flushes.
+    pub fn off() -> Self {
+        Self { delta_bytes: u64::MAX, promoted_bytes: u64::MAX, ..Self::default() }
+    }
+}
+
+/// The runs as this member knows them, and its own work on them since its incarnation began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    pub runs: u64,
+    pub run_bytes: u64,
+    /// The most runs that a look-up in any tree has to consider.
+    pub depth: u64,
+    /// What waits to be compacted.
+    pub debt_bytes: u64,
+    pub flushes: u64,
+    pub flushed_bytes: u64,
+    pub compactions: u64,
+    pub compacted_bytes: u64,
+    /// Flushes and compactions that ended in an error.
+    pub failures: u64,
+    pub store: conclave_runs::Statistics,
+}
+
+#[derive(Default)]
+struct Counters {
+    flushes: AtomicU64,
+    flushed_bytes: AtomicU64,
+    compactions: AtomicU64,
+    compacted_bytes: AtomicU64,
+    failures: AtomicU64,
+}
+
+/// One incarnation's handle on this layer. Cheap to clone.
+#[derive(Clone)]
+pub struct Compactor {
+    router: Router,
+    prefixers: Prefixers,
+    settings: Arc<Settings>,
+    counters: Arc<Counters>,
+}
+
+impl Compactor {
+    /// Once for each database. Its tasks run in the database's scope.
+    pub fn start(router: &Router, prefixers: Prefixers, settings: Settings) -> Self {
+        let (settings, counters) = (settings.into(), Arc::default());
+        let compactor = Self { router: router.clone(), prefixers, settings, counters };
+        compactor.runtime().spawn(compactor.clone().keep_flushing());
+        compactor.runtime().spawn(compactor.clone().keep_compacting());
+        compactor.runtime().spawn(compactor.clone().keep_sweeping());
+        compactor
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let (manifests, counters) = (self.database().known_manifests(), &self.counters);
+        let trees = || manifests.values().map(|manifest| &manifest.levels);
+        Statistics {
+            runs: trees().map(|levels| levels.runs().count() as u64).sum(),
+            run_bytes: trees().map(|levels| levels.bytes()).sum(),
+            depth: trees().map(|levels| levels.depth() as u64).max().unwrap_or(0),
+            debt_bytes: trees().map(|levels| levels.debt_bytes()).sum(),
+            flushes: counters.flushes.load(Relaxed),
+            flushed_bytes: counters.flushed_bytes.load(Relaxed),
+            compactions: counters.compactions.load(Relaxed),
+            compacted_bytes: counters.compacted_bytes.load(Relaxed),
+            failures: counters.failures.load(Relaxed),
+            store: self.database().runs().statistics(),
+        }
+    }
+
+    fn database(&self) -> &Database {
+        self.router.database()
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.database().runtime()
+    }
+
+    async fn rest_after(&self, error: &conclave_transaction::Error, work: &str, tree: TreeId) {
+        // A conflict here means that the tree has been dropped, or that a rival came first.
+        if *error != conclave_transaction::Error::Conflict {
+            self.counters.failures.fetch_add(1, Relaxed);
+            tracing::warn!(%tree, %error, "{work} failed, and will be tried again");
+        }
+        self.runtime().sleep(self.settings.retry_pause).await;
+    }
+}

@@ -1,0 +1,39 @@
+//! Deleting the runs that nothing lists. It also keeps this member's copies of the manifests fresh.
+
+use conclave_runs::RunId;
+use conclave_runtime::Bug;
+use conclave_transaction::Result;
+
+use crate::Compactor;
+
+impl Compactor {
+    pub(crate) async fn keep_sweeping(self) {
+        loop {
+            let pause = match self.sweep().await {
+                Ok(()) => self.database().settings().reclaim_interval,
+                Err(error) => {
+                    tracing::debug!(%error, "a sweep of the runs was put off");
+                    self.settings.retry_pause
+                }
+            };
+            self.runtime().sleep(pause).await;
+        }
+    }
+
+    pub async fn sweep(&self) -> Result<()> {
+        let (database, store) = (self.database(), self.database().runs());
+        let is_control = database.forest().pages().membership().view().control == database.me();
+        let is_beyond_listing = |run: &RunId| match run.maker == database.me() {
+            true => !store.may_yet_list(*run) || self.runtime().planted(Bug::SweepUnpublishedRuns),
+            false => is_control && database.has_evicted(run.maker),
+        };
+        let mut files = store.files().await?;
+        files.retain(is_beyond_listing);
+        let listed = database.remove_dead_manifests().await?;
+        for run in files.into_iter().filter(|run| !listed.contains(run)) {
+            self.runtime().probe("sweep: a run that nothing listed was deleted");
+            store.delete(run).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! A tree with runs beneath it answers as a plain one does, whoever flushes and compacts it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_compaction::{Compactor, Settings};
+use conclave_routing::Router;
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
+use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
+use conclave_transaction::{
+    AccessSet, Cursor, Database, Direction, Error, Intent, Transaction, TreeId, committed,
+};
+
+#[derive(Clone)]
+struct Layers {
+    database: Database,
+    compactor: Compactor,
+}
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+async fn start(world: &World, settings: Settings) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
+    let open = move |_, database: Database| {
+        let prefixers = Arc::new(|_| Box::pin(async { Some(Arc::new(|_: &[u8]| 1) as _) }) as _);
+        let compactor = Compactor::start(&Router::small(&database), prefixers, settings.clone());
+        async { Layers { database, compactor } }
+    };
+    let cluster = testing::start(world, 3, conclave_transaction::Settings::small(), open).await;
+    let mut nodes = Vec::new();
+    for number in 1..=3 {
+        nodes.push(cluster.next_life(number).await.layers);
+    }
+    let tree = create_tree(&nodes[0].database).await;
+    (cluster, nodes, tree)
+}
+
+fn random_key(world: &World) -> Vec<u8> {
+    vec![world.random_in(0..12) as u8, world.random_in(0..24) as u8]
+}
+
+/// Few values, so that a row often changes back. One looks like a tombstone, and one ends like it.
+fn random_value(world: &World) -> Vec<u8> {
+    let (byte, length) =
+        *world.choose(&[(1, 90), (2, 90), (3, 0), (4, 9), (0xF7, 1), (0xF7, 2929)]);
+    vec![byte; if length > 100 && world.chance(0.9) { 40 } else { length }]
+}
+
+async fn set(
+    transaction: &mut Transaction,
+    tree: TreeId,
+    key: &[u8],
+    value: Option<&[u8]>,
+) -> Result<(), Error> {
+    transaction.get(tree, key, Intent::Write).await?;
+    match value {
+        Some(value) => transaction.put(tree, key, value),
+        None => transaction.delete(tree, key),
+    }
+}
+
+async fn write_some(world: &World, database: &Database, tree: TreeId, model: &mut Model) {
+    let change = |_| (random_key(world), world.chance(0.7).then(|| random_value(world)));
+    let changes = BTreeMap::from_iter((0..world.random_in(1..12)).map(change));
+    let (mut transaction, mut access_set) = (database.begin(), AccessSet::default());
+    changes.keys().for_each(|key| access_set.add_key(tree, key, Intent::Write));
+    access_set.add_append(tree, &random_key(world)[..1]);
+    transaction.look_ahead(&access_set).await;
+    world.sleep(world.random_duration(Duration::ZERO..Duration::from_millis(40))).await;
+    let outcome = committed!(transaction, {
+        for (key, value) in &changes {
+            let old = model.get(key);
+            if old.is_some_and(|old| old.len() > 50) && world.chance(0.3) || old.is_none() {
+                assert_eq!(
+                    transaction.get(tree, key, Intent::Write).await?,
+                    old.map(Vec::as_slice)
+                );
+            }
+            match (old.is_some_and(|old| old.len() == 90), value) {
+                (true, None) => transaction.delete(tree, key)?,
+                (_, value) => set(&mut transaction, tree, key, value.as_deref()).await?,
+            }
+        }
+    });
+    outcome.unwrap();
+    for (key, value) in changes {
+        model.remove(&key);
+        model.extend(value.map(|value| (key, value)));
+    }
+}
+
+async fn compare(
+    world: &World,
+    transaction: &mut Transaction,
+    tree: TreeId,
+    model: &Model,
+) -> Result<(), Error> {
+    let prefix = &random_key(world)[..world.random_in(0..3) as usize];
+    let direction = *world.choose(&[Direction::Forward, Direction::Backward]);
+    let (limit, mut access_set) = (*world.choose(&[1, 3, 1000]), AccessSet::default());
+    access_set.add_scan(tree, (prefix, prefix), (direction, limit), Intent::Read);
+    transaction.look_ahead(&access_set).await;
+    let mut found =
+        drain(transaction, Cursor::prefix(tree, prefix, direction, Intent::Read), limit).await?;
+    transaction.confirm().await?;
+    if direction == Direction::Backward {
+        found.reverse();
+    }
+    let expected = model.iter().filter(|(key, _)| key.starts_with(prefix));
+    let expected: Vec<Row> = expected.map(|(key, value)| (key.clone(), value.clone())).collect();
+    assert!(found == expected, "a scan of {prefix:?} found other rows than were written");
+    Ok(())
+}
+
+async fn answers_are_those_of_a_map(world: World) {
+    let (_cluster, nodes, tree) = start(&world, Settings::small()).await;
+    let (mut model, mut report) = (Model::new(), None::<(Transaction, Model)>);
+    for _ in 0..150 {
+        write_some(&world, &world.choose(&nodes).database, tree, &mut model).await;
+        let mut reader = world.choose(&nodes).database.begin();
+        committed!(reader, { compare(&world, &mut reader, tree, &model).await? }).unwrap();
+        if let Some((reader, then)) = &mut report {
+            compare(&world, reader, tree, then).await.unwrap();
+        }
+        if world.chance(0.05) {
+            let mut reader = world.choose(&nodes).database.begin();
+            reader.use_snapshot().await.unwrap();
+            report = Some((reader, model.clone()));
+        }
+    }
+    for manifest in nodes[0].database.read_manifests().await.unwrap().values() {
+        assert!(manifest.levels.depth() < 12, "compaction keeps up");
+    }
+}
+
+#[test]
+fn a_tree_with_runs_answers_as_a_map_does() {
+    simulate(0..16, answers_are_those_of_a_map).assert_reached(&[
+        "flush: trimmed",
+        "flush: a rival came first",
+        "compaction: published",
+        "transaction: a manifest was too old",
+        "transaction: a before-image was read from the runs",
+    ]);
+}
+
+#[test]
+fn mistakes_with_tombstones_and_before_images_are_caught() {
+    for bug in [Bug::NoTombstoneUntilTrim, Bug::BeforeImageIgnoresRuns] {
+        catch_bug(bug, 0..32, answers_are_those_of_a_map);
+    }
+}
+
+async fn insert(database: &Database, tree: TreeId, key: &[u8]) {
+    let mut transaction = database.begin();
+    committed!(transaction, { set(&mut transaction, tree, key, Some(b"paid")).await? }).unwrap();
+}
+
+/// Checked by value alone, the key would look absent both times, and the payment be made twice.
+async fn a_key_that_is_inserted_and_flushed_is_a_conflict(world: World) {
+    let (_cluster, nodes, tree) = start(&world, Settings::off()).await;
+    insert(&nodes[0].database, tree, b"old").await;
+    nodes[0].compactor.flush(tree).await.unwrap();
+    let (mut second, mut bystander) = (nodes[1].database.begin(), nodes[1].database.begin());
+    set(&mut second, tree, b"payment", Some(b"paid again")).await.unwrap();
+    set(&mut bystander, tree, b"old", Some(b"changed")).await.unwrap();
+    drain(&mut bystander, Cursor::prefix(tree, b"o", Direction::Forward, Intent::Read), 9)
+        .await
+        .unwrap();
+    insert(&nodes[2].database, tree, b"payment").await;
+    nodes[2].compactor.flush(tree).await.unwrap();
+    assert_eq!(second.commit().await, Err(Error::Conflict));
+    assert_eq!(bystander.commit().await, Ok(()), "a flush aborts nobody");
+}
+
+#[test]
+fn a_flush_hides_no_conflict_and_makes_none() {
+    simulate(0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
+    catch_bug(Bug::TrustOldGenerations, 0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
+}
+
+#[test]
+fn a_dropped_tree_gives_back_its_runs() {
+    simulate(0..2, |world| async move {
+        let (_cluster, nodes, tree) = start(&world, Settings::off()).await;
+        let database = &nodes[1].database;
+        insert(database, tree, b"row").await;
+        nodes[1].compactor.flush(tree).await.unwrap();
+        assert_eq!(database.runs().files().await.unwrap().len(), 1);
+        let mut transaction = database.begin();
+        committed!(transaction, { transaction.drop_tree(tree)? }).unwrap();
+        world.sleep(Duration::from_secs(10)).await;
+        assert_eq!(database.runs().files().await.unwrap(), []);
+        assert!(nodes.iter().all(|node| node.database.known_manifests().is_empty()));
+    });
+}
