@@ -54,4 +54,5 @@ to a snapshot, and a report of an hour holds no space.
 ## Loads
 
 A fresh tree is private, so a large load writes runs, lists them under that tree at generation 1, and marks its one empty leaf. The transaction that attaches
-the tree is the commit, as before. When a tree is reclaimed, its manifest goes first.
+the tree is the commit, as before. A manifest is removed only after its tree has been destroyed, and is edited only while
+the tree is registered, so its generations never begin again.

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_compaction::{Compactor, Settings};
+use conclave_compaction::{Compactor, Prefixers, Settings};
 use conclave_routing::Router;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
 use conclave_transaction::{
-    AccessSet, Cursor, Database, Direction, Error, Intent, Transaction, TreeId, committed,
+    AccessSet, Cursor, Database, Direction, Error, Intent, Prefixer, Transaction, TreeId, committed,
 };
 
 #[derive(Clone)]
@@ -23,7 +23,9 @@ type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
 async fn start(world: &World, settings: Settings) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
     let open = move |_, database: Database| {
-        let prefixers = Arc::new(|_| Box::pin(async { Some(Arc::new(|_: &[u8]| 1) as _) }) as _);
+        let by_first_byte = || -> Prefixer { Arc::new(|_| 1) };
+        let prefixers: Prefixers =
+            Arc::new(move |_| Box::pin(async move { Some(by_first_byte()) }));
         let compactor = Compactor::start(&Router::small(&database), prefixers, settings.clone());
         async { Layers { database, compactor } }
     };

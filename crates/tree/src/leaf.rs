@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use conclave_pages::{Lsn, PageCopy, PageId, Version};
+use conclave_types::KeyRange;
 
 use crate::Marks;
 use crate::key::{Key, Place, Side};
@@ -40,6 +41,10 @@ impl<'a> Leaf<'a> {
     /// The lowest key that belongs to the next leaf, if there is one.
     pub fn high(&self) -> Option<&'a [u8]> {
         self.node.high()
+    }
+
+    pub fn keys(&self) -> KeyRange {
+        KeyRange::new(self.low(), self.high().unwrap_or(KeyRange::END))
     }
 
     pub fn marks(&self) -> Marks {

@@ -172,7 +172,7 @@ fn no_row_and_no_page_is_lost_while_instances_fail() {
             assert!(rows == Rows::from_iter(Model::from_iter(models.into_iter().flatten())));
             destroy_all(forest.clone()).await.unwrap();
             assert_sound(&forest).await;
-            assert_eq!(forest.check_all().await.unwrap().trees, 2);
+            assert_eq!(forest.check_all().await.unwrap().trees, TreeId::FIXED.len() as u64);
         };
         world.heal_and_demand(Duration::from_secs(60), healed).await;
     });
