@@ -201,6 +201,10 @@ impl Service {
             self.pages.runtime().probe("backup: the members changed during an instant");
             return Err(Refusal::ForNow("its members keep changing".into()));
         }
+        let files = self.pages.group().list().await;
+        if !files.is_ok_and(|files| files.iter().all(|file| !file.name.starts_with("db/runs/"))) {
+            return Err(Refusal::ForNow("it has runs, which a backup cannot copy yet".into()));
+        }
         Ok(Survey { taken, ..survey })
     }
 
