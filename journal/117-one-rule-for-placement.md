@@ -43,8 +43,9 @@ whether instances keep to their own rows: a tree that became hot stays so while 
 
 ## Open
 
-- **Payments beside back-office work may have got worse.** p99 was 1.2 to 2.4 s in five runs with the rule, against 0.36, 0.39 and 2.0 s in three
-  without it, all on the overloaded machine. The cause is not known.
+- **Payments beside back-office work have two modes:** a p99 of 0.16 to 0.5 s, or of 1.1 to 3.3 s. The slow one came in 2 of 7 runs before the
+  rule, 2 of 4 with the rule alone, and all 9 with later builds, which hold other changes too. The cause is not known. One guess is
+  that the quick mode is the one in which the idle hub had handed its role to the instance that loaded, and runs the reports.
 - Work moves to the hub at once, not at 30,000 pages a second, and stays on the next hub even if there was no standby. Neither was measured
   between real machines. With the hub killed, p99 was 198 and 299 ms against 88, 116 and 705.
 - Spread work stays spread until no tree is hot.
