@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use conclave_runtime::{Runtime, Watched};
+use conclave_transaction::Bequest;
 
 use crate::Stack;
 
@@ -40,7 +41,7 @@ impl Default for DepartureSettings {
             standby_limit: Duration::from_secs(20),
             drain_limit: Duration::from_secs(120),
             checkpoint_limit: Duration::from_secs(15),
-            bequest_limit: Duration::from_millis(200),
+            bequest_limit: Duration::from_millis(500),
         }
     }
 }
@@ -67,8 +68,26 @@ impl Departure<'_> {
             self.sql.drain(Duration::ZERO).await;
             self.take_last_checkpoint(stack).await;
         }
-        drop(self.runtime.timeout(self.settings.bequest_limit, stack.group.bequeath()).await);
+        let before_images = if is_drained { self.send_before_images(stack).await } else { None };
+        let bequeath = async {
+            // From here on this instance writes to no disk.
+            if let (Ok(()), Some(before_images)) = (stack.group.bequeath().await, before_images) {
+                before_images.seal().await;
+            }
+        };
+        let _ = self.runtime.timeout(self.settings.bequest_limit, bequeath).await;
         stack.membership.leave().await;
+    }
+
+    /// So that long reports on other instances go on.
+    async fn send_before_images(&self, stack: &Stack) -> Option<Bequest> {
+        let sending = stack.database.bequeath_before_images();
+        tokio::select! {
+            biased;
+            _ = self.stop.wait_until(|&stop| stop == Some(Stop::Now)) => None,
+            () = self.out_of_contact(stack) => None,
+            sent = self.runtime.timeout(self.settings.drain_limit, sending) => sent.ok()?,
+        }
     }
 
     /// Returns whether other instances now have everything.

@@ -18,7 +18,7 @@ use crate::catalog::Table;
 use crate::change::check_row;
 use crate::stop::{Flow, Stop, fail};
 
-/// A snapshot is given up when the membership changes.
+/// A snapshot is given up when a member dies.
 const ATTEMPTS_MAX: usize = 10;
 
 /// So that the log says where a long check spends its time.

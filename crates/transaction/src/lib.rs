@@ -86,6 +86,7 @@ pub use manifest::Manifest;
 pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use settings::Settings;
+pub use snapshot::Bequest;
 pub use transaction::Transaction;
 pub use writes::Savepoint;
 

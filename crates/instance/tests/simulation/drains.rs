@@ -17,9 +17,18 @@ use crate::run::{MILLISECOND, PATIENCE, SECOND};
 const ROWS: u64 = 300;
 
 pub async fn start(world: &World, instances: u16) -> SimulatedCluster {
+    start_with(world, instances, |_| {}).await
+}
+
+pub async fn start_with(
+    world: &World,
+    instances: u16,
+    change: impl FnOnce(&mut Settings),
+) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
     let mut settings = Settings::varied(world, cache_pages);
     settings.routing.standby = *world.choose(&[StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
+    change(&mut settings);
     settings.sql.load_threshold_bytes = 256 << 10;
     let cluster = SimulatedCluster::start(world, instances, 4, settings).await;
     let create = format!(
@@ -254,4 +263,54 @@ fn an_instance_is_added_removed_and_added_again() {
         world.within(PATIENCE, cluster.whole()).await;
         clients.finish(&cluster).await;
     });
+}
+
+/// The other instances are restarted again and again, with or without spills, and at last one dies.
+#[test]
+fn a_report_goes_on_while_others_restart_and_is_never_wrong() {
+    let coverage = simulate(0..16, |world| async move {
+        let memory = *world.choose(&[48 << 10, 1 << 20]);
+        let limit = |settings: &mut Settings| {
+            settings.transaction.long_read_leaves = 1;
+            settings.transaction.snapshot_memory_bytes = memory;
+        };
+        let cluster = start_with(&world, 3, limit).await;
+        let clients = Clients::start(&cluster);
+        let (reader, mut reports) = (1 + world.seed() as u16 % 3, Vec::new());
+        let others = Vec::from_iter((1..=3).filter(|&it| it != reader));
+        let rows = "SELECT id, n FROM counts";
+        for _ in 0..4 {
+            let mut connection = connect(&cluster, reader).await.unwrap();
+            let first = ask(&mut connection, &format!("BEGIN READ ONLY; {rows}")).await;
+            reports.push((connection, first.results[1].clone()));
+            world.sleep(world.random_duration(Duration::ZERO..2 * SECOND)).await;
+            let is_restarted = Watched::new(false);
+            let read = async {
+                while !is_restarted.get() {
+                    for (connection, seen) in &mut reports {
+                        let again = ask(connection, rows).await;
+                        assert_eq!((again.error, &again.results[0]), (None, &*seen));
+                    }
+                }
+            };
+            let restart = async {
+                restart(&cluster, *world.choose(&others)).await;
+                world.sleep(SECOND / 2).await;
+                is_restarted.set(true);
+            };
+            tokio::join!(biased; read, restart);
+        }
+        cluster.node(*world.choose(&others)).restart();
+        for (mut connection, seen) in reports {
+            let again = ask(&mut connection, rows).await;
+            assert!(code(&again) == Some("40001") || again.results[0] == seen, "{again:?}");
+        }
+        world.within(PATIENCE, cluster.whole()).await;
+        clients.finish(&cluster).await;
+    });
+    coverage.assert_reached(&[
+        "snapshot: adopted by a newcomer",
+        "snapshot: before-images were bequeathed",
+        "snapshot: before-images were spilled",
+    ]);
 }

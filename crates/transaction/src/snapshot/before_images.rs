@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::mem::take;
 use std::sync::Arc;
 
 use conclave_tree::TreeId;
@@ -28,6 +29,9 @@ const _: () = assert!(conclave_tree::ENTRY_SIZE_MAX + 16 <= ENCODED_BYTES_MAX);
 
 type Value = SmallVec<[u8; 48]>;
 
+/// A before-image on its way to being kept: its stamp, tree, key and value.
+pub(super) type Arrival<'a> = (Stamp, TreeId, &'a [u8], Option<&'a [u8]>);
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct BeforeImage {
     pub key: KeyBuffer,
@@ -47,7 +51,7 @@ struct Place {
 }
 
 /// A cut falls between eras, so only the first change to a row in each era matters.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct OfOneEra {
     trees: BTreeMap<TreeId, BTreeMap<Key, Place>>,
     chunks: Vec<Vec<u8>>,
@@ -63,9 +67,13 @@ impl OfOneEra {
         key: &[u8],
         value: impl FnOnce() -> Option<&'a [u8]>,
     ) -> usize {
-        let Entry::Vacant(entry) = self.trees.entry(tree).or_default().entry(key.into()) else {
+        let entry = self.trees.entry(tree).or_default().entry(key.into());
+        // A member's own come in order, but those that it inherits may be earlier.
+        if let Entry::Occupied(kept) = &entry
+            && Change::at(&self.chunks, *kept.get()).decode().0.0 <= stamp
+        {
             return 0;
-        };
+        }
         if self.chunks.last().is_none_or(|chunk| chunk.len() > CHUNK_BYTES - ENCODED_BYTES_MAX) {
             self.chunks.push(Vec::with_capacity(ENCODED_BYTES_MAX));
         }
@@ -73,7 +81,7 @@ impl OfOneEra {
         let chunk = &mut self.chunks[number];
         let (offset, spilled) = (chunk.len(), if entry.key().spilled() { key.len() } else { 0 });
         codec::encode_into(&(stamp, value()), chunk);
-        entry.insert(Place { chunk: number as u32, offset: offset as u32 });
+        entry.insert_entry(Place { chunk: number as u32, offset: offset as u32 });
         // The nodes of a B-tree are about two thirds full.
         let bytes = size_of::<(Key, Place)>() * 3 / 2 + spilled + chunk.len() - offset;
         self.bytes += bytes;
@@ -81,7 +89,7 @@ impl OfOneEra {
     }
 
     fn change(&self, place: Place) -> Change<'_> {
-        Change(&self.chunks[place.chunk as usize][place.offset as usize..])
+        Change::at(&self.chunks, place)
     }
 }
 
@@ -90,6 +98,10 @@ impl OfOneEra {
 pub(super) struct Change<'a>(&'a [u8]);
 
 impl<'a> Change<'a> {
+    fn at(chunks: &'a [Vec<u8>], place: Place) -> Self {
+        Self(&chunks[place.chunk as usize][place.offset as usize..])
+    }
+
     fn decode(self) -> ((Stamp, Option<&'a [u8]>), &'a [u8]) {
         codec::decode_prefix(self.0).expect("it was encoded here")
     }
@@ -129,7 +141,7 @@ impl Page {
 }
 
 /// Before-images in memory.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Eras {
     eras: BTreeMap<Era, OfOneEra>,
     bytes: usize,
@@ -197,6 +209,41 @@ impl Settled {
     }
 }
 
+/// All that a member had at one moment.
+pub(super) struct Collection {
+    recent: Eras,
+    settled: Settled,
+}
+
+impl Collection {
+    /// Gives them all to `send` as [`Arrival`]s, about `bytes` at a time. Returns whether it took all.
+    pub async fn export<F: Future<Output = bool>>(
+        &self,
+        bytes: usize,
+        send: impl Fn(Vec<u8>) -> F,
+    ) -> bool {
+        let mut batch = Vec::new();
+        let is_taken = async |batch: &mut Vec<u8>| batch.len() < bytes || send(take(batch)).await;
+        let mut in_memory = self.recent.sorted();
+        in_memory.extend(self.settled.frozen.as_deref().map(Eras::sorted).unwrap_or_default());
+        for (tree, key, change) in in_memory {
+            let ((stamp, value), _) = change.decode();
+            codec::encode_into::<Arrival>(&(stamp, tree, key, value), &mut batch);
+            if !is_taken(&mut batch).await {
+                return false;
+            }
+        }
+        for spill in &self.settled.spills {
+            for block in 0..spill.block_count() {
+                if spill.export(block, &mut batch).await.is_err() || !is_taken(&mut batch).await {
+                    return false;
+                }
+            }
+        }
+        batch.is_empty() || send(batch).await
+    }
+}
+
 #[derive(Default)]
 pub(super) struct BeforeImages {
     recent: Eras,
@@ -234,10 +281,14 @@ impl BeforeImages {
         (self.recent.since(cut, tree, range), self.settled.clone())
     }
 
+    pub fn copy_all(&self) -> Collection {
+        Collection { recent: self.recent.clone(), settled: self.settled.clone() }
+    }
+
     /// The rows that are to be spilled next: any that are waiting, or else the recent ones if `is_due`.
     pub fn freeze(&mut self, is_due: bool) -> Option<Arc<Eras>> {
         if is_due && self.settled.frozen.is_none() {
-            self.settled.frozen = Some(Arc::new(std::mem::take(&mut self.recent)));
+            self.settled.frozen = Some(Arc::new(take(&mut self.recent)));
             self.count_settled();
         }
         self.settled.frozen.clone()

@@ -1,5 +1,7 @@
 //! What a member does for the snapshots of all members: it keeps before-images and holds back answers.
 
+mod succession;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,12 +13,15 @@ use conclave_mesh::Channel;
 use conclave_pages::Pages;
 use conclave_runtime::{Runtime, Watched};
 use conclave_tree::TreeId;
-use conclave_types::{Epoch, codec};
-use futures::future::{Either, Ready, ready};
+use conclave_types::{Epoch, Member, codec};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::before_images::BeforeImages;
+pub use self::succession::Bequest;
+pub(super) use self::succession::{Listing, Will};
+use super::before_images::{Arrival, BeforeImages};
 use super::spill::Spill;
 use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
 use crate::{Database, Settings};
@@ -56,6 +61,8 @@ pub(super) struct Keeping {
 struct State {
     open: BTreeMap<SnapshotId, Open>,
     before_images: BeforeImages,
+    /// How many have been handed in that some snapshot needed.
+    filed: u64,
 }
 
 struct Open {
@@ -64,10 +71,9 @@ struct Open {
     /// The cut is this era or a later one.
     first_era: Era,
     released: bool,
+    /// Members that have left, and whose before-images are here.
+    predecessors: Vec<Member>,
 }
-
-/// A before-image on its way to `State::before_images`: its stamp, tree, key and value.
-type Arrival<'a> = (Stamp, TreeId, &'a [u8], Option<&'a [u8]>);
 
 /// Takes one commit's before-images. It must be dropped under that commit's latches.
 pub(crate) struct BeforeImageWriter<'a> {
@@ -135,12 +141,13 @@ impl Keeping {
             let (id, request) = codec::decode(&message).expect("a member sends only requests");
             let reply = match weak.upgrade() {
                 Some(keeping) => keeping.answer(id, request),
-                None => Either::Left(ready(Reply::GivenUp)),
+                None => ready(Reply::GivenUp).boxed(),
             };
             async { codec::encode(&reply.await) }
         });
         runtime.spawn(keeping.clone().follow_membership());
         runtime.spawn(keeping.clone().keep_filing());
+        keeping.start_adoption();
         keeping
     }
 
@@ -171,6 +178,7 @@ impl Keeping {
             let needs = |open: &Open| open.first_era <= stamp.era() && open.coverage.includes(tree);
             if state.open.values().any(needs) {
                 state.before_images.keep(stamp, tree, key, || value);
+                state.filed += 1;
             }
         }
         if self.should_spill(&state.before_images) {
@@ -200,15 +208,11 @@ impl Keeping {
         }
     }
 
-    /// Takes effect at once. Only reading what was spilled is left to the future.
-    fn answer(
-        self: Arc<Self>,
-        id: SnapshotId,
-        request: Request,
-    ) -> Either<Ready<Reply>, impl Future<Output = Reply> + use<>> {
+    /// Takes effect at once. Only what may wait for a spill is left to the future.
+    fn answer(self: Arc<Self>, id: SnapshotId, request: Request) -> BoxFuture<'static, Reply> {
         let mut state = self.state.lock();
         self.file_arrivals(&mut state);
-        // A new member keeps no before-images, and can change no page until this one has heard of it.
+        // A new member can change no page until this one has heard of it. It must be beyond the cut.
         let members_since = self.membership.view().members_since;
         let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since)
             && !self.membership.is_evicted();
@@ -226,7 +230,7 @@ impl Keeping {
                 self.publish(&mut state);
                 Reply::Done
             }
-            _ if !valid => Reply::GivenUp,
+            Request::Cut(_) | Request::Release if !valid => Reply::GivenUp,
             Request::Cut(cut) => {
                 let kept_from = state.open[&id].first_era;
                 assert!(kept_from <= cut, "invariant 3: before-images are kept from the cut on");
@@ -239,14 +243,23 @@ impl Keeping {
                 Reply::Done
             }
             Request::BeforeImages { cut, tree, range } => {
+                let Some(predecessors) = self.predecessors(&state, id) else {
+                    return ready(Reply::GivenUp).boxed();
+                };
                 let (recent, settled) = state.before_images.since(cut, tree, &range);
-                return Either::Right(async move {
+                return Box::pin(async move {
                     let page = settled.complete(recent, (cut, tree, &range)).await;
-                    page.map_or(Reply::GivenUp, Reply::BeforeImages)
+                    page.map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
                 });
             }
+            Request::List => Reply::Listed(self.list(&state)),
+            Request::Inherit(arrivals) => return self.clone().inherit(arrivals).boxed(),
+            Request::SpeakFor(will) => {
+                Self::execute(&mut state, will);
+                Reply::Done
+            }
         };
-        Either::Left(ready(reply))
+        ready(reply).boxed()
     }
 
     /// The other half of the memory takes what comes while a spill is written.
@@ -294,7 +307,8 @@ impl Keeping {
         self.keep_from.store(0, Ordering::SeqCst);
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Stamp(self.pages.clock().now()).era();
-        let open = Open { members_since, coverage, first_era: era.next(), released: false };
+        let (first_era, predecessors) = (era.next(), Vec::new());
+        let open = Open { members_since, coverage, first_era, released: false, predecessors };
         state.open.insert(id, open);
         self.publish(state);
         era
@@ -314,7 +328,10 @@ impl Keeping {
         while let Ok(next) = self.membership.view_after(view.epoch).await {
             view = next;
             let mut state = self.state.lock();
-            state.open.retain(|_, open| open.members_since >= view.members_since);
+            state.open.retain(|id, open| match open.released {
+                true => !view.has_evicted(id.opener),
+                false => open.members_since >= view.members_since,
+            });
             self.publish(&mut state);
         }
     }

@@ -17,8 +17,9 @@
 //! it, so nothing that follows such an answer can fall before the cut.
 //!
 //! Before-images live in memory, and when there are many, in trees of their own (`spill`). A member that
-//! runs out of room for them, or of patience with the held answers, or sees the membership change,
-//! gives the snapshot up, and says so when next asked.
+//! runs out of room for them, or of patience with the held answers, or sees the membership change
+//! during the three rounds, gives the snapshot up, and says so when next asked. Once open, it outlives
+//! members that join or drain, but not one that dies (`keeping::succession`).
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod before_images;
@@ -35,19 +36,23 @@ use conclave_mesh::Channel;
 use conclave_pages::Pages;
 use conclave_runtime::Runtime;
 use conclave_tree::TreeId;
-use conclave_types::{Epoch, Member, codec, number_type};
+use conclave_types::{Epoch, Incarnation, Member, codec, number_type};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::before_images::{BeforeImage, Page};
 pub(crate) use self::gather::ReadAhead;
-use self::keeping::{BeforeImageWriter, Keeping};
+pub use self::keeping::Bequest;
+use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::{Database, Error, KeyBuffer, Result, Settings};
 
 /// More than there are connections.
 const WAITING_READERS_MAX: usize = 1 << 16;
+
+/// A round of questions that crosses a member's leaving may miss both it and its heir.
+const ROUNDS_MAX: usize = 3;
 
 const OPENING_PAUSE: Duration = Duration::from_millis(10);
 
@@ -119,6 +124,9 @@ enum Request {
     Release,
     BeforeImages { cut: Era, tree: TreeId, range: KeyRange },
     Close,
+    List,
+    Inherit(Vec<u8>),
+    SpeakFor(Will),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,7 +134,8 @@ enum Reply {
     GivenUp,
     Done,
     Prepared(Era),
-    BeforeImages(Page),
+    BeforeImages { page: Page, predecessors: Vec<Member> },
+    Listed(Vec<Listing>),
 }
 
 type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
@@ -302,36 +311,72 @@ impl Snapshot {
         tree: TreeId,
         range: &KeyRange,
     ) -> Result<BTreeMap<KeyBuffer, BeforeImage>> {
-        let members = self.view.members.iter();
-        let lists =
-            join_all(members.map(|&member| self.before_images_of(member, tree, range.clone())));
         let mut earliest = BTreeMap::<_, BeforeImage>::new();
-        for list in lists.await {
-            for row in list? {
-                if earliest.get(&row.key).is_none_or(|known| row.replaced_at < known.replaced_at) {
-                    earliest.insert(row.key.clone(), row);
-                }
+        for row in self.everyones_before_images(tree, range).await? {
+            if earliest.get(&row.key).is_none_or(|known| row.replaced_at < known.replaced_at) {
+                earliest.insert(row.key.clone(), row);
             }
         }
         Ok(earliest)
     }
 
+    /// Those of all who have been members since the cut. Nobody whom this instance has yet to hear of
+    /// can have changed a page.
+    async fn everyones_before_images(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+    ) -> Result<Vec<BeforeImage>> {
+        for _ in 0..ROUNDS_MAX {
+            let view = self.membership.view();
+            let ask = |&member| self.before_images_of(member, tree, range.clone());
+            let (mut rows, mut spoken_for) = (Vec::new(), Vec::new());
+            for answer in join_all(view.members.iter().map(ask)).await {
+                match answer {
+                    Ok((more, members)) => {
+                        rows.extend(more);
+                        spoken_for.extend(members);
+                    }
+                    Err(Error::Conflict) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            if self.members_until(&view).all(|member| spoken_for.contains(&member)) {
+                return Ok(rows);
+            }
+        }
+        Err(Error::Conflict)
+    }
+
+    /// Everyone who has been a member from the cut until `view`, if only in views that were skipped.
+    fn members_until<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Member> + 'a {
+        let joined = view.latest_lives.iter().flat_map(|(&node, last)| {
+            let first = self.view.latest_lives.get(&node).copied().unwrap_or_default().next();
+            (first.0..=last.0).map(move |life| Member { node, incarnation: Incarnation(life) })
+        });
+        self.view.members.iter().copied().chain(joined)
+    }
+
+    /// With the members whose before-images they are.
     async fn before_images_of(
         &self,
         member: Member,
         tree: TreeId,
         mut range: KeyRange,
-    ) -> Result<Vec<BeforeImage>> {
-        let mut all: Vec<BeforeImage> = Vec::new();
+    ) -> Result<(Vec<BeforeImage>, Vec<Member>)> {
+        let (mut all, mut members) = (Vec::<BeforeImage>::new(), None);
         loop {
             let request = Request::BeforeImages { cut: self.cut, tree, range: range.clone() };
-            let Reply::BeforeImages(Page { rows, more }) = self.ask(member, &request).await? else {
+            let reply = self.ask(member, &request).await?;
+            let Reply::BeforeImages { page: Page { rows, more }, predecessors } = reply else {
                 panic!("BeforeImages got another's reply")
             };
             all.extend(rows);
+            // What it inherits between two pages is missing from the first.
+            let members = members.get_or_insert_with(|| [predecessors, vec![member]].concat());
             match all.last() {
                 Some(last) if more => range.low = crate::rows::key_after(&last.key),
-                _ => return Ok(all),
+                _ => return Ok((all, std::mem::take(members))),
             }
         }
     }
@@ -339,7 +384,7 @@ impl Snapshot {
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
-        let (mesh, view) = (self.membership.mesh().clone(), self.view.clone());
+        let (mesh, view) = (self.membership.mesh().clone(), self.membership.view());
         let message = codec::encode(&(self.id, Request::Close));
         self.runtime.spawn(async move {
             let members = view.members.iter();

@@ -8,7 +8,7 @@ use std::ops::Range;
 use conclave_tree::{Builder, Direction, ENTRY_SIZE_MAX, Forest, TreeId};
 use conclave_types::codec;
 
-use super::before_images::{BeforeImage, Eras, Key, Page};
+use super::before_images::{Arrival, BeforeImage, Eras, Key, Page};
 use super::{Era, Stamp};
 use crate::rows::KeyRange;
 use crate::{Database, Error, FreshTree, Result};
@@ -96,6 +96,21 @@ impl Spill {
             }
         }
         Ok(Page { rows, more: next < end })
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
+    /// Appends the rows of one block to `arrivals`.
+    pub async fn export(&self, block: usize, arrivals: &mut Vec<u8>) -> Result<()> {
+        let mut rest = &self.read(block..block + 1).await?[..];
+        while !rest.is_empty() {
+            let (key, stamp, value);
+            ((key, stamp, value), rest) = codec::decode_prefix(rest).expect("it was encoded here");
+            codec::encode_into::<Arrival>(&(stamp, self.blocks[block].tree, key, value), arrivals);
+        }
+        Ok(())
     }
 
     async fn read(&self, blocks: Range<usize>) -> Result<Vec<u8>> {

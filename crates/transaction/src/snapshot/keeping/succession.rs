@@ -1,0 +1,200 @@
+//! How an open snapshot outlives a change of members.
+//!
+//! A reader needs the before-images of everyone who has been a member since the cut, and checks with
+//! each round of answers that somebody has spoken for them all. So nothing here can make it wrong.
+//!
+//! - A member that **joins** keeps every before-image from its first commit on, until it has heard
+//!   which snapshots are open. Its clock is beyond their cuts, as it has heard every member's since.
+//! - A member that **drains** sends its before-images to an heir. Once it can write to no disk, so that
+//!   no later commit of its own can ever be seen, it tells the heir to speak for it.
+//! - A member that **dies** takes them along, and its snapshots are lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_mesh::Channel;
+use conclave_types::{Epoch, Member, codec};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Keeping, Open, State};
+use crate::Database;
+use crate::snapshot::{Coverage, Era, Reply, Request, SnapshotId};
+
+/// How often a newcomer asks whether the snapshots that it has adopted are still open. Their readers
+/// tell it when they close, unless that crosses its joining.
+const ADOPTION_REVIEW: Duration = Duration::from_secs(5);
+
+/// How often an heir that is short of memory looks whether a spill has made room.
+const ROOM_POLL: Duration = Duration::from_millis(10);
+
+/// A snapshot, as its opener describes it to a newcomer.
+#[derive(Serialize, Deserialize)]
+pub(in crate::snapshot) struct Listing {
+    id: SnapshotId,
+    coverage: Coverage,
+    first_era: Era,
+}
+
+/// For each snapshot, the members whose before-images an heir has been given.
+pub(in crate::snapshot) type Will = Vec<(SnapshotId, Vec<Member>)>;
+
+/// Before-images that an heir has, and may use once they are known to be the last.
+#[must_use]
+pub struct Bequest {
+    keeping: Arc<Keeping>,
+    heir: Member,
+    /// [`State::filed`] when they were collected.
+    filed: u64,
+    will: Will,
+}
+
+impl Open {
+    /// One whose rounds of opening this member has had no part in.
+    fn adopted(coverage: Coverage, first_era: Era) -> Self {
+        let predecessors = Vec::new();
+        Self { members_since: Epoch(0), coverage, first_era, released: true, predecessors }
+    }
+}
+
+impl Keeping {
+    /// Stands for all the snapshots that were open when this member joined, until it knows them.
+    fn unknown_snapshots(&self) -> SnapshotId {
+        SnapshotId { opener: self.membership.me(), number: 0 }
+    }
+
+    /// The other members that this one speaks for, if it has all its own before-images for `id`.
+    pub(super) fn predecessors(&self, state: &State, id: SnapshotId) -> Option<Vec<Member>> {
+        let open = state.open.get(&id).or_else(|| state.open.get(&self.unknown_snapshots()))?;
+        (!self.membership.is_evicted()).then(|| open.predecessors.clone())
+    }
+
+    /// Must precede the first commit.
+    pub(super) fn start_adoption(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.open.insert(self.unknown_snapshots(), Open::adopted(Coverage::All, Era(0)));
+        self.publish(&mut state);
+        self.runtime.spawn(self.clone().adopt());
+    }
+
+    async fn adopt(self: Arc<Self>) {
+        let is_adopted = |open: &Open| open.members_since == Epoch(0);
+        loop {
+            let listed = self.ask_for_listings().await;
+            {
+                let state = &mut *self.state.lock();
+                let has_kept_all = state.open.contains_key(&self.unknown_snapshots());
+                state
+                    .open
+                    .retain(|id, open| !is_adopted(open) || listed.iter().any(|it| it.id == *id));
+                for Listing { id, coverage, first_era } in
+                    listed.into_iter().filter(|_| has_kept_all)
+                {
+                    state.open.entry(id).or_insert_with(|| Open::adopted(coverage, first_era));
+                }
+                self.publish(state);
+                if !state.open.values().any(is_adopted) {
+                    return;
+                }
+            }
+            self.runtime.probe("snapshot: adopted by a newcomer");
+            self.runtime.sleep(ADOPTION_REVIEW).await;
+        }
+    }
+
+    async fn ask_for_listings(&self) -> Vec<Listing> {
+        let view = self.membership.view();
+        let replies = join_all(view.members.iter().map(|&it| self.ask(it, Request::List))).await;
+        let listings = |reply| if let Reply::Listed(open) = reply { open } else { Vec::new() };
+        replies.into_iter().flat_map(listings).collect()
+    }
+
+    async fn ask(&self, member: Member, request: Request) -> Reply {
+        let message = codec::encode(&(self.unknown_snapshots(), request));
+        match self.membership.mesh().call(member, Channel::Transaction, &message).await {
+            Ok(reply) => codec::decode(&reply).expect("a member sends only replies"),
+            Err(_) => Reply::GivenUp,
+        }
+    }
+
+    /// This member's own snapshots. Any that is released later has all members in its rounds, or fails.
+    pub(super) fn list(&self, state: &State) -> Vec<Listing> {
+        let unknown = self.unknown_snapshots();
+        let is_own = |id: &SnapshotId| id.opener == unknown.opener && *id != unknown;
+        let own = state.open.iter().filter(|(id, open)| is_own(id) && open.released);
+        own.map(|(&id, open)| Listing {
+            id,
+            coverage: open.coverage.clone(),
+            first_era: open.first_era,
+        })
+        .collect()
+    }
+
+    /// Takes some of a draining member's before-images, no faster than they can be spilled.
+    pub(super) async fn inherit(self: Arc<Self>, arrivals: Vec<u8>) -> Reply {
+        while self.state.lock().before_images.memory_bytes() > self.memory_bytes / 4 * 3 {
+            self.runtime.sleep(ROOM_POLL).await;
+        }
+        self.inbox.lock().extend(arrivals);
+        self.file_arrivals(&mut self.state.lock());
+        Reply::Done
+    }
+
+    /// A snapshot that is open here was open, or unknown, when the before-images came. So they were kept.
+    pub(super) fn execute(state: &mut State, will: Will) {
+        for (id, members) in will {
+            state.open.get_mut(&id).into_iter().for_each(|it| it.predecessors.extend(&members));
+        }
+    }
+
+    /// An opener is best: if it leaves in its turn, its snapshot needs no further heir.
+    fn choose_heir(&self, state: &State) -> Option<Member> {
+        let (view, me) = (self.membership.view(), self.membership.me());
+        let openers = state.open.keys().map(|id| id.opener);
+        openers.chain(view.on_duty()).find(|&member| member != me && view.is_on_duty(member))
+    }
+}
+
+impl Database {
+    /// For a member that has drained, and expects to commit nothing more: sends the before-images of
+    /// open snapshots to one that stays.
+    pub async fn bequeath_before_images(&self) -> Option<Bequest> {
+        let keeping = self.0.snapshots.keeping.clone();
+        let (bequest, all) = {
+            let state = &mut *keeping.state.lock();
+            keeping.file_arrivals(state);
+            // One that is released here has been prepared everywhere, so the heir keeps what it needs.
+            let released = state.open.iter().filter(|(_, open)| open.released);
+            let will =
+                released.map(|(&id, it)| (id, [&it.predecessors[..], &[self.me()]].concat()));
+            let bequest = Bequest {
+                keeping: keeping.clone(),
+                heir: keeping.choose_heir(state)?,
+                filed: state.filed,
+                will: will.collect(),
+            };
+            (bequest, state.before_images.copy_all())
+        };
+        let send = async |arrivals| {
+            matches!(keeping.ask(bequest.heir, Request::Inherit(arrivals)).await, Reply::Done)
+        };
+        all.export(keeping.memory_bytes / 16, send).await.then_some(bequest)
+    }
+}
+
+impl Bequest {
+    /// Has the heir speak for this member, which must be unable to make another commit durable.
+    pub async fn seal(self) {
+        let Self { keeping, heir, filed, mut will } = self;
+        {
+            let state = &mut *keeping.state.lock();
+            keeping.file_arrivals(state);
+            // What a snapshot that was given up meanwhile needed may not have been counted.
+            will.retain(|(id, _)| state.filed == filed && state.open.contains_key(id));
+        }
+        if !will.is_empty() {
+            keeping.runtime.probe("snapshot: before-images were bequeathed");
+            keeping.ask(heir, Request::SpeakFor(will)).await;
+        }
+    }
+}
