@@ -2,7 +2,7 @@
 
 use crate::functions::{checked_float, checked_size, mismatch};
 use crate::{
-    Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
+    Context, json, Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,10 @@ enum Kind {
     Maximum,
     Concatenation,
     Spread { sample: bool, root: bool },
+    /// Into an array, or a JSON array.
+    Collection,
+    /// Into a JSON object.
+    Pairs,
 }
 
 fn kind_of(name: &str) -> Option<Kind> {
@@ -30,6 +34,8 @@ fn kind_of(name: &str) -> Option<Kind> {
         "min" | "bool_and" | "every" => Kind::Minimum,
         "max" | "bool_or" => Kind::Maximum,
         "string_agg" => Kind::Concatenation,
+        "array_agg" | "json_agg" | "jsonb_agg" => Kind::Collection,
+        "json_object_agg" | "jsonb_object_agg" => Kind::Pairs,
         "variance" | "var_samp" => Kind::Spread { sample: true, root: false },
         "var_pop" => Kind::Spread { sample: false, root: false },
         "stddev" | "stddev_samp" => Kind::Spread { sample: true, root: true },
@@ -47,9 +53,19 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
     use Type::*;
     let explain = |reason: NoChoice| reason.explain("function", name, arguments);
     let kind = kind_of(name).ok_or_else(|| explain(NoChoice::NoneFits))?;
-    let anything = [arguments.first().copied().filter(|&given| given != Unknown).unwrap_or(Text)];
+    let given = |at| arguments.get(at).copied().filter(|&given| given != Unknown).unwrap_or(Text);
+    let (anything, pair) = ([given(0)], [given(0), given(1)]);
     let overloads: &[&[Type]] = match kind {
         Kind::Count => &[&[], &anything],
+        Kind::Collection => &[&anything],
+        Kind::Pairs => &[&pair],
+        Kind::Minimum | Kind::Maximum
+            if name.starts_with('m')
+                && (matches!(anything, [Array(_) | Float4 | Time | Oid]) || given(0).labels().is_some()) =>
+        {
+            &[&anything]
+        }
+        Kind::Sum if anything == [Float4] => &[&anything],
         Kind::Sum | Kind::Average => {
             &[&[Int2], &[Int4], &[Int8], &[Numeric], &[Float8], &[Interval]]
         }
@@ -73,6 +89,9 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
     let parameters = overloads[choose_overload(overloads, arguments).map_err(explain)?];
     let result = match (kind, parameters) {
         (Kind::Count, _) | (Kind::Sum, [Int2 | Int4]) => Int8,
+        _ if name.starts_with("jsonb") => Jsonb,
+        _ if name.starts_with("json") => Json,
+        (Kind::Collection, _) => parameters[0].array().ok_or_else(crate::array::several_dimensions)?,
         (Kind::Spread { .. }, [Float8]) | (Kind::Concatenation, [Bytea, _]) => {
             return Err(SqlError::unsupported(format_args!("{name} of {}", parameters[0])));
         }
@@ -103,6 +122,7 @@ impl Accumulator {
     #[inline]
     pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
         match (self.aggregate.kind, arguments) {
+            (Kind::Collection | Kind::Pairs, _) => self.collect(arguments)?,
             (_, [Value::Null, ..]) => return Ok(()),
             (Kind::Count, _) => {}
             (Kind::Sum | Kind::Average, [Value::Int(integer)]) => {
@@ -134,6 +154,35 @@ impl Accumulator {
         Ok(())
     }
 
+    #[inline(never)]
+    fn collect(&mut self, values: &[Value]) -> Result<()> {
+        if self.count == 0 {
+            self.running = Value::list([]);
+        }
+        let Value::Array(array) = &mut self.running else { return Err(mismatch()) };
+        let array = std::sync::Arc::make_mut(array);
+        array.items.extend_from_slice(values);
+        array.bytes += values.iter().map(crate::array::weight).sum::<usize>();
+        checked_size(array.bytes).map(drop)
+    }
+
+    /// Makes the result of `json_agg` and its relatives from the array that they have collected.
+    fn json(&self, context: &Context) -> Result<Value> {
+        let (items, text_of) = (self.running.items().unwrap_or_default(), |it| json::text_of(it, context));
+        let text = if self.aggregate.kind == Kind::Pairs {
+            let member = |[name, value]: &[Value; 2]| {
+                Ok(format!("{} : {}", json::quote(&json::name_of(name, context)?), json::text_of(value, context)))
+            };
+            let members: Vec<_> = items.as_chunks().0.iter().map(member).collect::<Result<_>>()?;
+            format!("{{ {} }}", members.join(", "))
+        } else {
+            let line = |(at, it): (_, &'_ Value)| if at > 0 && it.items().is_some() { "\n " } else { "" };
+            let lines = items.iter().enumerate().map(|it| line(it).to_owned() + &text_of(it.1));
+            json::array(lines, ", ")
+        };
+        json::parse(self.aggregate.result, &text)
+    }
+
     fn add_with_square(&mut self, value: &Value) -> Result<()> {
         let number = match value {
             Value::Int(integer) => Numeric::from(*integer),
@@ -154,10 +203,11 @@ impl Accumulator {
     }
 
     /// The result so far; more may be added afterwards, for a running total.
-    pub fn result(&self) -> Result<Value> {
+    pub fn result(&self, context: &Context) -> Result<Value> {
         Ok(match (self.aggregate.kind, &self.running) {
             (Kind::Count, _) => Value::Int(self.count),
             _ if self.count == 0 => Value::Null,
+            _ if self.aggregate.result.is_json() => self.json(context)?,
             (Kind::Sum, Value::Null) if self.aggregate.result == Type::Int8 => {
                 crate::cast::checked_integer(Type::Int8, self.integer_sum.try_into().ok())?
             }
@@ -193,6 +243,9 @@ fn sum(a: &Value, b: &Value) -> Result<Value> {
     Ok(match (a, b) {
         (Value::Numeric(a), Value::Numeric(b)) => Value::Numeric(a.add(b)?),
         (Value::Float(a), Value::Float(b)) => Value::Float(checked_float(a + b, &[*a, *b])?),
+        (Value::Real(a), Value::Real(b)) => {
+            Value::Real(crate::format::checked_real(a + b, f64::from(*a) + f64::from(*b))?)
+        }
         (Value::Interval(a), Value::Interval(b)) => Value::Interval(Interval::add(*a, *b, 1)?),
         _ => return Err(mismatch()),
     })

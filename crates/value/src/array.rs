@@ -1,34 +1,102 @@
-//! Arrays of one dimension, for `= ANY ($1)` alone. Such a value is kept as its text.
+//! Arrays of one dimension, and their formats.
 
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::format::{invalid_binary, take_counted, take_integer, write_counted};
+use crate::functions::checked_size;
 use crate::{Context, Result, SqlError, SqlState, Type, Value};
 
-/// Each type that has an array type, with that.
-const ARRAYS: [(Type, Type); 8] = [
-    (Type::Int2, Type::Int2Array),
-    (Type::Int4, Type::Int4Array),
-    (Type::Int8, Type::Int8Array),
-    (Type::Numeric, Type::NumericArray),
-    (Type::Text, Type::TextArray),
-    (Type::Varchar, Type::VarcharArray),
-    (Type::Uuid, Type::UuidArray),
-    (Type::Date, Type::DateArray),
-];
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Array {
+    pub(crate) items: Vec<Value>,
+    /// The subscript of the first element.
+    pub(crate) first: i32,
+    /// It is written with spaces, and without braces.
+    pub(crate) is_vector: bool,
+    pub(crate) bytes: usize,
+}
 
-impl Type {
-    pub fn array(self) -> Option<Self> {
-        ARRAYS.iter().find(|(element, _)| *element == self).map(|(_, array)| *array)
+/// What a value counts for inside another. One that has parts counts double, as its quotes do in
+/// the text; so the limit on size bounds nesting too.
+pub(crate) fn weight(item: &Value) -> usize {
+    item.memory_size() << usize::from(item.items().is_some())
+}
+
+impl Array {
+    pub(crate) fn new(items: Vec<Value>, first: i32, is_vector: bool) -> Self {
+        let first = if items.is_empty() && !is_vector { 1 } else { first };
+        Self { bytes: items.iter().map(weight).sum(), items, first, is_vector }
     }
 
-    pub fn element(self) -> Option<Self> {
-        ARRAYS.iter().find(|(_, array)| *array == self).map(|(element, _)| *element)
+    pub(crate) fn checked(self) -> Result<Value> {
+        checked_size(self.bytes).map(|_| Value::Array(Arc::new(self)))
     }
 
-    pub(crate) fn arrays() -> impl Iterator<Item = Self> {
-        ARRAYS.into_iter().map(|(_, array)| array)
+    pub(crate) fn write_text(&self, context: &Context, output: &mut Vec<u8>) {
+        if self.is_vector {
+            let items: Vec<_> = self.items.iter().map(|item| item.to_text(context)).collect();
+            return output.extend(items.join(" ").bytes());
+        }
+        if self.first != 1 {
+            output.extend(format!("[{}:{}]=", self.first, self.last()).bytes());
+        }
+        output.push(b'{');
+        for (position, item) in self.items.iter().enumerate() {
+            output.extend((position > 0).then_some(b','));
+            let text = item.to_text(context);
+            let is_special = |next| is_space(next) || "{},\"\\".contains(next);
+            if item.is_null() {
+                output.extend(b"NULL");
+            } else if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) {
+                let escaped = text.replace('\\', "\\\\").replace('"', "\\\"");
+                output.extend(format!("\"{escaped}\"").bytes());
+            } else {
+                output.extend(text.bytes());
+            }
+        }
+        output.push(b'}');
+    }
+
+    pub(crate) fn write_binary(&self, element: Type, output: &mut Vec<u8>) {
+        let has_dimension = self.is_vector || !self.items.is_empty();
+        let has_nulls = self.items.iter().any(Value::is_null);
+        let header = [
+            has_dimension.into(),
+            has_nulls.into(),
+            element.oid().cast_signed(),
+            self.items.len() as i32,
+            self.first,
+        ];
+        output.extend(header[..if has_dimension { 5 } else { 3 }].iter().flat_map(|it| it.to_be_bytes()));
+        self.items.iter().for_each(|item| write_counted(item, element, output));
+    }
+
+    /// The subscript of the last element.
+    pub(crate) fn last(&self) -> i64 {
+        i64::from(self.first) + self.items.len() as i64 - 1
     }
 }
 
-fn several_dimensions() -> SqlError {
+impl Value {
+    /// Fails if it is too large.
+    pub fn array(items: Vec<Self>) -> Result<Self> {
+        Array::new(items, 1, false).checked()
+    }
+
+    /// An array of any size, for what the server itself has to list.
+    pub fn list(items: impl IntoIterator<Item = Self>) -> Self {
+        Self::Array(Arc::new(Array::new(items.into_iter().collect(), 1, false)))
+    }
+
+    /// An `int2vector` or an `oidvector`.
+    pub fn vector(numbers: impl IntoIterator<Item = i64>) -> Self {
+        Self::Array(Arc::new(Array::new(numbers.into_iter().map(Self::Int).collect(), 0, true)))
+    }
+}
+
+pub(crate) fn several_dimensions() -> SqlError {
     SqlError::unsupported("an array of several dimensions, or with bounds,")
 }
 
@@ -37,7 +105,7 @@ fn is_space(character: char) -> bool {
 }
 
 /// Gives `take` each element of the array that `text` spells.
-pub fn for_each_element(
+fn for_each_element(
     text: &str,
     element: Type,
     context: &Context,
@@ -97,40 +165,39 @@ fn take_item(rest: &mut &str) -> Option<Option<String>> {
 }
 
 pub(crate) fn from_text(array: Type, text: &str, context: &Context) -> Result<Value> {
-    let element = array.element().expect("it is an array's type");
-    for_each_element(text, element, context, |_| Ok(())).map(|()| Value::text(text))
+    let (element, mut items) = (array.element().expect("it is an array's type"), Vec::new());
+    let is_vector = !matches!(array, Type::Array(_));
+    let mut add = |item| {
+        items.push(item);
+        checked_size(size_of_val(&items[..])).map(drop)
+    };
+    if is_vector {
+        let mut words = text.split_ascii_whitespace();
+        words.try_for_each(|word| add(Value::from_text(element, word, context)?))?;
+    } else {
+        for_each_element(text, element, context, add)?;
+    }
+    Array::new(items, i32::from(!is_vector), is_vector).checked()
 }
 
 pub(crate) fn from_binary(array: Type, mut bytes: &[u8]) -> Result<Value> {
-    let element = array.element().expect("it is an array's type");
-    let malformed = || SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, "malformed array");
-    let number = |bytes: &mut &[u8]| {
-        let number = bytes.split_off(..4).and_then(|number| number.try_into().ok());
-        number.map(i32::from_be_bytes).ok_or_else(malformed)
-    };
+    let (element, input) = (array.element().expect("it is an array's type"), &mut bytes);
     let (dimensions, _has_nulls, oid) =
-        (number(&mut bytes)?, number(&mut bytes)?, number(&mut bytes)?);
+        (take_integer(input)?, take_integer(input)?, take_integer(input)?);
     if oid.cast_unsigned() != element.oid() {
         return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, "wrong element type"));
     }
-    let (count, _first_index) = match dimensions {
-        0 => (0, 0),
-        1 => (number(&mut bytes)?, number(&mut bytes)?),
+    let is_vector = !matches!(array, Type::Array(_));
+    let (count, first) = match dimensions {
+        0 => (0, 1),
+        1 => (take_integer(input)?, take_integer(input)?),
         _ => return Err(several_dimensions()),
     };
-    let mut text = String::from("{");
-    for index in 0..count {
-        text += if index == 0 { "" } else { "," };
-        let Ok(length) = usize::try_from(number(&mut bytes)?) else {
-            text += "NULL";
-            continue;
-        };
-        let item = Value::from_binary(element, bytes.split_off(..length).ok_or_else(malformed)?)?;
-        let item = item.to_text(&Context::default()).replace('\\', "\\\\").replace('"', "\\\"");
-        text.extend(["\"", &item, "\""]);
-        if text.len() > crate::VALUE_SIZE_MAX {
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the array is too long"));
-        }
+    let count = usize::try_from(count).map_err(|_| invalid_binary())?;
+    checked_size(count * size_of::<Value>())?;
+    let items = (0..count).map(|_| take_counted(element, input)).collect::<Result<Vec<_>>>()?;
+    match bytes {
+        [] if first.checked_add(count as i32).is_some() => Array::new(items, first, is_vector).checked(),
+        _ => Err(invalid_binary()),
     }
-    if bytes.is_empty() { Ok(Value::text(text + "}")) } else { Err(malformed()) }
 }

@@ -1,10 +1,10 @@
 //! Conversions between types.
 
-use crate::format::fits;
+use crate::format::{checked_oid, checked_real, fits};
 use crate::types::Category;
 use crate::value::unpadded;
 use crate::{
-    Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value, time,
+    Array, Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value, time,
 };
 
 /// Where a cast takes place. Each allows all that those before it do.
@@ -36,11 +36,33 @@ fn required(from: Type, to: Type) -> Option<Coercion> {
         (Category::Number, Category::Number) | (Category::Moment, Category::Moment) => {
             Some(if from < to { Coercion::Implicit } else { Coercion::Assignment })
         }
+        (Category::Array, Category::Array) if matches!(to, Type::Array(_)) => {
+            required(from.element()?, to.element()?)
+        }
+        _ if let Some(coercion) = special(from, to) => Some(coercion),
         (_, Category::String) => Some(Coercion::Assignment),
         (Category::String, _) => Some(Coercion::Explicit),
-        _ => matches!((from, to), (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4))
-            .then_some(Coercion::Explicit),
+        _ => None,
     }
+}
+
+/// The casts that do not follow from the categories.
+fn special(from: Type, to: Type) -> Option<Coercion> {
+    use Type::*;
+    let is_identifier = |base: Type| base.category() == Category::Identifier;
+    Some(match (from, to) {
+        (Letter, Text) | (Text | Varchar, RegClass) | (Time, Interval) => Coercion::Implicit,
+        (RegProc, RegProcedure) | (RegProcedure, RegProc) => Coercion::Implicit,
+        (Int2 | Int4 | Int8 | Oid, _) if is_identifier(to) => Coercion::Implicit,
+        (_, Oid) if is_identifier(from) => Coercion::Implicit,
+        (Record, other) | (other, Record) if other.is_row() => Coercion::Implicit,
+        (_, Int4 | Int8) if is_identifier(from) => Coercion::Assignment,
+        (Text | Varchar | Char, Letter) | (Json, Jsonb) | (Jsonb, Json) => Coercion::Assignment,
+        (Timestamp | TimestampTz | Interval, Time) => Coercion::Assignment,
+        (Int4, Bool) | (Bool, Int4) | (Jsonb, Bool) => Coercion::Explicit,
+        (Jsonb, _) if to.category() == Category::Number => Coercion::Explicit,
+        _ => return None,
+    })
 }
 
 pub(crate) fn is_implicit(from: Type, to: Type) -> bool {
@@ -64,12 +86,15 @@ impl Cast {
         self.to.modifier.is_none()
             && (from == to
                 || (from.is_integer() && to.is_integer() && from < to)
-                || (is_text(from) && is_text(to)))
+                || ((is_text(from) || matches!(from, Type::Name | Type::Letter)) && is_text(to)))
     }
 
     /// False if the result may depend on the [`Context`], and so must not be kept in a plan.
     pub fn is_immutable(&self) -> bool {
-        let (from, to) = (self.from, self.to.base);
+        let [from, to] = [self.from, self.to.base].map(|base| base.element().unwrap_or(base));
+        if from.is_row() || to.is_row() {
+            return from == to;
+        }
         let reads_moment = to.category() == Category::Moment && from.category() != Category::Moment;
         from == to || !(reads_moment || from == Type::TimestampTz || to == Type::TimestampTz)
     }
@@ -79,9 +104,18 @@ impl Cast {
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
         let converted = match value {
             Value::Null => return Ok(value),
+            Value::Array(array) if matches!(self.to.base, Type::Array(_)) => {
+                return self.apply_to_each(&array, context);
+            }
             _ if self.from == self.to.base => value,
+            Value::Int(oid) if self.from == Type::Oid && self.to.base == Type::Int4 => {
+                Value::Int((oid as i32).into())
+            }
             Value::Int(integer) if self.to.base.is_integer() => {
                 checked_integer(self.to.base, Some(integer))?
+            }
+            Value::Int(integer) if self.to.base == Type::Oid => {
+                Value::Int(checked_oid(integer, self.from != Type::Int8)?)
             }
             _ if self.through_text => {
                 Value::from_text(self.to.base, &value.to_text(context), context)?
@@ -94,8 +128,22 @@ impl Cast {
         }
     }
 
+    #[inline(never)]
+    fn apply_to_each(&self, array: &Array, context: &Context) -> Result<Value> {
+        let to = self.to.element().unwrap_or(self.to);
+        let each = Self { from: self.from.element().unwrap_or(to.base), to, ..*self };
+        let items = array.items.iter().map(|item| each.apply(item.clone(), context));
+        Array::new(items.collect::<Result<_>>()?, array.first, false).checked()
+    }
+
     fn fit(&self, value: Value, modifier: Modifier) -> Result<Value> {
         Ok(match (value, modifier) {
+            (Value::Array(array), _) => {
+                Self { from: self.to.base, ..*self }.apply_to_each(&array, &Context::default())?
+            }
+            (Value::Time(time), Modifier::Fraction(digits)) => {
+                Value::Time(time::round_timestamp(time, digits))
+            }
             (Value::Numeric(number), Modifier::Numeric { precision, scale }) => {
                 Value::Numeric(number.fit(precision, scale)?)
             }
@@ -148,6 +196,7 @@ fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
     Ok(match (value, to) {
         (Value::Text(text), Type::Text | Type::Varchar) => Value::Text(text),
         (Value::Char(text), Type::Text | Type::Varchar) => Value::text(unpadded(&text)),
+        (Value::Char(text), Type::Name) => Value::from_text(to, unpadded(&text), context)?,
         (Value::Text(text) | Value::Char(text), _) => Value::from_text(to, &text, context)?,
         (Value::Bool(truth), Type::Int4) => Value::Int(truth.into()),
         (Value::Bool(truth), _) => {
@@ -181,6 +230,38 @@ fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::TimestampTz(at), Type::Timestamp) => {
             Value::Timestamp(crate::TimeZone::UTC.instant_of(zone.to_local(at))?)
         }
+        (value, _) => convert_rare(value, to, context)?,
+    })
+}
+
+fn convert_rare(value: Value, to: Type, context: &Context) -> Result<Value> {
+    let time_of = |at: i64, local: i64| match time::is_finite(at) {
+        true => Value::Time(local.rem_euclid(time::DAY)),
+        false => Value::Null,
+    };
+    Ok(match (value, to) {
+        (Value::Int(integer), Type::Float4) => Value::Real(integer as f32),
+        (Value::Float(float), Type::Float4) => Value::Real(checked_real(float as f32, float)?),
+        (Value::Real(float), Type::Float8) => Value::Float(float.into()),
+        // Six digits are all that a `real` is sure to have.
+        (Value::Real(float), Type::Numeric) => {
+            convert(Value::Float(format!("{float:.5e}").parse().unwrap_or(float.into())), to, context)?
+        }
+        (Value::Real(float), _) if to.is_integer() => convert(Value::Float(float.into()), to, context)?,
+        (Value::Timestamp(at), Type::Time) => time_of(at, at),
+        (Value::TimestampTz(at), Type::Time) => time_of(at, context.zone.to_local(at)),
+        (Value::Interval(span), Type::Time) => time_of(0, span.microseconds),
+        (Value::Time(microseconds), Type::Interval) => {
+            Value::Interval(crate::Interval { microseconds, ..Default::default() })
+        }
+        (Value::Labeled(it), Type::Oid | Type::Int4 | Type::Int8) => Value::Int(it.number),
+        (Value::Jsonb(text), _) if matches!(to.category(), Category::Number | Category::Boolean) => {
+            match crate::json::scalar(&text, to)? {
+                number @ Value::Numeric(_) if to != Type::Numeric => convert(number, to, context)?,
+                scalar => scalar,
+            }
+        }
+        (record @ Value::Record(_), Type::Record) => record,
         (value, _) => Value::from_text(to, &value.to_text(context), context)?,
     })
 }

@@ -3,7 +3,8 @@
 use std::io::Write;
 use std::num::IntErrorKind;
 
-use crate::{Blob, Context, Interval, Numeric, Result, SqlError, SqlState, Type, Value, time};
+use crate::{Blob, Context, Interval, Numeric, Result, SqlError, SqlState, Type, Value};
+use crate::{array, json, record, time, user};
 
 /// Checks text from a client: UTF-8 without zero bytes.
 pub fn client_text(bytes: &[u8]) -> Result<&str> {
@@ -36,7 +37,24 @@ impl Value {
             Type::Timestamp => Self::Timestamp(time::parse_timestamp(text, target, context)?),
             Type::TimestampTz => Self::TimestampTz(time::parse_timestamp(text, target, context)?),
             Type::Interval => Self::Interval(Interval::parse(text)?),
-            array => crate::array::from_text(array, text, context)?,
+            _ => Self::from_rare_text(target, text, context)?,
+        })
+    }
+
+    fn from_rare_text(target: Type, text: &str, context: &Context) -> Result<Self> {
+        Ok(match target {
+            Type::Float4 => Self::Real(parse_real(text)?),
+            Type::Time => Self::Time(time::parse_time(text)?),
+            Type::Json | Type::Jsonb => json::parse(target, text)?,
+            Type::Name => Self::text(&text[..text.floor_char_boundary(63)]),
+            Type::Letter if text.is_ascii() && !text.starts_with('\\') => {
+                Self::text(&text[..text.len().min(1)])
+            }
+            Type::Oid => Self::Int(checked_oid(parse_integer(Type::Oid, text)?, true)?),
+            _ if target.element().is_some() => array::from_text(target, text, context)?,
+            _ if target.is_row() => record::from_text(target, text, context)?,
+            Type::User(_) => user::enum_value(target, text)?,
+            _ => return Err(SqlError::unsupported(format_args!("this input of {target}"))),
         })
     }
 
@@ -66,6 +84,12 @@ impl Value {
             Self::Timestamp(at) => time::write_timestamp(*at, None, output),
             Self::TimestampTz(at) => time::write_timestamp(*at, Some(&context.zone), output),
             Self::Interval(interval) => interval.write_text(output),
+            Self::Real(float) => write_real(*float, output),
+            Self::Time(time) => time::write_time(*time, output),
+            Self::Json(text) | Self::Jsonb(text) => output.extend_from_slice(text.as_bytes()),
+            Self::Labeled(labeled) => output.extend_from_slice(labeled.label.as_bytes()),
+            Self::Array(array) => array.write_text(context, output),
+            Self::Record(record) => record.write_text(context, output),
         }
     }
 
@@ -108,7 +132,17 @@ impl Value {
                     months: packed as i32,
                 })
             }
-            array => crate::array::from_binary(array, bytes)?,
+            Type::Float4 => Self::Real(f32::from_be_bytes(exactly(bytes)?)),
+            Type::Time => Self::Time(time::checked_time(i64::from_be_bytes(exactly(bytes)?))?),
+            Type::Oid => Self::Int(u32::from_be_bytes(exactly(bytes)?).into()),
+            Type::Letter if bytes == [0] => Self::text(""),
+            Type::Jsonb => {
+                let text = bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(invalid_binary)?;
+                json::parse(target, client_text(text)?)?
+            }
+            _ if target.element().is_some() => array::from_binary(target, bytes)?,
+            _ if target.is_row() => record::from_binary(target, bytes)?,
+            _ => Self::from_rare_text(target, client_text(bytes)?, &Context::default())?,
         })
     }
 
@@ -120,12 +154,21 @@ impl Value {
             Self::Int(integer) if base == Type::Int2 => {
                 output.extend((*integer as i16).to_be_bytes())
             }
-            Self::Int(integer) if base == Type::Int4 => {
+            Self::Int(integer) if matches!(base, Type::Int4 | Type::Oid) => {
                 output.extend((*integer as i32).to_be_bytes())
             }
             Self::Int(integer) | Self::Timestamp(integer) | Self::TimestampTz(integer) => {
                 output.extend(integer.to_be_bytes())
             }
+            Self::Real(float) => output.extend(float.to_be_bytes()),
+            Self::Time(time) => output.extend(time.to_be_bytes()),
+            Self::Text(text) if text.is_empty() && base == Type::Letter => output.push(0),
+            Self::Json(text) => output.extend_from_slice(text.as_bytes()),
+            Self::Jsonb(text) => output.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
+            Self::Labeled(it) if base.is_reference() => output.extend((it.number as u32).to_be_bytes()),
+            Self::Labeled(labeled) => output.extend_from_slice(labeled.label.as_bytes()),
+            Self::Array(array) => array.write_binary(base.element().unwrap_or(base), output),
+            Self::Record(record) => record.write_binary(base, output),
             Self::Numeric(number) => number.write_binary(output),
             Self::Float(float) => output.extend(float.to_be_bytes()),
             Self::Text(text) | Self::Char(text) => output.extend_from_slice(text.as_bytes()),
@@ -139,6 +182,35 @@ impl Value {
             }
         }
     }
+}
+
+const JSONB_VERSION: u8 = 1;
+
+pub(crate) fn take_integer(input: &mut &[u8]) -> Result<i32> {
+    exactly(input.split_off(..4).ok_or_else(invalid_binary)?).map(i32::from_be_bytes)
+}
+
+/// Takes a value after its length, which is negative for a null.
+pub(crate) fn take_counted(base: Type, input: &mut &[u8]) -> Result<Value> {
+    let Ok(length) = usize::try_from(take_integer(input)?) else { return Ok(Value::Null) };
+    Value::from_binary(base, input.split_off(..length).ok_or_else(invalid_binary)?)
+}
+
+pub(crate) fn write_counted(value: &Value, base: Type, output: &mut Vec<u8>) {
+    output.extend((-1i32).to_be_bytes());
+    if !value.is_null() {
+        let start = output.len();
+        value.write_binary(base, output);
+        let length = (output.len() - start) as u32;
+        output[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
+/// If it `wraps`, a negative number of 32 bits stands for the same bits without a sign.
+pub(crate) fn checked_oid(number: i64, wraps: bool) -> Result<i64> {
+    let wrapped = i32::try_from(number).ok().filter(|_| wraps).map(i32::cast_unsigned);
+    let oid = wrapped.or(u32::try_from(number).ok());
+    oid.map(i64::from).ok_or_else(|| SqlError::out_of_range("OID out of range"))
 }
 
 pub(crate) fn invalid_binary() -> SqlError {
@@ -207,6 +279,26 @@ pub(crate) fn parse_float(text: &str) -> Result<f64> {
     Ok(float)
 }
 
+fn parse_real(text: &str) -> Result<f32> {
+    let wide = parse_float(text)?;
+    checked_real(trim_space(text).parse().unwrap_or(wide as f32), wide)
+}
+
+/// Fails if `real` has overflowed or underflowed on its way from `wide`.
+pub(crate) fn checked_real(real: f32, wide: f64) -> Result<f32> {
+    match (real.is_infinite() && wide.is_finite()) || (real == 0.0 && wide != 0.0) {
+        true => Err(SqlError::out_of_range("value out of range for type real")),
+        false => Ok(real),
+    }
+}
+
+fn write_real(float: f32, output: &mut Vec<u8>) {
+    match float.is_finite() && float != 0.0 {
+        true => write_decimal(shortest_decimal(float), 6, output),
+        false => write_float(float.into(), output),
+    }
+}
+
 fn write_float(float: f64, output: &mut Vec<u8>) {
     if float.is_infinite() {
         return output.extend_from_slice(if float < 0.0 { b"-Infinity" } else { b"Infinity" });
@@ -214,18 +306,23 @@ fn write_float(float: f64, output: &mut Vec<u8>) {
     if float == 0.0 || float.is_nan() {
         return output.extend_from_slice(float.to_string().as_bytes());
     }
-    let (digits, scale) = shortest_decimal(float);
+    write_decimal(shortest_decimal(float), 15, output);
+}
+
+/// With an exponent, if that is below -4 or at least `limit`.
+fn write_decimal((digits, scale): (i128, i32), limit: i32, output: &mut Vec<u8>) {
     let places = digits.unsigned_abs().ilog10();
-    _ = match places as i32 - scale {
-        -4..15 if scale < 0 => write!(output, "{}", digits * 10i128.pow(scale.unsigned_abs())),
-        -4..15 => write!(output, "{}", Numeric::new(digits, scale as u16)),
-        exponent => write!(output, "{}e{exponent:+03}", Numeric::new(digits, places as u16)),
+    let exponent = places as i32 - scale;
+    _ = match (-4..limit).contains(&exponent) {
+        true if scale < 0 => write!(output, "{}", digits * 10i128.pow(scale.unsigned_abs())),
+        true => write!(output, "{}", Numeric::new(digits, scale as u16)),
+        false => write!(output, "{}e{exponent:+03}", Numeric::new(digits, places as u16)),
     };
 }
 
 /// The fewest digits that read back as this float, and their scale. Unlike Rust, PostgreSQL never
 /// takes a number that lies exactly halfway to the next float, and rounds a last digit to even.
-fn shortest_decimal(float: f64) -> (i128, i32) {
+fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr>(float: F) -> (i128, i32) {
     let split = |scientific: String| -> Option<(i128, i32)> {
         let (mantissa, exponent) = scientific.split_once('e')?;
         let digits: i128 = mantissa.replace('.', "").parse().ok()?;
@@ -233,7 +330,7 @@ fn shortest_decimal(float: f64) -> (i128, i32) {
     };
     let is_well_inside = |&(digits, scale): &(i128, i32)| {
         [-1, 1].iter().all(|nudge| {
-            format!("{}e{}", digits * 10i128.pow(20) + nudge, -scale - 20).parse() == Ok(float)
+            format!("{}e{}", digits * 10i128.pow(20) + nudge, -scale - 20).parse().ok() == Some(float)
         })
     };
     let shortest = split(format!("{float:e}")).expect("it is in scientific notation");

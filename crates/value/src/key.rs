@@ -12,6 +12,8 @@
 //! | text | each byte plus two, which UTF-8 has room for, then `01` |
 //! | bytea | `80`, the bytes with `00` written as `00 FF`, then `00 01` |
 //! | uuid, float | `80`, then 16 or 8 bytes |
+//! | enum, time | as an integer |
+//! | array, row | each part after `02`, then `01`. These and JSON are never decoded |
 //! | interval | whole days and the remaining microseconds, as integers |
 //! | numeric | a class; then the exponent, pairs of digits plus one, and `00`, complemented if negative |
 
@@ -24,6 +26,8 @@ const NULL: u8 = 0xFE;
 const PRESENT: u8 = 0x80;
 const INTEGER_ZERO: u8 = 0x09;
 const INTEGER_INLINE_MAX: u8 = 0xF5;
+const NO_MORE_PARTS: u8 = 0x01;
+const ANOTHER_PART: u8 = 0x02;
 const TEXT_END: u8 = 0x01;
 const TEXT_SHIFT: u8 = 2;
 const NUMERIC_NEGATIVE: u8 = 0x7F;
@@ -55,6 +59,28 @@ pub fn encode(value: &Value, output: &mut Vec<u8>) {
         Value::Interval(interval) => {
             encode_integer(interval.span().div_euclid(DAY.into()) as i64, output);
             encode_integer(interval.span().rem_euclid(DAY.into()) as i64, output);
+        }
+        _ => encode_rare(value, output),
+    }
+}
+
+#[inline(never)]
+fn encode_rare(value: &Value, output: &mut Vec<u8>) {
+    match value {
+        Value::Real(float) => encode(&Value::Float((*float).into()), output),
+        Value::Time(time) => encode_integer(*time, output),
+        Value::Labeled(labeled) => encode_integer(labeled.number, output),
+        Value::Json(text) => encode_text(text, output),
+        Value::Jsonb(text) => output.extend(crate::json::sort_key(text)),
+        _ => {
+            for item in value.items().expect("`encode` knows the others") {
+                output.push(ANOTHER_PART);
+                encode(item, output);
+            }
+            output.push(NO_MORE_PARTS);
+            if let Value::Array(array) = value {
+                encode_integer(array.first.into(), output);
+            }
         }
     }
 }
@@ -156,23 +182,22 @@ impl Reader<'_, '_> {
             return self.byte().map(|_| Value::Null);
         }
         Some(match base {
-            Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(self.integer()?),
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => Value::Int(self.integer()?),
             Type::Bool => Value::Bool(self.integer()? != 0),
             Type::Date => Value::Date(self.integer()?.try_into().ok()?),
             Type::Timestamp => Value::Timestamp(self.integer()?),
             Type::TimestampTz => Value::TimestampTz(self.integer()?),
-            Type::Unknown | Type::Void | Type::Text | Type::Varchar => Value::Text(self.text()?),
+            Type::Unknown | Type::Void | Type::Text | Type::Varchar | Type::Name | Type::Letter => Value::Text(self.text()?),
             Type::Char => Value::Char(self.text()?),
             Type::Bytea => Value::Bytes(self.bytes()?.into()),
             Type::Uuid => Value::Uuid(self.fixed()?),
             Type::Numeric => Value::Numeric(self.numeric()?),
-            Type::Float8 => {
-                let order = u64::from_be_bytes(self.fixed()?);
-                Value::Float(f64::from_bits(if order >> 63 == 1 {
-                    order ^ 1 << 63
-                } else {
-                    !order
-                }))
+            Type::Float4 => Value::Real(self.float()? as f32),
+            Type::Float8 => Value::Float(self.float()?),
+            Type::Time => Value::Time(crate::time::checked_time(self.integer()?).ok()?),
+            Type::User(_) => {
+                let number = self.integer()?;
+                Value::Labeled(base.labels()?.iter().find(|it| it.number == number)?.clone())
             }
             Type::Interval => {
                 let span =
@@ -197,6 +222,11 @@ impl Reader<'_, '_> {
             integer = integer << 8 | i64::from(byte ^ self.mask);
         }
         Some(integer)
+    }
+
+    fn float(&mut self) -> Option<f64> {
+        let order = u64::from_be_bytes(self.fixed()?);
+        Some(f64::from_bits(if order >> 63 == 1 { order ^ 1 << 63 } else { !order }))
     }
 
     fn text(&mut self) -> Option<Text> {

@@ -20,29 +20,34 @@ pub mod copy;
 mod error;
 mod format;
 mod functions;
+mod json;
 pub mod key;
 mod numeric;
+mod record;
 mod resolve;
 pub mod row;
 mod state;
 mod time;
 mod types;
+mod user;
 mod value;
 
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
-pub use array::for_each_element;
+pub use array::Array;
 pub use cast::{Cast, Coercion};
 pub use error::{ErrorFields, Result, SqlError};
 pub use format::{client_text, parse_bool};
 pub use functions::{Comparison, Function, resolve_function, resolve_operator};
 pub use numeric::Numeric;
+pub use record::Record;
 pub use resolve::{NoChoice, Resolved, choose_overload, common_type};
 pub use state::SqlState;
 pub use time::{Interval, TimeZone, timestamp_of};
 pub use types::{DeclaredType, Modifier, Type};
+pub use user::{Labeled, Shape, UserType};
 pub use value::{Blob, Text, Value};
 
-/// The longest text or `bytea` that a function makes, in bytes.
+/// The largest text, `bytea`, JSON, array or row that a function makes, in bytes.
 pub const VALUE_SIZE_MAX: usize = 16 << 20;
 
 /// All that a value's text or a function's result may depend on, besides its arguments.

@@ -22,7 +22,7 @@ pub enum NoChoice {
 impl NoChoice {
     /// The error for a call of the "function" or "procedure" `name`.
     pub fn explain(self, noun: &str, name: &str, arguments: &[Type]) -> SqlError {
-        let types = arguments.iter().map(|argument| argument.name()).collect::<Vec<_>>().join(", ");
+        let types = arguments.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
         match self {
             Self::NoneFits => SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("{noun} {name}({types}) does not exist")).with_hint(format!(
                 "No {noun} matches the given name and argument types. You might need to add explicit type casts."

@@ -5,7 +5,7 @@
 
 use num_bigint::BigInt;
 
-use crate::{Interval, Numeric, Result, SqlError, SqlState, Value};
+use crate::{Array, Interval, Numeric, Result, SqlError, SqlState, Value};
 
 /// Up to here, the tag is the integer itself.
 const TINY_INTEGER_MAX: u8 = 0x7F;
@@ -34,6 +34,20 @@ const WIDE_NUMERIC: u8 = 0xD4;
 const INTERVAL: u8 = 0xD5;
 /// Then 16 bytes.
 const UUID: u8 = 0xD6;
+// Then one integer.
+const REAL: u8 = 0xD7;
+const TIME: u8 = 0xD8;
+// Then a length and the bytes.
+const JSON: u8 = 0xD9;
+const JSONB: u8 = 0xDA;
+/// Then the number, a length and the label.
+const LABELED: u8 = 0xDB;
+/// Then the first subscript, whether it is a vector, a count and the elements.
+const ARRAY: u8 = 0xDC;
+/// Then a count, and each field's name and value.
+const RECORD: u8 = 0xDD;
+/// The limit on a value's size keeps it less deep than this.
+const DEPTH_MAX: usize = 24;
 
 #[inline]
 pub fn encode(value: &Value, output: &mut Vec<u8>) {
@@ -74,6 +88,33 @@ pub fn encode(value: &Value, output: &mut Vec<u8>) {
                 );
             }
         },
+        _ => encode_rare(value, output),
+    }
+}
+
+#[inline(never)]
+fn encode_rare(value: &Value, output: &mut Vec<u8>) {
+    match value {
+        Value::Real(float) => encode_tagged(REAL, &[float.to_bits().into()], &[], output),
+        Value::Time(time) => encode_tagged(TIME, &[*time], &[], output),
+        Value::Json(text) => encode_tagged(JSON, &[text.len() as i64], text.as_bytes(), output),
+        Value::Jsonb(text) => encode_tagged(JSONB, &[text.len() as i64], text.as_bytes(), output),
+        Value::Labeled(it) => {
+            encode_tagged(LABELED, &[it.number, it.label.len() as i64], it.label.as_bytes(), output)
+        }
+        Value::Array(array) => {
+            let header = [array.first.into(), array.is_vector.into(), array.items.len() as i64];
+            encode_tagged(ARRAY, &header, &[], output);
+            array.items.iter().for_each(|item| encode(item, output));
+        }
+        Value::Record(record) => {
+            encode_tagged(RECORD, &[record.values.len() as i64], &[], output);
+            for (position, value) in record.values.iter().enumerate() {
+                encode(&Value::Text(record.name(position)), output);
+                encode(value, output);
+            }
+        }
+        _ => unreachable!("`encode` knows the others"),
     }
 }
 
@@ -99,7 +140,7 @@ fn encode_integer(integer: i64, output: &mut Vec<u8>) {
 /// Takes one value off the front of `input`.
 #[inline]
 pub fn decode(input: &mut &[u8]) -> Result<Value> {
-    take_value(input).ok_or_else(malformed)
+    take_value(input, 0).ok_or_else(malformed)
 }
 
 /// The same, without the cost of making the value.
@@ -109,10 +150,10 @@ pub fn skip(input: &mut &[u8]) -> Result<()> {
         Some(&tag @ SHORT_TEXT..INTEGER) => {
             input.split_off(..=usize::from(tag - SHORT_TEXT)).is_some()
         }
-        Some(&(TEXT | CHAR | BYTES)) => {
+        Some(&(TEXT | CHAR | BYTES | JSON | JSONB)) => {
             input.split_off_first().and_then(|_| take_counted(input)).is_some()
         }
-        _ => take_value(input).is_some(),
+        _ => take_value(input, 0).is_some(),
     };
     if skipped { Ok(()) } else { Err(malformed()) }
 }
@@ -122,7 +163,7 @@ fn malformed() -> SqlError {
 }
 
 #[inline]
-fn take_value(input: &mut &[u8]) -> Option<Value> {
+fn take_value(input: &mut &[u8], depth: usize) -> Option<Value> {
     let text = |bytes| str::from_utf8(bytes).ok().map(Into::into);
     if let ..=TINY_INTEGER_MAX | INTEGER..NULL = *input.first()? {
         return take_integer(input).map(Value::Int);
@@ -147,6 +188,30 @@ fn take_value(input: &mut &[u8]) -> Option<Value> {
         INTERVAL => {
             let mut part = || take_integer(input).map(i128::from);
             Value::Interval(Interval::checked(part()?, part()?, part()?).ok()?)
+        }
+        tag => take_rare(tag, input, depth)?,
+    })
+}
+
+#[inline(never)]
+fn take_rare(tag: u8, input: &mut &[u8], depth: usize) -> Option<Value> {
+    let text = |input: &mut &[u8]| str::from_utf8(take_counted(input)?).ok().map(crate::Text::from);
+    let part = |input: &mut &[u8]| take_value(input, depth + 1);
+    Some(match tag {
+        REAL => Value::Real(f32::from_bits(take_integer(input)?.try_into().ok()?)),
+        TIME => Value::Time(crate::time::checked_time(take_integer(input)?).ok()?),
+        JSON => Value::Json(text(input)?),
+        JSONB => Value::Jsonb(text(input)?),
+        LABELED => Value::labeled(take_integer(input)?, text(input)?),
+        ARRAY if depth < DEPTH_MAX => {
+            let (first, is_vector) = (take_integer(input)?.try_into().ok()?, take_integer(input)? != 0);
+            let items = (0..take_integer(input)?).map(|_| part(input)).collect::<Option<_>>()?;
+            Value::Array(Array::new(items, first, is_vector).into())
+        }
+        RECORD if depth < DEPTH_MAX => {
+            let fields = (0..take_integer(input)?).map(|_| Some((part(input)?.as_str()?.into(), part(input)?)));
+            let (names, values): (Vec<crate::Text>, _) = fields.collect::<Option<_>>()?;
+            Value::record(names.into(), values).ok()?
         }
         _ => return None,
     })

@@ -1,42 +1,119 @@
 //! The types, and the modifiers that a column may put on them.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The catalog stores these by their place in this list, so new ones go at the end. Numbers and
-/// moments are listed from the narrowest to the widest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Type {
+use crate::UserType;
+
+/// Declares the built-in types, each with its [`Facts`].
+macro_rules! types {
+    ($($(#[$doc:meta])* $name:ident $facts:expr,)*) => {
+        /// The catalog stores these by their place in this list, so new ones go at the end. Numbers
+        /// and moments are listed from the narrowest to the widest.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(into = "Stored", try_from = "Stored")]
+        pub enum Type {
+            $($(#[$doc])* $name,)*
+            /// Of one dimension.
+            Array(&'static Type),
+            User(&'static UserType),
+        }
+
+        impl Type {
+            pub const BUILT_IN: &[Self] = &[$(Self::$name,)*];
+
+            const fn facts(self) -> Facts {
+                match self {
+                    $(Self::$name => $facts,)*
+                    Self::Array(_) | Self::User(_) => (0, 0, -1, "", ""),
+                }
+            }
+        }
+    };
+}
+
+/// PostgreSQL's identifier, that of its array, its size, and its names in the catalog and in messages.
+type Facts = (u32, u32, i16, &'static str, &'static str);
+
+types! {
     /// A string literal, `NULL` or a parameter, until its use says what it is.
-    Unknown,
+    Unknown (705, 0, -2, "unknown", "unknown"),
     /// The result of a function that returns nothing. Its value is the empty text.
-    Void,
-    Bool,
-    Int2,
-    Int4,
-    Int8,
-    Numeric,
-    Float8,
-    Text,
-    Varchar,
+    Void (2278, 0, 4, "void", "void"),
+    Bool (16, 1000, 1, "bool", "boolean"),
+    Int2 (21, 1005, 2, "int2", "smallint"),
+    Int4 (23, 1007, 4, "int4", "integer"),
+    Int8 (20, 1016, 8, "int8", "bigint"),
+    Numeric (1700, 1231, -1, "numeric", "numeric"),
+    Float4 (700, 1021, 4, "float4", "real"),
+    Float8 (701, 1022, 8, "float8", "double precision"),
+    Text (25, 1009, -1, "text", "text"),
+    Varchar (1043, 1015, -1, "varchar", "character varying"),
     /// `character(n)`, padded with spaces that do not count in comparisons.
-    Char,
-    Bytea,
-    Uuid,
-    Date,
-    Timestamp,
-    TimestampTz,
-    Interval,
-    // Only a parameter of `ANY` or `ALL` can have one of these.
-    Int2Array,
-    Int4Array,
-    Int8Array,
-    NumericArray,
-    TextArray,
-    VarcharArray,
-    UuidArray,
-    DateArray,
+    Char (1042, 1014, -1, "bpchar", "character"),
+    Bytea (17, 1001, -1, "bytea", "bytea"),
+    Uuid (2950, 2951, 16, "uuid", "uuid"),
+    Date (1082, 1182, 4, "date", "date"),
+    Timestamp (1114, 1115, 8, "timestamp", "timestamp without time zone"),
+    TimestampTz (1184, 1185, 8, "timestamptz", "timestamp with time zone"),
+    Interval (1186, 1187, 16, "interval", "interval"),
+    Time (1083, 1183, 8, "time", "time without time zone"),
+    Jsonb (3802, 3807, -1, "jsonb", "jsonb"),
+    Json (114, 199, -1, "json", "json"),
+    Oid (26, 1028, 4, "oid", "oid"),
+    Name (19, 1003, 64, "name", "name"),
+    /// `"char"`: one byte, which the system catalogs use for their codes.
+    Letter (18, 1002, 1, "char", "\"char\""),
+    // An object's identifier, which is shown as its name.
+    RegClass (2205, 2210, 4, "regclass", "regclass"),
+    RegType (2206, 2211, 4, "regtype", "regtype"),
+    RegProc (24, 1008, 4, "regproc", "regproc"),
+    RegProcedure (2202, 2207, 4, "regprocedure", "regprocedure"),
+    RegNamespace (4089, 4090, 4, "regnamespace", "regnamespace"),
+    RegRole (4096, 4097, 4, "regrole", "regrole"),
+    // Arrays that count from zero, and are written with spaces.
+    Int2Vector (22, 1006, -1, "int2vector", "int2vector"),
+    OidVector (30, 1013, -1, "oidvector", "oidvector"),
+    /// A row of no declared type.
+    Record (2249, 2287, -1, "record", "record"),
+    // Only a function's signature has these.
+    Trigger (2279, 0, 4, "trigger", "trigger"),
+    Any (2276, 0, 4, "any", "\"any\""),
+    AnyElement (2283, 0, 4, "anyelement", "anyelement"),
+    AnyArray (2277, 0, -1, "anyarray", "anyarray"),
+}
+
+/// A type as it is stored and sent. The flag makes it an array.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    BuiltIn(u8, bool),
+    User(Cow<'static, UserType>, bool),
+}
+
+impl From<Type> for Stored {
+    fn from(whole: Type) -> Self {
+        match if let Type::Array(element) = whole { (*element, true) } else { (whole, false) } {
+            (Type::User(user), is_array) => Self::User(Cow::Borrowed(user), is_array),
+            (base, is_array) => {
+                let place = Type::BUILT_IN.iter().position(|other| *other == base);
+                Self::BuiltIn(place.expect("no array holds arrays") as u8, is_array)
+            }
+        }
+    }
+}
+
+impl TryFrom<Stored> for Type {
+    type Error = &'static str;
+
+    fn try_from(stored: Stored) -> Result<Self, Self::Error> {
+        let (base, is_array) = match stored {
+            Stored::BuiltIn(place, is) => (Self::BUILT_IN.get(usize::from(place)).copied(), is),
+            Stored::User(user, is_array) => (Some(user.into_owned().intern()), is_array),
+        };
+        if is_array { base.and_then(Self::array) } else { base }.ok_or("no such type")
+    }
 }
 
 /// Implicit casts stay within a category, and each has a type that is preferred in a tie.
@@ -48,93 +125,86 @@ pub(crate) enum Category {
     String,
     Moment,
     Span,
+    Identifier,
+    Array,
     Other,
 }
 
 impl Type {
-    /// But for arrays.
-    pub const ALL: [Self; 17] = {
-        use Type::*;
-        [
-            Unknown,
-            Void,
-            Bool,
-            Int2,
-            Int4,
-            Int8,
-            Numeric,
-            Float8,
-            Text,
-            Varchar,
-            Char,
-            Bytea,
-            Uuid,
-            Date,
-            Timestamp,
-            TimestampTz,
-            Interval,
-        ]
-    };
-
-    /// PostgreSQL's identifier, size in bytes, name in the catalog, and name in messages.
-    const fn facts(self) -> (u32, i16, &'static str, &'static str) {
+    pub fn oid(self) -> u32 {
         match self {
-            Self::Unknown => (705, -2, "unknown", "unknown"),
-            Self::Void => (2278, 4, "void", "void"),
-            Self::Bool => (16, 1, "bool", "boolean"),
-            Self::Int2 => (21, 2, "int2", "smallint"),
-            Self::Int4 => (23, 4, "int4", "integer"),
-            Self::Int8 => (20, 8, "int8", "bigint"),
-            Self::Numeric => (1700, -1, "numeric", "numeric"),
-            Self::Float8 => (701, 8, "float8", "double precision"),
-            Self::Text => (25, -1, "text", "text"),
-            Self::Varchar => (1043, -1, "varchar", "character varying"),
-            Self::Char => (1042, -1, "bpchar", "character"),
-            Self::Bytea => (17, -1, "bytea", "bytea"),
-            Self::Uuid => (2950, 16, "uuid", "uuid"),
-            Self::Date => (1082, 4, "date", "date"),
-            Self::Timestamp => (1114, 8, "timestamp", "timestamp without time zone"),
-            Self::TimestampTz => (1184, 8, "timestamptz", "timestamp with time zone"),
-            Self::Interval => (1186, 16, "interval", "interval"),
-            Self::Int2Array => (1005, -1, "_int2", "smallint[]"),
-            Self::Int4Array => (1007, -1, "_int4", "integer[]"),
-            Self::Int8Array => (1016, -1, "_int8", "bigint[]"),
-            Self::NumericArray => (1231, -1, "_numeric", "numeric[]"),
-            Self::TextArray => (1009, -1, "_text", "text[]"),
-            Self::VarcharArray => (1015, -1, "_varchar", "character varying[]"),
-            Self::UuidArray => (2951, -1, "_uuid", "uuid[]"),
-            Self::DateArray => (1182, -1, "_date", "date[]"),
+            Self::User(user) => user.oid,
+            Self::Array(Self::User(user)) => user.array_oid(),
+            Self::Array(element) => element.facts().1,
+            _ => self.facts().0,
         }
     }
 
-    pub const fn oid(self) -> u32 {
-        self.facts().0
-    }
-
     /// As a row description gives it: negative if it varies.
-    pub const fn size(self) -> i16 {
-        self.facts().1
+    pub fn size(self) -> i16 {
+        if self.labels().is_some() { 4 } else { self.facts().2 }
     }
 
-    pub const fn internal_name(self) -> &'static str {
-        self.facts().2
-    }
-
-    pub const fn name(self) -> &'static str {
-        self.facts().3
+    /// An array has that of its elements.
+    pub fn internal_name(self) -> &'static str {
+        match self {
+            Self::User(user) => &user.name,
+            Self::Array(element) => element.internal_name(),
+            _ => self.facts().3,
+        }
     }
 
     /// Zero, which a client sends for "work it out", gives [`Type::Unknown`].
     pub fn from_oid(oid: u32) -> Option<Self> {
-        if oid == 0 {
-            Some(Self::Unknown)
-        } else {
-            Self::ALL.into_iter().chain(Self::arrays()).find(|t| t.oid() == oid)
-        }
+        let all = Self::BUILT_IN.iter().copied();
+        let mut all = all.clone().chain(all.filter_map(Self::array));
+        if oid == 0 { Some(Self::Unknown) } else { all.find(|base| base.oid() == oid) }
     }
 
     pub fn from_internal_name(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|candidate| candidate.internal_name() == name)
+        Self::BUILT_IN.iter().copied().find(|candidate| candidate.internal_name() == name)
+    }
+
+    /// The type of an array of these.
+    pub fn array(self) -> Option<Self> {
+        match self {
+            Self::User(user) => Some(user.array()),
+            _ if self.facts().1 == 0 => None,
+            _ => Self::BUILT_IN.iter().find(|other| **other == self).map(Self::Array),
+        }
+    }
+
+    pub const fn element(self) -> Option<Self> {
+        match self {
+            Self::Array(element) => Some(*element),
+            Self::Int2Vector => Some(Self::Int2),
+            Self::OidVector => Some(Self::Oid),
+            _ => None,
+        }
+    }
+
+    /// Whether it is one of the `reg…` types, whose names only the catalog knows.
+    pub const fn is_reference(self) -> bool {
+        matches!(self.category(), Category::Identifier) && !matches!(self, Self::Oid)
+    }
+
+    /// Whether no column can have it.
+    pub const fn is_pseudo(self) -> bool {
+        use Type::*;
+        matches!(self, Unknown | Void | Record | Array(Record) | Trigger | Any | AnyElement | AnyArray)
+    }
+
+    pub fn is_row(self) -> bool {
+        self == Self::Record || self.fields().is_some()
+    }
+
+    /// Whether [`crate::key::decode`] reads it, so that an index can have it.
+    pub fn is_indexable(self) -> bool {
+        !(self.element().is_some() || self.is_row() || self.is_reference() || self.is_json())
+    }
+
+    pub const fn is_json(self) -> bool {
+        matches!(self, Self::Json | Self::Jsonb)
     }
 
     pub const fn is_integer(self) -> bool {
@@ -142,36 +212,44 @@ impl Type {
     }
 
     pub const fn is_string(self) -> bool {
-        matches!(self, Self::Text | Self::Varchar | Self::Char)
+        matches!(self.category(), Category::String)
     }
 
     /// Whether [`crate::key::decode`] gives back the very value that was encoded. If not, it gives
     /// an equal one that may print otherwise: 1.5 for 1.50, 'a' for 'a  ', 0 for -0, 30 days for
     /// 1 month.
-    pub const fn key_is_lossless(self) -> bool {
-        !matches!(self, Self::Numeric | Self::Char | Self::Float8 | Self::Interval)
+    pub fn key_is_lossless(self) -> bool {
+        !matches!(self, Self::Numeric | Self::Char | Self::Float4 | Self::Float8 | Self::Interval)
+            && self.is_indexable()
     }
 
     pub(crate) const fn category(self) -> Category {
         match self {
             Self::Unknown => Category::Unknown,
             Self::Bool => Category::Boolean,
-            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 => Category::Number,
-            Self::Text | Self::Varchar | Self::Char => Category::String,
+            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float4 | Self::Float8 => Category::Number,
+            Self::Text | Self::Varchar | Self::Char | Self::Name => Category::String,
             Self::Date | Self::Timestamp | Self::TimestampTz => Category::Moment,
             Self::Interval => Category::Span,
+            Self::Oid | Self::RegClass | Self::RegType | Self::RegProc => Category::Identifier,
+            Self::RegProcedure | Self::RegNamespace | Self::RegRole => Category::Identifier,
+            Self::Array(_) | Self::Int2Vector | Self::OidVector => Category::Array,
             _ => Category::Other,
         }
     }
 
     pub(crate) const fn is_preferred(self) -> bool {
-        matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval)
+        matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval | Self::Oid)
     }
 }
 
 impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.name())
+        match self {
+            Self::Array(element) => write!(formatter, "{element}[]"),
+            Self::User(user) => formatter.write_str(&user.name),
+            _ => formatter.write_str(self.facts().4),
+        }
     }
 }
 
@@ -195,6 +273,27 @@ pub enum Modifier {
 }
 
 impl DeclaredType {
+    /// The inverse of [`Self::wire_modifier`].
+    pub fn with_wire_modifier(base: Type, number: i32) -> Self {
+        let modifier = match base.element().unwrap_or(base) {
+            Type::Varchar | Type::Char if number > 4 => Some(Modifier::Length(number as u32 - 4)),
+            Type::Numeric if number >= 4 => Some(Modifier::Numeric {
+                precision: ((number - 4) >> 16) as u16,
+                scale: (((number - 4) & 0x7ff) ^ 0x400) as i16 - 0x400,
+            }),
+            Type::Timestamp | Type::TimestampTz | Type::Time => {
+                u8::try_from(number).ok().map(Modifier::Fraction)
+            }
+            _ => None,
+        };
+        Self { base, modifier }
+    }
+
+    /// An array's modifier is that of its elements.
+    pub fn element(self) -> Option<Self> {
+        Some(Self { base: self.base.element()?, ..self })
+    }
+
     /// The modifier as a row description gives it.
     pub fn wire_modifier(self) -> i32 {
         match self.modifier {
@@ -216,15 +315,16 @@ impl From<Type> for DeclaredType {
 
 impl fmt::Display for DeclaredType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let name = self.base.name();
+        let name = self.base;
         match self.modifier {
-            None => formatter.write_str(name),
+            None => name.fmt(formatter),
+            Some(_) if let Some(element) = self.element() => write!(formatter, "{element}[]"),
             Some(Modifier::Length(length)) => write!(formatter, "{name}({length})"),
             Some(Modifier::Numeric { precision, scale }) => {
                 write!(formatter, "{name}({precision},{scale})")
             }
             Some(Modifier::Fraction(digits)) => {
-                write!(formatter, "timestamp({digits}){}", name.trim_start_matches("timestamp"))
+                formatter.write_str(&name.to_string().replacen(' ', &format!("({digits}) "), 1))
             }
         }
     }

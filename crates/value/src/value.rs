@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use ecow::{EcoString, EcoVec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Numeric};
+use crate::{Array, Interval, Labeled, Numeric, Record, json};
 
 /// A string that is stored inline if short, and shared if not.
 pub type Text = EcoString;
@@ -36,6 +37,16 @@ pub enum Value {
     Interval(Interval),
     #[default]
     Null,
+    Real(f32),
+    /// Microseconds since midnight.
+    Time(i64),
+    /// As it was written.
+    Json(Text),
+    /// As it is shown: keys sorted and distinct, and spacing regular.
+    Jsonb(Text),
+    Labeled(Arc<Labeled>),
+    Array(Arc<Array>),
+    Record(Arc<Record>),
 }
 
 const _: () = assert!(size_of::<crate::Result<Value>>() <= 24);
@@ -43,6 +54,19 @@ const _: () = assert!(size_of::<crate::Result<Value>>() <= 24);
 impl Value {
     pub fn text(text: impl Into<Text>) -> Self {
         Self::Text(text.into())
+    }
+
+    pub fn labeled(number: i64, label: impl Into<Text>) -> Self {
+        Self::Labeled(Arc::new(Labeled { number, label: label.into() }))
+    }
+
+    /// An array's elements, or a row's fields.
+    pub fn items(&self) -> Option<&[Self]> {
+        match self {
+            Self::Array(array) => Some(&array.items),
+            Self::Record(record) => Some(&record.values),
+            _ => None,
+        }
     }
 
     #[inline]
@@ -80,6 +104,12 @@ impl Value {
             (Self::Interval(a), Self::Interval(b)) => {
                 (a.months, a.days, a.microseconds) == (b.months, b.days, b.microseconds)
             }
+            (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
+            (Self::Jsonb(a), Self::Jsonb(b)) => a == b,
+            (Self::Record(a), Self::Record(b)) if a.names != b.names => false,
+            _ if let (Some(a), Some(b)) = (self.items(), other.items()) => {
+                self == other && a.iter().zip(b).all(|(a, b)| a.is_identical(b))
+            }
             _ => self == other,
         }
     }
@@ -93,6 +123,10 @@ impl Value {
                 }
                 Self::Bytes(bytes) => bytes.len(),
                 Self::Numeric(number) => number.heap_size(),
+                Self::Json(text) | Self::Jsonb(text) => text.len(),
+                Self::Labeled(labeled) => size_of::<Labeled>() + labeled.label.len(),
+                Self::Array(array) => array.bytes,
+                Self::Record(record) => record.bytes,
                 _ => 0,
             }
     }
@@ -112,7 +146,29 @@ impl Value {
             Self::Timestamp(_) => 9,
             Self::TimestampTz(_) => 10,
             Self::Interval(_) => 11,
-            Self::Null => 12,
+            Self::Real(_) => 12,
+            Self::Time(_) => 13,
+            Self::Json(_) => 14,
+            Self::Jsonb(_) => 15,
+            Self::Labeled(_) => 16,
+            Self::Array(_) => 17,
+            Self::Record(_) => 18,
+            Self::Null => 19,
+        }
+    }
+
+    /// Kept apart, so that comparing the common kinds stays small enough to be inlined.
+    #[inline(never)]
+    fn compare_rare(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Real(a), Self::Real(b)) => float_order((*a).into()).cmp(&float_order((*b).into())),
+            (Self::Time(a), Self::Time(b)) => a.cmp(b),
+            (Self::Json(a), Self::Json(b)) => a.cmp(b),
+            (Self::Jsonb(a), Self::Jsonb(b)) if a != b => json::sort_key(a).cmp(&json::sort_key(b)),
+            (Self::Labeled(a), Self::Labeled(b)) => a.number.cmp(&b.number),
+            (Self::Array(a), Self::Array(b)) => (&a.items, a.first).cmp(&(&b.items, b.first)),
+            (Self::Record(a), Self::Record(b)) => a.values.cmp(&b.values),
+            _ => self.rank().cmp(&other.rank()),
         }
     }
 }
@@ -143,7 +199,7 @@ impl Ord for Value {
             (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
             (Self::Date(a), Self::Date(b)) => a.cmp(b),
             (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
-            _ => self.rank().cmp(&other.rank()),
+            _ => self.compare_rare(other),
         }
     }
 }
@@ -180,6 +236,12 @@ impl Hash for Value {
             Self::Date(days) => days.hash(hasher),
             Self::Interval(interval) => interval.span().hash(hasher),
             Self::Null => self.rank().hash(hasher),
+            Self::Real(float) => float_order((*float).into()).hash(hasher),
+            Self::Time(time) => time.hash(hasher),
+            Self::Json(text) => text.hash(hasher),
+            Self::Jsonb(text) => json::sort_key(text).hash(hasher),
+            Self::Labeled(labeled) => labeled.number.hash(hasher),
+            Self::Array(_) | Self::Record(_) => self.items().hash(hasher),
         }
     }
 }

@@ -8,7 +8,8 @@ use proptest::prelude::*;
 use proptest::sample::select;
 
 fn any_type() -> impl Strategy<Value = Type> {
-    select(&Type::ALL[2..])
+    let plain = Type::BUILT_IN.iter().copied().filter(|it| it.is_indexable() && !it.is_pseudo());
+    select(plain.filter(|base| !matches!(base, Type::Name | Type::Letter)).collect::<Vec<_>>())
 }
 
 /// Of every length, and often at the edge of one.
@@ -45,6 +46,9 @@ fn values(base: Type) -> BoxedStrategy<Value> {
         Type::Float8 => prop_oneof![any::<f64>(), select(vec![0.0, -0.0, f64::NAN, f64::INFINITY])]
             .prop_map(Value::Float)
             .boxed(),
+        Type::Float4 => any::<f32>().prop_map(Value::Real).boxed(),
+        Type::Time => (0..=86_400_000_000i64).prop_map(Value::Time).boxed(),
+        Type::Oid => any::<u32>().prop_map(|oid| Value::Int(oid.into())).boxed(),
         Type::Char => texts().prop_map(|text| Value::Char(text.into())).boxed(),
         Type::Bytea => prop::collection::vec(select(vec![0, 1, 0xFE, 0xFF]), 0..5)
             .prop_map(|bytes| Value::Bytes(bytes.into()))

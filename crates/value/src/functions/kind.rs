@@ -28,6 +28,12 @@ kinds! {
     Int8: Int(integer) => i64 = *integer, impl TryInto<i64> => checked_integer(Type::Int8, integer.try_into().ok());
     Numeric: Numeric(number) => &crate::Numeric = number, crate::Numeric => Ok(Value::Numeric(number));
     Float8: Float(float) => f64 = *float, f64 => Ok(Value::Float(float));
+    Float4: Real(float) => f64 = (*float).into(), f64 => crate::format::checked_real(float as f32, float).map(Value::Real);
+    Time: Time(time) => i64 = *time, i64 => Ok(Value::Time(time));
+    Uuid: Uuid(bytes) => [u8; 16] = *bytes, [u8; 16] => Ok(Value::Uuid(bytes));
+    Json: Json(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Json, text.as_ref());
+    Jsonb: Jsonb(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Jsonb, text.as_ref());
+    AnyArray: Array(array) => &crate::Array = array, crate::Array => array.checked();
     Text: Text(text) => &str = text, impl AsRef<str> => checked_size(text.as_ref().len()).map(|_| Value::text(text.as_ref()));
     Bytea: Bytes(bytes) => &[u8] = bytes, impl AsRef<[u8]> => checked_size(bytes.as_ref().len()).map(|_| Value::Bytes(Blob::from(bytes.as_ref())));
     Date: Date(date) => i32 = *date, i32 => Ok(Value::Date(date));
@@ -45,11 +51,28 @@ impl Char {
     }
 }
 
-/// No function takes one.
 pub struct Bool;
 
 impl Bool {
+    pub fn unpack(value: &Value) -> Result<bool> {
+        value.as_bool().ok_or_else(mismatch)
+    }
+
     pub fn pack(truth: bool) -> Result<Value> {
         Ok(Value::Bool(truth))
     }
 }
+
+pub struct AnyElement;
+
+impl AnyElement {
+    pub fn unpack(value: &Value) -> Result<&Value> {
+        Ok(value)
+    }
+
+    pub fn pack(value: Value) -> Result<Value> {
+        Ok(value)
+    }
+}
+
+pub use AnyElement as Any;

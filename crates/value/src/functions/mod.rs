@@ -10,6 +10,7 @@ macro_rules! overloads {
             names: &[$($name),+],
             parameters: &[$(Type::$kind),*],
             result: Type::$result,
+            yields: None,
             reads_context: !stringify!($($context)?).is_empty(),
             body: Body::Strict(|arguments, _context| {
                 let [$($argument),*] = arguments else { return Err(mismatch()) };
@@ -31,6 +32,8 @@ macro_rules! or_null {
     };
 }
 
+mod array;
+mod json;
 mod kind;
 mod moment;
 mod number;
@@ -55,6 +58,9 @@ pub struct Function {
     names: &'static [&'static str],
     parameters: &'static [Type],
     pub result: Type,
+    /// Set if it returns a set, which it then gives as an array. These are the set's columns; with
+    /// more than one, the elements are rows. An empty name stands for the function's.
+    pub yields: Option<&'static [(&'static str, Type)]>,
     reads_context: bool,
     body: Body,
 }
@@ -63,6 +69,8 @@ pub struct Function {
 enum Body {
     Compare(Comparison),
     Strict(fn(&[Value], &Context) -> Result<Value>),
+    /// Takes nulls.
+    Lenient(fn(&[Value], &Context) -> Result<Value>),
     /// Takes nulls, and any number of further arguments of any type.
     Variadic(fn(&[Value], &Context) -> Result<Value>),
     /// An overload that PostgreSQL has. It is listed so that no other is chosen in its place.
@@ -110,6 +118,7 @@ impl Function {
             names,
             parameters: &[],
             result: Type::Bool,
+            yields: None,
             reads_context: false,
             body: Body::Compare(comparison),
         }
@@ -121,11 +130,28 @@ impl Function {
         result: Type,
         body: fn(&[Value], &Context) -> Result<Value>,
     ) -> Self {
-        Self { names, parameters, result, reads_context: true, body: Body::Variadic(body) }
+        Self { reads_context: true, ..Self::new(names, parameters, result, Body::Variadic(body)) }
+    }
+
+    const fn new(
+        names: &'static [&'static str],
+        parameters: &'static [Type],
+        result: Type,
+        body: Body,
+    ) -> Self {
+        Self { names, parameters, result, yields: None, reads_context: false, body }
+    }
+
+    const fn stable(self) -> Self {
+        Self { reads_context: true, ..self }
+    }
+
+    const fn yielding(self, columns: &'static [(&'static str, Type)]) -> Self {
+        Self { yields: Some(columns), ..self }
     }
 
     const fn missing(names: &'static [&'static str], parameters: &'static [Type]) -> Self {
-        Self { names, parameters, result: Type::Unknown, reads_context: false, body: Body::Missing }
+        Self::new(names, parameters, Type::Unknown, Body::Missing)
     }
 
     pub fn name(&self) -> &'static str {
@@ -136,7 +162,7 @@ impl Function {
     #[inline]
     pub fn call(&self, arguments: &[Value], context: &Context) -> Result<Value> {
         match (&self.body, arguments) {
-            (Body::Variadic(body), _) => body(arguments, context),
+            (Body::Variadic(body) | Body::Lenient(body), _) => body(arguments, context),
             _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
             (Body::Compare(comparison), [left, right]) => {
                 Ok(Value::Bool(comparison.holds(left.cmp(right))))
@@ -156,16 +182,40 @@ impl Function {
         if let Body::Compare(comparison) = self.body { Some(comparison) } else { None }
     }
 
-    /// The parameters that a call with these arguments would have.
-    fn parameters_for(&self, arguments: &[Type]) -> Vec<Type> {
-        let mut parameters = self.parameters.to_vec();
-        if let Body::Variadic(_) = self.body {
-            let further = arguments.iter().skip(parameters.len());
-            parameters.extend(
-                further.map(|&given| if given == Type::Unknown { Type::Text } else { given }),
-            );
+    /// The parameters that a call with these arguments would have, if it could be meant.
+    fn parameters_for(&self, arguments: &[Type]) -> Option<Vec<Type>> {
+        let further = if let Body::Variadic(_) = self.body { arguments.len() } else { 0 };
+        let declared = |at: usize| self.parameters.get(at).copied().unwrap_or(Type::Any);
+        let parameter = |at: usize| match (declared(at), arguments.get(at)) {
+            (Type::Any, Some(Type::Unknown)) => Some(Type::Text),
+            (Type::Any, given) => given.copied(),
+            (Type::AnyElement, _) => self.element_for(arguments),
+            (Type::AnyArray, _) => self.element_for(arguments)?.array(),
+            (fixed, _) => Some(fixed),
+        };
+        (0..self.parameters.len().max(further)).map(parameter).collect()
+    }
+
+    /// What `anyelement` stands for in a call with these arguments.
+    fn element_for(&self, arguments: &[Type]) -> Option<Type> {
+        let known = self.parameters.iter().zip(arguments).filter(|(_, it)| **it != Type::Unknown);
+        let elements = known.filter_map(|(declared, given)| match declared {
+            Type::AnyElement => Some(Some(*given).filter(|given| given.element().is_none())),
+            Type::AnyArray => Some(given.element()),
+            _ => None,
+        });
+        let elements: Vec<_> = elements.collect::<Option<_>>()?;
+        crate::common_type(&elements, "").ok().filter(|_| !elements.is_empty())
+    }
+
+    /// The type that a result or a column that is `declared` has in a call with these arguments.
+    pub fn instantiate(&self, declared: Type, arguments: &[Type]) -> Type {
+        match declared {
+            Type::AnyElement => self.element_for(arguments),
+            Type::AnyArray => self.element_for(arguments).and_then(Type::array),
+            _ => None,
         }
-        parameters
+        .unwrap_or(declared)
     }
 }
 
@@ -186,6 +236,8 @@ static COMPARISONS: [Function; 6] = [
 
 fn all() -> impl Iterator<Item = &'static Function> {
     [
+        array::TABLES,
+        json::TABLES,
         number::TABLES,
         text::TABLES,
         pattern::TABLES,
@@ -202,14 +254,21 @@ fn all() -> impl Iterator<Item = &'static Function> {
 /// Every overload of a name, with the parameters that it would have for these arguments.
 fn candidates(name: &str, arguments: &[Type]) -> Vec<(&'static Function, Vec<Type>)> {
     if let Some(function) = COMPARISONS.iter().find(|function| function.name() == name) {
-        let comparable = Type::ALL
-            .into_iter()
-            .filter(|base| !matches!(base, Type::Unknown | Type::Void | Type::Varchar));
-        return comparable.map(|base| (function, vec![base; 2])).collect();
+        use Type::*;
+        let is_plain = |base: &Type| {
+            !base.is_pseudo() && !base.is_reference() && !matches!(base, Varchar | Name | Json)
+        };
+        let mut comparable: Vec<_> = Type::BUILT_IN.iter().copied().filter(is_plain).collect();
+        for &given in arguments {
+            if matches!(given, Array(_) | User(_) | Record) && !comparable.contains(&given) {
+                comparable.push(given);
+            }
+        }
+        return comparable.into_iter().map(|base| (function, vec![base; 2])).collect();
     }
     all()
         .filter(|function| function.names.contains(&name))
-        .map(|function| (function, function.parameters_for(arguments)))
+        .filter_map(|function| Some((function, function.parameters_for(arguments)?)))
         .collect()
 }
 
@@ -219,7 +278,8 @@ fn choose(
 ) -> Result<Resolved<&'static Function>, NoChoice> {
     let lists: Vec<&[Type]> = candidates.iter().map(|(_, parameters)| &parameters[..]).collect();
     let (function, arguments) = candidates.swap_remove(choose_overload(&lists, arguments)?);
-    Ok(Resolved { function, arguments, result: function.result })
+    let result = function.instantiate(function.result, &arguments);
+    Ok(Resolved { function, arguments, result })
 }
 
 /// Fails with 42883, 42725 (ambiguous), or 0A000 for what PostgreSQL has and we lack.
@@ -236,11 +296,21 @@ pub fn resolve_operator(
     let assumed = match given[..] {
         // An unknown operand is first taken to be of the other's type.
         [Type::Unknown, known] | [known, Type::Unknown] if has([known; 2]) => vec![known; 2],
-        // Text can be joined to anything.
-        [_, _] if symbol == "||" && given.iter().any(is_textual) => vec![Type::Text; 2],
+        // Text can be joined to anything but an array.
+        [_, _]
+            if symbol == "||"
+                && given.iter().any(is_textual)
+                && given.iter().all(|base| base.element().is_none()) =>
+        {
+            vec![Type::Text; 2]
+        }
+        // A `real` meets any other kind of number in double precision.
+        [Type::Float4, other] | [other, Type::Float4] if other.is_integer() || other == Type::Numeric => {
+            vec![Type::Float8; 2]
+        }
         _ => given.clone(),
     };
-    let is_absent = candidates.is_empty() && is_postgresql_builtin(symbol);
+    let is_absent = is_absent(symbol);
     let call = || {
         left.map_or_else(|| format!("{symbol} {right}"), |left| format!("{left} {symbol} {right}"))
     };
@@ -257,19 +327,19 @@ pub fn resolve_operator(
 /// Fails as [`resolve_operator`] does, so look for aggregates and the user's routines first.
 pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'static Function>> {
     let candidates = candidates(name, arguments);
-    if candidates.is_empty() && is_postgresql_builtin(name) {
+    if is_absent(name) {
         return Err(SqlError::unsupported(format_args!("the function {name}")));
     }
     // It quotes the text of a value of any type.
     let assumed =
-        if name == "quote_literal" && arguments.len() == 1 { &[Type::Text] } else { arguments };
+        if matches!(name, "quote_literal" | "quote_nullable") && arguments.len() == 1 { &[Type::Text] } else { arguments };
     let resolved = choose(candidates, assumed)
         .map_err(|reason| reason.explain("function", name, arguments))?;
     if let Body::Missing = resolved.function.body {
         let types = resolved
             .arguments
             .iter()
-            .map(|argument| argument.name())
+            .map(Type::to_string)
             .collect::<Vec<_>>()
             .join(", ");
         return Err(SqlError::unsupported(format_args!("the function {name}({types})")));
@@ -278,9 +348,10 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'sta
 }
 
 /// Tells a feature that we lack (0A000) from a misspelling (42883).
-fn is_postgresql_builtin(name: &str) -> bool {
-    name.starts_with("pg_")
-        || include_str!("postgresql_names.txt").split_ascii_whitespace().any(|known| known == name)
+fn is_absent(name: &str) -> bool {
+    let mut known = include_str!("postgresql_names.txt").split_ascii_whitespace();
+    !all().chain(&COMPARISONS).any(|function| function.names.contains(&name))
+        && (name.starts_with("pg_") || known.any(|known| known == name))
 }
 
 /// The binder has let a value of the wrong type through. Nothing has been changed yet, so this
@@ -307,7 +378,12 @@ mod tests {
             Type::Int2 | Type::Int4 | Type::Int8 => {
                 "0|-1|1|32767|-32768|2147483647|-2147483648|9223372036854775807|-9223372036854775808"
             }
-            Type::Numeric | Type::Float8 => {
+            Type::AnyArray => return extremes(Type::Array(&Type::Text)),
+            Type::Any | Type::AnyElement => return extremes(Type::Text),
+            Type::Array(_) => "{}|{NULL}|{a,0,-1}|{-2147483648}",
+            Type::Json | Type::Jsonb => r#"null|1e1000|"a"|[]|{}|[1,{"a":[null]}]|{"a":{"0":1},"a":[2]}"#,
+            Type::Time => "00:00|24:00",
+            Type::Numeric | Type::Float4 | Type::Float8 => {
                 "0|-1|0.5|1|1e-307|1e308|-1e19|1e-2000|1e2000|NaN|Infinity|-Infinity"
             }
             Type::Date | Type::Timestamp | Type::TimestampTz => {
@@ -350,8 +426,8 @@ mod tests {
                     print(function.call(arguments, &context))
                 });
             }
-            for (from, to) in Type::ALL.into_iter().flat_map(|from| Type::ALL.map(|to| (from, to)))
-            {
+            let types = || Type::BUILT_IN.iter().copied().chain([Type::Array(&Type::Text)]);
+            for (from, to) in types().flat_map(|from| types().map(move |to| (from, to))) {
                 let cast = Cast::find(from, to, Coercion::Procedural).unwrap();
                 extremes(from).into_iter().for_each(|value| print(cast.apply(value, &context)));
             }

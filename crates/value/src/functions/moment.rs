@@ -26,6 +26,12 @@ static OPERATORS: &[Function] = overloads! {
     "-"(at: TimestampTz, span: Interval) [context] -> TimestampTz = add_interval(at, span.negate()?, &context.zone)?;
     "-"(a: Timestamp, b: Timestamp) -> Interval = time::difference(a, b)?;
     "-"(a: TimestampTz, b: TimestampTz) -> Interval = time::difference(a, b)?;
+    "+"(date: Date, time: Time) -> Timestamp = add_interval(midnight_of(date)?, span_of(time), &UTC)?;
+    "+"(time: Time, date: Date) -> Timestamp = add_interval(midnight_of(date)?, span_of(time), &UTC)?;
+    "+"(time: Time, span: Interval) -> Time = (time + span.microseconds % DAY).rem_euclid(DAY);
+    "+"(span: Interval, time: Time) -> Time = (time + span.microseconds % DAY).rem_euclid(DAY);
+    "-"(time: Time, span: Interval) -> Time = (time - span.microseconds % DAY).rem_euclid(DAY);
+    "-"(a: Time, b: Time) -> Interval = span_of(a - b);
     "+"(a: Interval, b: Interval) -> Interval = a.add(b, 1)?;
     "-"(a: Interval, b: Interval) -> Interval = a.add(b, -1)?;
     "-"(span: Interval) -> Interval = span.negate()?;
@@ -37,6 +43,10 @@ static OPERATORS: &[Function] = overloads! {
 static FUNCTIONS: &[Function] = overloads! {
     "now" | "current_timestamp" | "transaction_timestamp"() [context] -> TimestampTz = context.now;
     "localtimestamp"() [context] -> Timestamp = context.zone.to_local(context.now);
+    "localtime"() [context] -> Time = context.zone.to_local(context.now).rem_euclid(DAY);
+    "make_time"(hour: Int4, minute: Int4, second: Float8) -> Time = make_time(hour, minute, second)? as i64;
+    "extract"(unit: Text, time: Time) -> Numeric = field_of_time(unit, time)?;
+    "date_part"(unit: Text, time: Time) -> Float8 = field_of_time(unit, time)?.to_float()?;
     "current_date"() [context] -> Date = today(context);
     "date"(date: Date) -> Date = date;
     "date"(at: Timestamp) -> Date = time::date_of(at);
@@ -298,4 +308,16 @@ fn field_of_interval(unit: &str, span: Interval) -> Result<Numeric> {
         "epoch" => Numeric::new(span.span() + i128::from(years) * i128::from(5 * DAY + DAY / 4), 6),
         name => clock_field(name, span.microseconds).ok_or_else(|| unsupported_unit(unit))?,
     })
+}
+
+fn span_of(microseconds: i64) -> Interval {
+    Interval { microseconds, ..Interval::default() }
+}
+
+fn field_of_time(unit: &str, time: i64) -> Result<Numeric> {
+    let known = ["hour", "minute", "second", "milliseconds", "microseconds", "epoch"];
+    match known.iter().any(|known| unit.eq_ignore_ascii_case(known)) {
+        true => field_of_interval(unit, span_of(time)),
+        false => Err(SqlError::unsupported(format_args!("the unit \"{unit}\" for type time"))),
+    }
 }

@@ -6,7 +6,18 @@ use super::*;
 use crate::Numeric;
 use crate::numeric::Rounding;
 
-pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, MISSING];
+pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, REAL, MISSING];
+
+/// Computing in double precision and rounding once more gives the same as single precision would.
+static REAL: &[Function] = overloads! {
+    "+"(a: Float4, b: Float4) -> Float4 = a + b;
+    "-"(a: Float4, b: Float4) -> Float4 = a - b;
+    "*"(a: Float4, b: Float4) -> Float4 = a * b;
+    "/"(a: Float4, b: Float4) -> Float4 = if b == 0.0 && !a.is_nan() { return Err(SqlError::division_by_zero()) } else { a / b };
+    "+"(a: Float4) -> Float4 = a;
+    "-"(a: Float4) -> Float4 = -a;
+    "abs" | "@"(a: Float4) -> Float4 = a.abs();
+};
 
 /// Integers are computed in 128 bits, which nothing overflows, and then checked against their type.
 macro_rules! integer_overloads {

@@ -57,6 +57,14 @@ static BYTES: &[Function] = overloads! {
     "substring" | "substr"(bytes: Bytea, from: Int4) -> Bytea = slice(bytes, span(from, None)?);
     "substring" | "substr"(bytes: Bytea, from: Int4, count: Int4) -> Bytea = slice(bytes, span(from, Some(count))?);
     "position"(bytes: Bytea, sought: Bytea) -> Int4 = memchr::memmem::find(bytes, sought).map_or(0, |offset| offset + 1);
+    "get_byte"(bytes: Bytea, index: Int4) -> Int4 = bytes[byte_index(bytes, index)?];
+    "set_byte"(bytes: Bytea, index: Int4, new: Int4) -> Bytea = { let mut bytes = bytes.to_vec(); let at = byte_index(&bytes, index)?; bytes[at] = new as u8; bytes };
+    "int2send"(number: Int2) -> Bytea = (number as i16).to_be_bytes();
+    "int4send"(number: Int4) -> Bytea = (number as i32).to_be_bytes();
+    "int8send"(number: Int8) -> Bytea = number.to_be_bytes();
+    "uuid_send"(bytes: Uuid) -> Bytea = bytes;
+    "convert_to"(text: Text, encoding: Text) -> Bytea = require_utf8(encoding).map(|()| text)?;
+    "convert_from"(bytes: Bytea, encoding: Text) -> Text = require_utf8(encoding).and(crate::client_text(bytes))?;
     "md5"(bytes: Bytea) -> Text = hex(&md5::Md5::digest(bytes));
     "sha256"(bytes: Bytea) -> Bytea = sha2::Sha256::digest(bytes);
     "sha512"(bytes: Bytea) -> Bytea = sha2::Sha512::digest(bytes);
@@ -76,6 +84,20 @@ static OTHERS: &[Function] = &[
     Function::missing(&["overlay"], &[Type::Bytea, Type::Bytea, Type::Int4, Type::Int4]),
     Function::missing(&["length"], &[Type::Bytea, Type::Text]),
 ];
+
+fn byte_index(bytes: &[u8], index: i64) -> Result<usize> {
+    usize::try_from(index).ok().filter(|index| *index < bytes.len()).ok_or_else(|| {
+        let state = SqlState::parse("2202E").expect("it is a code");
+        SqlError::new(state, format!("index {index} out of valid range"))
+    })
+}
+
+fn require_utf8(encoding: &str) -> Result<()> {
+    match encoding.replace('-', "").eq_ignore_ascii_case("utf8") {
+        true => Ok(()),
+        false => Err(SqlError::unsupported(format_args!("the encoding {encoding}"))),
+    }
+}
 
 /// Case is mapped one character to one, as in the C library, so "ß" stays as it is.
 fn upper(character: char) -> char {

@@ -1,6 +1,7 @@
 //! Dates, timestamps and intervals, in the proleptic Gregorian calendar.
 
 mod calendar;
+mod clock;
 mod interval;
 mod interval_text;
 mod text;
@@ -9,6 +10,7 @@ mod zone;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub(crate) use calendar::{Civil, MONTH_NAMES, WEEKDAY_NAMES, days_in_month};
+pub(crate) use clock::{checked_time, parse_time, write_time};
 pub use interval::Interval;
 pub(crate) use text::{parse_date, parse_timestamp, write_date, write_offset, write_timestamp};
 pub use zone::TimeZone;
