@@ -69,7 +69,8 @@ impl Instance {
                 .with_context(|| cannot_listen(address))?;
         }
         admin::serve(&deployment.credentials, admin, vitals, stop.clone());
-        let cluster = deployment.cluster_config(&settings.cluster);
+        let (cluster, mut settings) = (deployment.cluster_config(&settings.cluster), settings);
+        settings.sql.administrator.clone_from(&deployment.config.user);
         Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, stop, sql })
     }
 

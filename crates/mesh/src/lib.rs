@@ -63,6 +63,7 @@ pub enum Channel {
     Backup,
     RedoCheck,
     Runs,
+    Sessions,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

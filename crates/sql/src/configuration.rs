@@ -169,6 +169,10 @@ impl Configuration {
         }
     }
 
+    pub fn application(&self) -> &str {
+        self.shown.get("application_name").map_or("", String::as_str)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
         PARAMETERS.iter().filter_map(|(name, ..)| self.show(name).ok())
     }

@@ -8,6 +8,7 @@ use conclave_runtime::Runtime;
 use conclave_transaction::{Database, Prefixer, Transaction, TreeId};
 use conclave_value::SqlError;
 
+use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::Stocks;
@@ -18,6 +19,8 @@ use crate::stop::{Flow, Stop, not_serving};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// The user named in the cluster's secrets, who owns everything.
+    pub administrator: String,
     /// What one sort, hash table or stored result may hold.
     pub operator_memory_bytes: usize,
     /// What they may hold together with all else that clients make an instance keep.
@@ -54,6 +57,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            administrator: "conclave".to_owned(),
             operator_memory_bytes: 160 << 20,
             client_memory_bytes: 384 << 20,
             load_threshold_bytes: 24 << 20,
@@ -91,6 +95,7 @@ struct Shared {
     router: Router,
     settings: Settings,
     catalogs: Loader,
+    sessions: Arc<Sessions>,
     statements: StatementCache,
     stocks: Stocks,
     hosted_sessions: HostedSessions,
@@ -110,6 +115,7 @@ impl Engine {
                 budget: Budget::new(settings.client_memory_bytes),
                 settings,
                 catalogs,
+                sessions: Arc::default(),
                 statements,
                 stocks,
                 hosted_sessions,
@@ -118,6 +124,8 @@ impl Engine {
         );
         // The router keeps the handler, so a strong reference would keep both for ever.
         let shared = Arc::downgrade(&engine.0);
+        let own = shared.clone();
+        crate::activity::serve(&engine, move || own.upgrade().map(|shared| Self(shared, None)));
         engine
             .runtime()
             .spawn(Self::expire_hosted_sessions(engine.runtime().clone(), shared.clone()));
@@ -244,6 +252,10 @@ impl Engine {
     /// It may be out of date.
     pub(crate) fn latest_catalog(&self) -> Arc<Catalog> {
         self.0.catalogs.latest()
+    }
+
+    pub(crate) fn sessions(&self) -> &Arc<Sessions> {
+        &self.0.sessions
     }
 
     pub(crate) fn catalogs(&self) -> &Loader {

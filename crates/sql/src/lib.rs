@@ -34,6 +34,7 @@
 //!    every loop yields its thread and notices cancellation. No request outlives its incarnation: it
 //!    ends with 57P03, or with 08007 if it may have committed.
 
+mod activity;
 mod answers;
 mod bind;
 mod busiest;
@@ -55,6 +56,7 @@ mod statement;
 mod stop;
 mod system;
 
+pub use activity::{Blockage, Pid, Report};
 pub use busiest::Busy;
 pub use engine::{Engine, Login, Settings};
 pub use memory::Charge;

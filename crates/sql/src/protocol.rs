@@ -76,8 +76,9 @@ pub struct Field {
     pub declared: DeclaredType,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionStatus {
+    #[default]
     Idle,
     Open,
     Failed,

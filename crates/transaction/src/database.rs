@@ -143,6 +143,16 @@ impl Database {
         &self.0.settings
     }
 
+    pub fn membership(&self) -> &Membership {
+        &self.0.membership
+    }
+
+    /// For each session whose transaction waits in a row queue that is kept here, the session that
+    /// has the row. See [`Transaction::set_session`].
+    pub fn row_waits(&self) -> Vec<(u32, u32)> {
+        self.0.queues.waits()
+    }
+
     pub fn bulk_load(&self) -> BulkLoad {
         BulkLoad::new(self.clone())
     }

@@ -2,7 +2,8 @@
 
 use crate::functions::{checked_float, checked_size, mismatch};
 use crate::{
-    Context, json, Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
+    Context, Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
+    json,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +20,10 @@ enum Kind {
     Minimum,
     Maximum,
     Concatenation,
-    Spread { sample: bool, root: bool },
+    Spread {
+        sample: bool,
+        root: bool,
+    },
     /// Into an array, or a JSON array.
     Collection,
     /// Into a JSON object.
@@ -61,7 +65,8 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
         Kind::Pairs => &[&pair],
         Kind::Minimum | Kind::Maximum
             if name.starts_with('m')
-                && (matches!(anything, [Array(_) | Float4 | Time | Oid]) || given(0).labels().is_some()) =>
+                && (matches!(anything, [Array(_) | Float4 | Time | Oid])
+                    || given(0).labels().is_some()) =>
         {
             &[&anything]
         }
@@ -91,7 +96,9 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
         (Kind::Count, _) | (Kind::Sum, [Int2 | Int4]) => Int8,
         _ if name.starts_with("jsonb") => Jsonb,
         _ if name.starts_with("json") => Json,
-        (Kind::Collection, _) => parameters[0].array().ok_or_else(crate::array::several_dimensions)?,
+        (Kind::Collection, _) => {
+            parameters[0].array().ok_or_else(crate::array::several_dimensions)?
+        }
         (Kind::Spread { .. }, [Float8]) | (Kind::Concatenation, [Bytea, _]) => {
             return Err(SqlError::unsupported(format_args!("{name} of {}", parameters[0])));
         }
@@ -168,15 +175,21 @@ impl Accumulator {
 
     /// Makes the result of `json_agg` and its relatives from the array that they have collected.
     fn json(&self, context: &Context) -> Result<Value> {
-        let (items, text_of) = (self.running.items().unwrap_or_default(), |it| json::text_of(it, context));
+        let (items, text_of) =
+            (self.running.items().unwrap_or_default(), |it| json::text_of(it, context));
         let text = if self.aggregate.kind == Kind::Pairs {
             let member = |[name, value]: &[Value; 2]| {
-                Ok(format!("{} : {}", json::quote(&json::name_of(name, context)?), json::text_of(value, context)))
+                Ok(format!(
+                    "{} : {}",
+                    json::quote(&json::name_of(name, context)?),
+                    json::text_of(value, context)
+                ))
             };
             let members: Vec<_> = items.as_chunks().0.iter().map(member).collect::<Result<_>>()?;
             format!("{{ {} }}", members.join(", "))
         } else {
-            let line = |(at, it): (_, &'_ Value)| if at > 0 && it.items().is_some() { "\n " } else { "" };
+            let line =
+                |(at, it): (_, &'_ Value)| if at > 0 && it.items().is_some() { "\n " } else { "" };
             let lines = items.iter().enumerate().map(|it| line(it).to_owned() + &text_of(it.1));
             json::array(lines, ", ")
         };

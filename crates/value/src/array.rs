@@ -49,7 +49,10 @@ impl Array {
             let is_special = |next| is_space(next) || "{},\"\\".contains(next);
             if item.is_null() {
                 output.extend(b"NULL");
-            } else if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) {
+            } else if text.is_empty()
+                || text.eq_ignore_ascii_case("null")
+                || text.contains(is_special)
+            {
                 let escaped = text.replace('\\', "\\\\").replace('"', "\\\"");
                 output.extend(format!("\"{escaped}\"").bytes());
             } else {
@@ -69,7 +72,9 @@ impl Array {
             self.items.len() as i32,
             self.first,
         ];
-        output.extend(header[..if has_dimension { 5 } else { 3 }].iter().flat_map(|it| it.to_be_bytes()));
+        output.extend(
+            header[..if has_dimension { 5 } else { 3 }].iter().flat_map(|it| it.to_be_bytes()),
+        );
         self.items.iter().for_each(|item| write_counted(item, element, output));
     }
 
@@ -197,7 +202,9 @@ pub(crate) fn from_binary(array: Type, mut bytes: &[u8]) -> Result<Value> {
     checked_size(count * size_of::<Value>())?;
     let items = (0..count).map(|_| take_counted(element, input)).collect::<Result<Vec<_>>>()?;
     match bytes {
-        [] if first.checked_add(count as i32).is_some() => Array::new(items, first, is_vector).checked(),
+        [] if first.checked_add(count as i32).is_some() => {
+            Array::new(items, first, is_vector).checked()
+        }
         _ => Err(invalid_binary()),
     }
 }

@@ -4,7 +4,8 @@ use crate::format::{checked_oid, checked_real, fits};
 use crate::types::Category;
 use crate::value::unpadded;
 use crate::{
-    Array, Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value, time,
+    Array, Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value,
+    time,
 };
 
 /// Where a cast takes place. Each allows all that those before it do.
@@ -244,10 +245,14 @@ fn convert_rare(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::Float(float), Type::Float4) => Value::Real(checked_real(float as f32, float)?),
         (Value::Real(float), Type::Float8) => Value::Float(float.into()),
         // Six digits are all that a `real` is sure to have.
-        (Value::Real(float), Type::Numeric) => {
-            convert(Value::Float(format!("{float:.5e}").parse().unwrap_or(float.into())), to, context)?
+        (Value::Real(float), Type::Numeric) => convert(
+            Value::Float(format!("{float:.5e}").parse().unwrap_or(float.into())),
+            to,
+            context,
+        )?,
+        (Value::Real(float), _) if to.is_integer() => {
+            convert(Value::Float(float.into()), to, context)?
         }
-        (Value::Real(float), _) if to.is_integer() => convert(Value::Float(float.into()), to, context)?,
         (Value::Timestamp(at), Type::Time) => time_of(at, at),
         (Value::TimestampTz(at), Type::Time) => time_of(at, context.zone.to_local(at)),
         (Value::Interval(span), Type::Time) => time_of(0, span.microseconds),
@@ -255,7 +260,9 @@ fn convert_rare(value: Value, to: Type, context: &Context) -> Result<Value> {
             Value::Interval(crate::Interval { microseconds, ..Default::default() })
         }
         (Value::Labeled(it), Type::Oid | Type::Int4 | Type::Int8) => Value::Int(it.number),
-        (Value::Jsonb(text), _) if matches!(to.category(), Category::Number | Category::Boolean) => {
+        (Value::Jsonb(text), _)
+            if matches!(to.category(), Category::Number | Category::Boolean) =>
+        {
             match crate::json::scalar(&text, to)? {
                 number @ Value::Numeric(_) if to != Type::Numeric => convert(number, to, context)?,
                 scalar => scalar,

@@ -165,7 +165,9 @@ impl Value {
             Self::Text(text) if text.is_empty() && base == Type::Letter => output.push(0),
             Self::Json(text) => output.extend_from_slice(text.as_bytes()),
             Self::Jsonb(text) => output.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
-            Self::Labeled(it) if base.is_reference() => output.extend((it.number as u32).to_be_bytes()),
+            Self::Labeled(it) if base.is_reference() => {
+                output.extend((it.number as u32).to_be_bytes())
+            }
             Self::Labeled(labeled) => output.extend_from_slice(labeled.label.as_bytes()),
             Self::Array(array) => array.write_binary(base.element().unwrap_or(base), output),
             Self::Record(record) => record.write_binary(base, output),
@@ -322,7 +324,9 @@ fn write_decimal((digits, scale): (i128, i32), limit: i32, output: &mut Vec<u8>)
 
 /// The fewest digits that read back as this float, and their scale. Unlike Rust, PostgreSQL never
 /// takes a number that lies exactly halfway to the next float, and rounds a last digit to even.
-fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr>(float: F) -> (i128, i32) {
+fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr>(
+    float: F,
+) -> (i128, i32) {
     let split = |scientific: String| -> Option<(i128, i32)> {
         let (mantissa, exponent) = scientific.split_once('e')?;
         let digits: i128 = mantissa.replace('.', "").parse().ok()?;
@@ -330,7 +334,8 @@ fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr
     };
     let is_well_inside = |&(digits, scale): &(i128, i32)| {
         [-1, 1].iter().all(|nudge| {
-            format!("{}e{}", digits * 10i128.pow(20) + nudge, -scale - 20).parse().ok() == Some(float)
+            format!("{}e{}", digits * 10i128.pow(20) + nudge, -scale - 20).parse().ok()
+                == Some(float)
         })
     };
     let shortest = split(format!("{float:e}")).expect("it is in scientific notation");

@@ -171,7 +171,9 @@ pub(crate) fn sort_key(text: &str) -> Vec<u8> {
         match Node::of(text).unwrap_or(Node::Null) {
             Node::Null => put(2, Value::Null),
             Node::String(string) => put(3, Value::text(string)),
-            Node::Number(number) => put(4, Numeric::parse(number).map_or(Value::Null, Value::Numeric)),
+            Node::Number(number) => {
+                put(4, Numeric::parse(number).map_or(Value::Null, Value::Numeric))
+            }
             Node::Bool(truth) => put(5, Value::Bool(truth)),
             Node::Array(items) => {
                 put(6, Value::Int(items.len() as i64));
@@ -188,7 +190,11 @@ pub(crate) fn sort_key(text: &str) -> Vec<u8> {
     }
     // As in PostgreSQL, an empty array comes before everything, but only at the top.
     let mut output = Vec::new();
-    if text == "[]" { output.push(1) } else { add(text, &mut output) }
+    if text == "[]" {
+        output.push(1)
+    } else {
+        add(text, &mut output)
+    }
     output
 }
 
@@ -236,7 +242,9 @@ pub(crate) fn name_of(value: &Value, context: &Context) -> Result<String> {
 pub(crate) fn scalar(text: &str, target: Type) -> Result<Value> {
     match (Node::of(text)?, target) {
         (Node::Bool(truth), Type::Bool) => Ok(Value::Bool(truth)),
-        (Node::Number(number), _) if target != Type::Bool => Numeric::parse(number).map(Value::Numeric),
+        (Node::Number(number), _) if target != Type::Bool => {
+            Numeric::parse(number).map(Value::Numeric)
+        }
         (node, _) => Err(SqlError::invalid_parameter(format!(
             "cannot cast jsonb {} to type {target}",
             node.kind()

@@ -35,7 +35,11 @@ impl Record {
         for (position, value) in self.values.iter().enumerate() {
             output.extend((position > 0).then_some(b','));
             let text = if value.is_null() { continue } else { value.to_text(context) };
-            if text.is_empty() || text.contains(|next| matches!(next, '(' | ')' | ',' | '"' | '\\' | ' ' | '\t'..='\r')) {
+            if text.is_empty()
+                || text.contains(|next| {
+                    matches!(next, '(' | ')' | ',' | '"' | '\\' | ' ' | '\t'..='\r')
+                })
+            {
                 let doubled = text.replace('\\', "\\\\").replace('"', "\"\"");
                 output.extend(format!("\"{doubled}\"").bytes());
             } else {
@@ -124,7 +128,9 @@ fn take_field(rest: &mut &str) -> Option<String> {
         *rest = characters.as_str();
         match characters.next()? {
             ',' | ')' if !is_quoted => return Some(field),
-            '"' if is_quoted && characters.as_str().starts_with('"') => field.push(characters.next()?),
+            '"' if is_quoted && characters.as_str().starts_with('"') => {
+                field.push(characters.next()?)
+            }
             '"' => is_quoted = !is_quoted,
             '\\' => field.push(characters.next()?),
             other => field.push(other),
@@ -134,7 +140,8 @@ fn take_field(rest: &mut &str) -> Option<String> {
 
 pub(crate) fn from_binary(target: Type, mut bytes: &[u8]) -> Result<Value> {
     let (fields, input) = (fields_of(target)?, &mut bytes);
-    let mismatch = || SqlError::new(SqlState::DATATYPE_MISMATCH, "wrong number or types of columns");
+    let mismatch =
+        || SqlError::new(SqlState::DATATYPE_MISMATCH, "wrong number or types of columns");
     if take_integer(input)? != fields.len() as i32 {
         return Err(mismatch());
     }

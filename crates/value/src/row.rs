@@ -204,12 +204,14 @@ fn take_rare(tag: u8, input: &mut &[u8], depth: usize) -> Option<Value> {
         JSONB => Value::Jsonb(text(input)?),
         LABELED => Value::labeled(take_integer(input)?, text(input)?),
         ARRAY if depth < DEPTH_MAX => {
-            let (first, is_vector) = (take_integer(input)?.try_into().ok()?, take_integer(input)? != 0);
+            let (first, is_vector) =
+                (take_integer(input)?.try_into().ok()?, take_integer(input)? != 0);
             let items = (0..take_integer(input)?).map(|_| part(input)).collect::<Option<_>>()?;
             Value::Array(Array::new(items, first, is_vector).into())
         }
         RECORD if depth < DEPTH_MAX => {
-            let fields = (0..take_integer(input)?).map(|_| Some((part(input)?.as_str()?.into(), part(input)?)));
+            let fields = (0..take_integer(input)?)
+                .map(|_| Some((part(input)?.as_str()?.into(), part(input)?)));
             let (names, values): (Vec<crate::Text>, _) = fields.collect::<Option<_>>()?;
             Value::record(names.into(), values).ok()?
         }

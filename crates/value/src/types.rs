@@ -191,7 +191,10 @@ impl Type {
     /// Whether no column can have it.
     pub const fn is_pseudo(self) -> bool {
         use Type::*;
-        matches!(self, Unknown | Void | Record | Array(Record) | Trigger | Any | AnyElement | AnyArray)
+        matches!(
+            self,
+            Unknown | Void | Record | Array(Record) | Trigger | Any | AnyElement | AnyArray
+        )
     }
 
     pub fn is_row(self) -> bool {
@@ -227,7 +230,9 @@ impl Type {
         match self {
             Self::Unknown => Category::Unknown,
             Self::Bool => Category::Boolean,
-            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float4 | Self::Float8 => Category::Number,
+            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float4 | Self::Float8 => {
+                Category::Number
+            }
             Self::Text | Self::Varchar | Self::Char | Self::Name => Category::String,
             Self::Date | Self::Timestamp | Self::TimestampTz => Category::Moment,
             Self::Interval => Category::Span,
@@ -239,7 +244,10 @@ impl Type {
     }
 
     pub(crate) const fn is_preferred(self) -> bool {
-        matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval | Self::Oid)
+        matches!(
+            self,
+            Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval | Self::Oid
+        )
     }
 }
 

@@ -161,7 +161,9 @@ impl Value {
     #[inline(never)]
     fn compare_rare(&self, other: &Self) -> Ordering {
         match (self, other) {
-            (Self::Real(a), Self::Real(b)) => float_order((*a).into()).cmp(&float_order((*b).into())),
+            (Self::Real(a), Self::Real(b)) => {
+                float_order((*a).into()).cmp(&float_order((*b).into()))
+            }
             (Self::Time(a), Self::Time(b)) => a.cmp(b),
             (Self::Json(a), Self::Json(b)) => a.cmp(b),
             (Self::Jsonb(a), Self::Jsonb(b)) if a != b => json::sort_key(a).cmp(&json::sort_key(b)),

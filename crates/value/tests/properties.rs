@@ -3,7 +3,9 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use conclave_value::copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions};
-use conclave_value::{Context, Interval, Numeric, TimeZone, Type, Value, key, row};
+use conclave_value::{
+    Context, Interval, Numeric, Shape, TimeZone, Type, UserType, Value, key, row,
+};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -199,6 +201,47 @@ proptest! {
                 let read = [Value::from_binary(base, &bytes), Value::from_text(base, &String::from_utf8_lossy(&bytes), &context)];
                 read.iter().flatten().for_each(|value| _ = value.to_text(&context));
             }
+        }
+    }
+}
+
+/// The types with parts, each with some texts.
+fn nested() -> Vec<(Type, &'static str)> {
+    let fields =
+        vec![("a".into(), Type::Int4.into()), ("b".into(), Type::Array(&Type::Text).into())];
+    let pair = UserType::new(20_000, "pair", Shape::Row(fields)).intern();
+    vec![
+        (Type::Array(&Type::Text), r#"{ a\,b , "c\"d",NULL}"#),
+        (Type::Int2Vector, "1 2"),
+        (pair, r#"(1,"{""a b"",c}")"#),
+        (pair.array().unwrap(), r#"{"(1,)",NULL}"#),
+        (Type::Jsonb, r#"{"a": [1.50, "\u00e9", null], "b": {"c": true}}"#),
+        (Type::Json, r#"[1e3, {"a": "\n"}]"#),
+    ]
+}
+
+proptest! {
+    /// Whatever is accepted must come back the same from every form in which it is kept or sent.
+    #[test]
+    fn fuzz_values_with_parts(
+        (base, text) in select(nested()),
+        damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), select(b"\0\x01\x02 ,\"\\{}[]()".to_vec())]), 0..3),
+    ) {
+        let context = Context::default();
+        let sound = Value::from_text(base, text, &context).unwrap();
+        let damaged = |mut bytes: Vec<u8>| {
+            damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+            bytes
+        };
+        _ = row::decode(&mut &damaged(encoded(|bytes| row::encode(&sound, bytes)))[..]).map(|it| it.to_text(&context));
+        let from_binary = Value::from_binary(base, &damaged(encoded(|bytes| sound.write_binary(base, bytes))));
+        let from_text = conclave_value::client_text(&damaged(text.into())).and_then(|text| Value::from_text(base, text, &context));
+        for value in [from_binary, from_text].into_iter().flatten() {
+            let stored = row::decode(&mut &encoded(|bytes| row::encode(&value, bytes))[..]).unwrap();
+            let sent = Value::from_binary(base, &encoded(|bytes| value.write_binary(base, bytes))).unwrap();
+            prop_assert!(stored.is_identical(&value) && sent.is_identical(&value));
+            let keys = [&value, &sound].map(|it| encoded(|bytes| key::encode(it, bytes)));
+            prop_assert_eq!(keys[0].cmp(&keys[1]), value.cmp(&sound));
         }
     }
 }

@@ -32,6 +32,7 @@ pub(crate) async fn serve(
     let outcome = login.await.ok().and_then(Result::ok).unwrap_or(Err(End::Closed));
     let end = match outcome {
         Ok((socket, session)) => {
+            session.set_client_address(&peer);
             let (engine, welcome, batch) = Default::default();
             let mut connection =
                 Connection { runtime, registration, socket, session, engine, welcome, batch };
@@ -104,6 +105,8 @@ impl Connection {
                 written = self.socket.write_out() => return Ok(written?),
                 () = self.registration.signal.notified() => self.catch_up(),
             }
+            // A client that reads nothing must not keep its transaction by that.
+            self.session.canceller().termination().map_or(Ok(()), Err)?;
         }
     }
 
@@ -157,6 +160,7 @@ impl Connection {
 
     fn require_welcome(&self) -> Result<(), SqlError> {
         match self.welcome {
+            _ if let Some(error) = self.session.canceller().termination() => Err(error),
             Welcome::All => Ok(()),
             Welcome::InTransaction if self.session.holds_engine() => Ok(()),
             _ => Err(SqlError::new(
@@ -172,6 +176,7 @@ impl Connection {
         if self.engine.as_ref().is_some_and(|old| engine.as_ref().is_none_or(|new| !new.is(old))) {
             self.session.release_engine();
         }
+        engine.as_ref().map(|engine| self.session.list_in(engine));
         let role = self.registration.role.as_ref().map(|(name, _)| name);
         (self.engine, self.welcome) =
             (engine.map(|engine| engine.for_role(role.cloned())), welcome);

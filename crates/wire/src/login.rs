@@ -116,10 +116,9 @@ async fn start_session(
     let is_administrator = name == registration.shared.administrator;
     let (verifier, limit) = find_verifier(&registration.shared, &name, is_administrator).await?;
     authenticate(socket, &name, verifier).await?;
-    let session =
+    let mut session =
         Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
-    let (process, secret) =
-        registration.admit(&socket.runtime, &name, limit, session.canceller())?;
+    let (process, secret) = registration.admit(&socket.runtime, &name, limit, &mut session)?;
 
     socket.is_trusted = is_administrator;
     session.report_parameters(socket);
@@ -161,6 +160,11 @@ fn negotiate(version: u32, options: &mut Vec<(String, String)>, output: &mut Vec
     }
 }
 
+pub(crate) fn not_serving() -> SqlError {
+    SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this instance is not serving")
+        .with_hint("Try again, here or on another instance.")
+}
+
 /// Refuses even the administrator while there is no engine, so that drivers try their next host.
 /// Returns also the user's limit on connections.
 async fn find_verifier(
@@ -168,10 +172,6 @@ async fn find_verifier(
     user: &str,
     is_administrator: bool,
 ) -> Result<(Verifier, Option<u32>), SqlError> {
-    let not_serving = || {
-        SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this instance is not serving")
-            .with_hint("Try again, here or on another instance.")
-    };
     let (engine, welcome) = shared.standing();
     let engine = engine.filter(|_| welcome == Welcome::All).ok_or_else(not_serving)?;
     if is_administrator {

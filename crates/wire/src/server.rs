@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Scope};
-use conclave_sql::{Canceller, Engine};
+use conclave_sql::{Canceller, Engine, Session};
 use conclave_transport::Lobby;
 use conclave_value::{SqlError, SqlState};
 use parking_lot::Mutex;
@@ -113,7 +113,6 @@ impl Failure {
 struct State {
     engine: Option<Engine>,
     welcome: Welcome,
-    last_number: u64,
     sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
     /// How many sessions each user has, if any, and the throttle that they share.
     shares: BTreeMap<String, (usize, Arc<Throttle>)>,
@@ -255,7 +254,7 @@ impl Shared {
 /// One connection's entry in the server's lists, for as long as it lasts.
 pub(crate) struct Registration {
     pub shared: Arc<Shared>,
-    /// Says that the engine or the welcome has changed.
+    /// Says that the engine or the welcome has changed, or that the session has been terminated.
     /// Each connection has its own, so that no transaction touches anything that others write.
     pub signal: Arc<Notify>,
     /// Once a role has been admitted, its name and its throttle.
@@ -275,7 +274,7 @@ impl Registration {
         runtime: &Runtime,
         user: &str,
         limit: Option<u32>,
-        canceller: Canceller,
+        session: &mut Session,
     ) -> Result<CancelKey, SqlError> {
         let mut state = self.shared.state.lock();
         let free = self.shared.settings.connections_max - state.sessions.len();
@@ -290,10 +289,10 @@ impl Registration {
             let message = format!("too many connections for role \"{user}\"");
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
         }
-        state.last_number += 1;
-        // Clients keep the process id in a signed integer.
-        let key = ((state.last_number % i32::MAX as u64) as u32, runtime.random() as u32);
-        state.sessions.insert(key, (self.signal.clone(), canceller));
+        let pid = session.list_in(state.engine.as_ref().ok_or_else(crate::login::not_serving)?);
+        let key = (pid.0.cast_unsigned(), runtime.random() as u32);
+        session.canceller().tell(self.signal.clone());
+        state.sessions.insert(key, (self.signal.clone(), session.canceller().clone()));
         let first = || (0, Arc::new(Throttle::new(runtime, &self.shared.gate, REQUEST_GRACE)));
         let (held, throttle) = state.shares.entry(user.to_owned()).or_insert_with(first);
         *held += 1;

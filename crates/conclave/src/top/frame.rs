@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use conclave_instance::monitor::{Histogram, Life, PerWait, Rates, Reading, Wait};
+use conclave_instance::monitor::{Histogram, Life, PerWait, Pid, Rates, Reading, Report, Wait};
 use conclave_instance::status::{DiskState, DiskStatus, InstanceStatus, unix_ms};
 use conclave_types::{DiskId, NodeId};
 use serde::Serialize;
@@ -12,6 +12,8 @@ use super::Sample;
 
 const TABLES_NAMED: usize = 8;
 const KEYS_NAMED: usize = 8;
+const STATEMENTS_NAMED: usize = 8;
+const NOTICEABLE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize)]
 pub struct Frame {
@@ -27,6 +29,40 @@ pub struct Frame {
     pub tables: Vec<Busy>,
     pub keys: Vec<Busy>,
     pub disks: Vec<Disk>,
+    /// The oldest transactions that have been open for a noticeable time.
+    pub statements: Vec<Statement>,
+}
+
+#[derive(Serialize)]
+pub struct Statement {
+    pub pid: Pid,
+    pub instance: NodeId,
+    pub user: String,
+    pub state: &'static str,
+    /// The age of its transaction.
+    pub seconds: f64,
+    pub wait_event: Option<&'static str>,
+    pub blocked_by: Vec<Pid>,
+    pub text: String,
+}
+
+fn statements(lives: &[&Life]) -> Vec<Statement> {
+    let mut reports: Vec<_> = lives.iter().flat_map(|it| &it.sessions).cloned().collect();
+    let row_waits: Vec<_> = lives.iter().flat_map(|it| &it.row_waits).copied().collect();
+    Report::connect(&mut reports, &row_waits);
+    reports.retain(|report| report.transaction_age >= Some(NOTICEABLE));
+    reports.sort_by_key(|report| std::cmp::Reverse(report.transaction_age));
+    let statement = |report: Report| Statement {
+        pid: report.pid,
+        instance: report.node,
+        user: report.user.to_string(),
+        state: report.state(),
+        seconds: report.transaction_age.unwrap_or_default().as_secs_f64(),
+        wait_event: report.wait_event().map(|(_, name)| name),
+        blocked_by: report.blocked_by,
+        text: report.statement,
+    };
+    reports.into_iter().take(STATEMENTS_NAMED).map(statement).collect()
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -132,6 +168,7 @@ impl Frame {
             instances: later.status.instances.iter().map(instance).collect(),
             tables: busiest(&lives, false, TABLES_NAMED),
             keys: busiest(&lives, true, KEYS_NAMED),
+            statements: statements(&lives),
             disks: later.status.disks.iter().map(disk).collect(),
         }
     }

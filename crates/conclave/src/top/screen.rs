@@ -1,6 +1,6 @@
 //! A frame as text, with what matters most at the top.
 
-use super::frame::{Busy, Disk, DiskWork, Frame, Instance, Share, Work};
+use super::frame::{Busy, Disk, DiskWork, Frame, Instance, Share, Statement, Work};
 use crate::table::{or_dash, table};
 
 const WAITS_SHOWN: usize = 8;
@@ -22,11 +22,30 @@ pub fn draw(frame: &Frame) -> String {
     if !frame.waits.is_empty() {
         parts.push(waits(&frame.waits));
     }
+    if !frame.statements.is_empty() {
+        parts.push(statements(&frame.statements));
+    }
     if !frame.tables.is_empty() {
         parts.push(beside(&busiest("TABLE", &frame.tables), &busiest("KEY", &frame.keys)));
     }
     parts.push(disks(&frame.disks));
     parts.join("\n")
+}
+
+fn statements(statements: &[Statement]) -> String {
+    let row = |it: &Statement| {
+        [
+            it.pid.0.to_string(),
+            printable(&it.user),
+            it.state.to_owned(),
+            format!("{:.1}", it.seconds),
+            or_dash(it.wait_event),
+            or_dash(it.blocked_by.first().map(|pid| pid.0)),
+            printable(&it.text.split_whitespace().collect::<Vec<_>>().join(" ")),
+        ]
+    };
+    let headings = ["PID", "USER", "STATE", "SECONDS", "WAIT", "BLOCKER", "STATEMENT"];
+    table(headings, statements.iter().map(row))
 }
 
 fn instances(instances: &[Instance]) -> String {

@@ -63,3 +63,8 @@ fn corners() {
 fn sessions() {
     compare(include_str!("cases/sessions.sql"));
 }
+
+#[test]
+fn values() {
+    compare(include_str!("cases/values.sql"));
+}

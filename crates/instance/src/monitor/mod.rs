@@ -21,6 +21,7 @@ use std::time::Duration;
 pub use conclave_profile::{Histogram, PerWait, Profile, Rates, Wait};
 use conclave_runtime::{Runtime, Watched};
 use conclave_sql::Busy;
+pub use conclave_sql::{Pid, Report};
 use conclave_types::{Member, NodeId};
 use conclave_wire::{Failure, Gauges};
 use serde::{Deserialize, Serialize};
@@ -82,7 +83,18 @@ pub struct Life {
     pub heartbeat: Duration,
     pub activity: Activity,
     pub profile: Profile,
+    /// The oldest transactions, and the sessions that wait in the row queues that it keeps.
+    pub sessions: Vec<Report>,
+    pub row_waits: Vec<(Pid, Pid)>,
     pub busiest: Vec<Busy>,
+}
+
+fn oldest(mut sessions: Vec<Report>) -> Vec<Report> {
+    const SESSIONS_MAX: usize = 16;
+    sessions.retain(|session| session.transaction_age.is_some());
+    sessions.sort_by_key(|session| std::cmp::Reverse(session.transaction_age));
+    sessions.truncate(SESSIONS_MAX);
+    sessions
 }
 
 /// A view of one instance through all its incarnations. Cheap to clone.
@@ -130,6 +142,8 @@ impl Vitals {
         let life = self.stack().inspect(watch).map(|stack| Life {
             member: stack.membership.me(),
             heartbeat: stack.membership.heartbeat_latency(),
+            sessions: oldest(stack.engine.reports()),
+            row_waits: stack.engine.row_waits(),
             activity: Activity::of(&stack),
             profile: stack.profiler.profile(),
             busiest: stack.engine.busiest(window),

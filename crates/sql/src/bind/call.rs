@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{FunctionCall, Privilege};
 use conclave_value::{
-    Coercion, NoChoice, Result, SqlError, Type, Value, choose_overload, is_aggregate,
-    resolve_function,
+    Coercion, Function, NoChoice, Resolved, Result, SqlError, Type, Value, choose_overload,
+    is_aggregate, resolve_function,
 };
 
-use super::Binder;
 use super::scalar::types_of;
 use super::scope::Scope;
+use super::{Binder, parts};
 use crate::Field;
 use crate::catalog::relation_name;
 use crate::catalog::{Object, Routine};
-use crate::plan::{Builtin, Call, Expression, Node, Operation, Series, Task};
+use crate::plan::{Builtin, Call, Expression, ListSource, Node, Operation, Series, Task};
 use crate::stop::{error, fail, unsupported};
+use crate::system;
 
 const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
     use Type::*;
@@ -33,12 +34,19 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("current_setting", &[Text], Text, Builtin::CurrentSetting),
         ("current_setting", &[Text, Bool], Text, Builtin::CurrentSetting),
         ("set_config", &[Text, Text, Bool], Text, Builtin::SetSetting),
-        ("current_user", &[], Text, Builtin::CurrentUser),
-        ("current_role", &[], Text, Builtin::CurrentUser),
-        ("user", &[], Text, Builtin::CurrentUser),
-        ("session_user", &[], Text, Builtin::SessionUser),
-        ("current_database", &[], Text, Builtin::CurrentDatabase),
-        ("current_catalog", &[], Text, Builtin::CurrentDatabase),
+        ("current_user", &[], Name, Builtin::CurrentUser),
+        ("current_role", &[], Name, Builtin::CurrentUser),
+        ("user", &[], Name, Builtin::CurrentUser),
+        ("session_user", &[], Name, Builtin::SessionUser),
+        ("current_database", &[], Name, Builtin::CurrentDatabase),
+        ("current_catalog", &[], Name, Builtin::CurrentDatabase),
+        ("nextval", &[RegClass], Int8, Builtin::NextValue),
+        ("currval", &[RegClass], Int8, Builtin::CurrentValue),
+        ("setval", &[RegClass, Int8], Int8, Builtin::SetValue),
+        ("setval", &[RegClass, Int8, Bool], Int8, Builtin::SetValue),
+        ("pg_blocking_pids", &[Int4], Array(&Int4), Builtin::BlockingPids),
+        ("pg_cancel_backend", &[Int4], Bool, Builtin::CancelBackend),
+        ("pg_terminate_backend", &[Int4], Bool, Builtin::TerminateBackend),
     ]
 };
 
@@ -68,14 +76,20 @@ impl Binder<'_> {
         match self.plain_function(call)? {
             Called::Value(value) | Called::Named(_, value) => Ok(value),
             Called::Rows(node, mut columns) => {
-                if columns.len() != 1 {
-                    unsupported!("a function that returns a record, outside FROM,");
-                }
                 let scope = self.scope();
-                if scope.forbids_windows.is_some() || scope.set_function.replace(node).is_some() {
-                    unsupported!("a set-returning function here, or a second one,");
+                if scope.forbids_windows.is_some() {
+                    unsupported!("a set-returning function here");
                 }
-                Ok(columns.remove(0).1)
+                scope.set_function = Some(parts::zip(scope.set_function.take(), node)?);
+                if columns.len() == 1 {
+                    return Ok(columns.remove(0).1);
+                }
+                let (names, values): (Vec<_>, Vec<_>) =
+                    columns.into_iter().map(|(name, value)| (name.into(), value)).unzip();
+                match system::row_type_of(&call.name, &names, &values) {
+                    Some(base) => self.convert_row(values, base, Coercion::Implicit),
+                    None => Ok(parts::row(values, names)),
+                }
             }
         }
     }
@@ -102,16 +116,26 @@ impl Binder<'_> {
         {
             return self.routine_function(candidate, arguments);
         }
-        let constant = match (name, &types[..]) {
-            ("version", []) => {
-                Some(concat!("PostgreSQL 15.0 (Conclave ", env!("CARGO_PKG_VERSION"), ")"))
+        if call.variadic {
+            unsupported!("VARIADIC in a call of {name}");
+        }
+        match (name, &types[..]) {
+            ("pg_typeof", [base]) => {
+                let base = Value::labeled(base.oid().into(), base.to_string());
+                return Ok(Called::Value(Expression::constant(base, Type::RegType)));
             }
-            ("current_schema", []) => Some("public"),
-
-            _ => None,
-        };
-        if let Some(text) = constant {
-            return Ok(Called::Value(Expression::constant(Value::text(text), Type::Text)));
+            ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
+            _ => {}
+        }
+        if let Some(function) = system::function(name, &types)? {
+            let arguments = self.convert_all(arguments, function.parameters)?;
+            let value = self.task(Task::System(function), arguments, function.result);
+            let columns =
+                function.yields.iter().map(|(name, base)| ((*name).to_owned(), (*base).into()));
+            return Ok(match function.yields {
+                [] => Called::Value(value),
+                _ => self.unnest(ListSource::Array(value), columns.collect()),
+            });
         }
         if name == "generate_series" && call.named_arguments.is_empty() {
             return self.series(arguments);
@@ -130,8 +154,35 @@ impl Binder<'_> {
                 let arguments = self.convert_all(arguments, parameters)?;
                 self.task(Task::Builtin(builtin), arguments, result)
             }
-            None => self.apply(built_in?, arguments)?,
+            None => return self.built_in(name, built_in?, arguments),
         }))
+    }
+
+    fn built_in(
+        &mut self,
+        name: &str,
+        resolved: Resolved<&'static Function>,
+        arguments: Vec<Expression>,
+    ) -> Result<Called> {
+        let (function, types) = (resolved.function, resolved.arguments.clone());
+        let value = self.apply(resolved, arguments)?;
+        Ok(match function.yields {
+            None => Called::Value(value),
+            Some(_) => self.set_function(name, function, value, &types),
+        })
+    }
+
+    /// `unnest` of several arrays.
+    fn unnest_each(&mut self, arrays: Vec<Expression>) -> Result<Called> {
+        let (mut all, mut columns) = (None, Vec::new());
+        for array in arrays {
+            let resolved = resolve_function("unnest", &[array.base()])?;
+            if let Called::Rows(node, own) = self.built_in("unnest", resolved, vec![array])? {
+                all = Some(parts::zip(all, node)?);
+                columns.extend(own);
+            }
+        }
+        Ok(Called::Rows(all.unwrap_or_default(), columns))
     }
 
     pub(super) fn task(
@@ -306,7 +357,7 @@ impl Candidate {
 }
 
 fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError {
-    let types = types.iter().map(|base| base.name()).collect::<Vec<_>>().join(", ");
+    let types = types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
     match why {
         NoChoice::NoneFits => error!(UNDEFINED_FUNCTION, "{kind} {name}({types}) does not exist"),
         NoChoice::Ambiguous => error!(AMBIGUOUS_FUNCTION, "{kind} {name}({types}) is not unique"),

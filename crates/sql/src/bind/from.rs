@@ -12,11 +12,11 @@ use conclave_value::{Result, Type, Value};
 
 use super::Binder;
 use super::call::Called;
-use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name};
+use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
 use crate::catalog::{Object, Table, View};
-use crate::plan::{Expression, JoinShape, Node, Operation, Query, Scan};
+use crate::plan::{Expression, JoinShape, ListSource, Node, Operation, Query, Scan};
 use crate::stop::{error, fail, unsupported};
-use crate::system;
+use crate::system::{self, Definition, SystemRelation};
 
 /// What a level of query costs of the depth that a statement may have.
 const QUERY_DEPTH: usize = 4;
@@ -158,8 +158,9 @@ impl Binder<'_> {
                 let (node, relation) = self.derived(query, names, &alias.name)?;
                 (node, relation, Some(alias))
             }
-            FromItem::Function { call, alias } => {
-                let (node, relation) = self.function_relation(call, alias.as_ref())?;
+            FromItem::Function { call, with_ordinality, alias } => {
+                let (node, relation) =
+                    self.function_relation(call, *with_ordinality, alias.as_ref())?;
                 (node, relation, alias.as_ref())
             }
         };
@@ -179,6 +180,9 @@ impl Binder<'_> {
         let common = self.common_tables.iter().rposition(|table| table.name == name);
         match (schema, common) {
             (None, Some(position)) => return self.common_table(position),
+            _ if let Some(relation) = system::relation(schema, name) => {
+                return self.system_relation(relation);
+            }
             (None | Some("public"), _) if self.catalog.is_name_taken(name) => {}
             (Some("conclave"), _) => {
                 let (query, names) = system::view(self.catalog, name)?;
@@ -314,22 +318,61 @@ impl Binder<'_> {
     fn function_relation(
         &mut self,
         call: &ast::FunctionCall,
+        with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<(Node, Relation)> {
         let called =
             self.within(Scope::default(), "functions in FROM", |b| b.plain_function(call))?;
+        let single = |slot, name, value: Expression| {
+            let column = (name, Expression::slot(slot, value.declared));
+            (Node::Once.projected(vec![(slot, value)], false), vec![column])
+        };
         let (node, mut columns) = match called {
-            Called::Value(value) => (Node::Once, vec![(call.name.clone(), value)]),
-            Called::Named(name, value) => (Node::Once, vec![(name, value)]),
+            Called::Value(value) => single(self.allocate(1).start, call.name.clone(), value),
+            Called::Named(name, value) => single(self.allocate(1).start, name, value),
             Called::Rows(node, columns) => (node, columns),
         };
+        if let [(_, row)] = &columns[..] {
+            columns = super::parts::fields(row).unwrap_or(columns);
+        }
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
             && *name == call.name
         {
             name.clone_from(&alias.name);
         }
+        match &node {
+            _ if !with_ordinality => {}
+            Node::Unnest(unnest) => columns
+                .push(("ordinality".to_owned(), Expression::slot(unnest.ordinal, Type::Int8))),
+            _ => unsupported!("WITH ORDINALITY for {}", call.name),
+        }
         let (names, outputs) = columns.into_iter().unzip();
-        self.derived(Query { node, outputs }, names, &call.name)
+        let (node, mut relation) = self.derived(Query { node, outputs }, names, &call.name)?;
+        // The alias of a function of one column also stands for that column.
+        if let ([only], Some(alias)) = (&relation.columns[..], alias) {
+            relation.columns.push(Name { name: hidden(&alias.name), ..only.clone() });
+        }
+        Ok((node, relation))
+    }
+
+    /// A relation of `pg_catalog` or `information_schema`.
+    fn system_relation(&mut self, relation: &'static SystemRelation) -> Result<(Node, Relation)> {
+        let (query, names) = match &relation.definition {
+            Definition::View(query) => self.isolated(|binder| binder.query(query))?,
+            Definition::Table(table) => {
+                let columns = table.columns.iter().map(|it| (it.name.to_owned(), it.base.into()));
+                let Called::Rows(node, columns) =
+                    self.unnest(ListSource::System(table), columns.collect())
+                else {
+                    unreachable!("it gives rows")
+                };
+                let oid = Expression::constant(Value::Int(relation.oid.into()), Type::Oid);
+                let (names, outputs) =
+                    columns.into_iter().chain([(hidden("tableoid"), oid)]).unzip();
+                (Query { node, outputs }, names)
+            }
+        };
+        self.derived(query, names, relation.name)
     }
 
     fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
@@ -340,9 +383,13 @@ impl Binder<'_> {
         names.add(right_names.clone())?;
         let shared = match &join.condition {
             JoinCondition::Using(shared) => shared.clone(),
-            JoinCondition::Natural => (left_names.columns.iter().map(|column| column.name.clone()))
-                .filter(|name| right_names.columns.iter().any(|column| column.name == *name))
-                .collect(),
+            JoinCondition::Natural => (left_names
+                .columns
+                .iter()
+                .filter(|it| it.is_shown())
+                .map(|column| column.name.clone()))
+            .filter(|name| right_names.columns.iter().any(|column| column.name == *name))
+            .collect(),
             JoinCondition::On(_) | JoinCondition::Cross => Vec::new(),
         };
         let mut conditions = Vec::new();
@@ -455,7 +502,8 @@ fn may_be_lateral(item: &FromItem) -> bool {
 }
 
 fn rename(relation: &mut Relation, names: &[String]) -> Result<()> {
-    let (alias, available, given) = (&relation.alias, relation.columns.len(), names.len());
+    let (alias, available, given) =
+        (&relation.alias, relation.columns.iter().filter(|it| it.is_shown()).count(), names.len());
     if given > available {
         fail!(
             INVALID_COLUMN_REFERENCE,

@@ -4,6 +4,7 @@ mod call;
 mod from;
 mod grouping;
 mod modify;
+mod parts;
 mod query;
 mod recursion;
 mod scalar;

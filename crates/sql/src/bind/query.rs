@@ -183,7 +183,11 @@ impl Binder<'_> {
                 _ => fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{alias}\""),
             },
         };
-        Ok(columns.into_iter().map(|column| (self.read(&column), column.name)).collect())
+        Ok(columns
+            .into_iter()
+            .filter(Name::is_shown)
+            .map(|column| (self.read(&column), column.name))
+            .collect())
     }
 
     /// The column of the result that `expr` names or numbers, if it does.

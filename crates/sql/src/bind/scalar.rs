@@ -7,8 +7,9 @@ use conclave_value::{
 };
 
 use super::Binder;
+use super::parts::{field, row};
 use crate::Field;
-use crate::plan::{Expression, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
+use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
 use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
@@ -25,10 +26,7 @@ impl Binder<'_> {
         let test = |operation, operand| Expression::condition(operation, vec![operand]);
         match kind {
             ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
-            ExprKind::Parameter(position) => match self.parameter(*position)? {
-                parameter if parameter.base().element().is_some() => unsupported!("an array"),
-                parameter => Ok(parameter),
-            },
+            ExprKind::Parameter(position) => self.parameter(*position),
             ExprKind::Column { table, name } => self.column(table.as_deref(), name),
             ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             ExprKind::Operator { symbol, left, right } => {
@@ -39,7 +37,8 @@ impl Binder<'_> {
             ExprKind::And(operands) => self.connective(Operation::And, operands, "AND"),
             ExprKind::Or(operands) => self.connective(Operation::Or, operands, "OR"),
             ExprKind::Not(operand) => Ok(self.condition(operand, "NOT")?.negated()),
-            ExprKind::IsNull(operand) => Ok(test(Operation::IsNull, self.expression(operand)?)),
+            ExprKind::IsNull(operand) => self.null_test(operand, true),
+            ExprKind::IsNotNull(operand) => self.null_test(operand, false),
             ExprKind::IsTruth(operand, truth) => {
                 Ok(test(Operation::IsTruth(*truth), self.condition(operand, "IS")?))
             }
@@ -48,17 +47,24 @@ impl Binder<'_> {
             ExprKind::Quantified { left, symbol, all, query } => {
                 self.quantified(left, symbol, *all, query)
             }
-            ExprKind::QuantifiedArray { left, symbol, all, array, element } => {
-                self.quantified_array(left, symbol, *all, array, *element)
+            ExprKind::QuantifiedArray { left, symbol, all, array } => {
+                self.quantified_array(left, symbol, *all, array)
             }
+            ExprKind::Array(items) => self.array(items, None),
+            ExprKind::ArrayOf(query) => self.array_of(query),
+            ExprKind::Subscript(array, subscripts) => self.subscript(array, subscripts),
+            ExprKind::Field(row, name) => self.expression(row).and_then(|row| field(row, name)),
             ExprKind::Exists(query) => self.exists(query),
             ExprKind::Subquery(query) => Ok(self.scalar_subquery(query)?.0),
-            ExprKind::Row(_) => unsupported!("a row as a value"),
+            ExprKind::Row(items) => Ok(row(self.expressions(items)?, Vec::new())),
             ExprKind::Case { operand, branches, otherwise } => {
                 self.case(operand.as_deref(), branches, otherwise.as_deref())
             }
             ExprKind::Cast(operand, target) => {
-                let operand = self.expression(operand)?;
+                let operand = match (&operand.kind, target.element()) {
+                    (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
+                    _ => self.expression(operand)?,
+                };
                 self.convert(operand, *target, Coercion::Explicit)
             }
             ExprKind::Coalesce(operands) => {
@@ -122,15 +128,20 @@ impl Binder<'_> {
             && let Some(parameter) = value.as_slot().and_then(|slot| self.parameters.get_mut(slot))
         {
             if *parameter == Type::Unknown {
-                *parameter = target.base;
-            }
-            if parameter.element().is_some() {
-                unsupported!("an array");
+                // Only the catalog can read the name of an object.
+                *parameter = if target.base.is_reference() { Type::Text } else { target.base };
             }
             value.declared = (*parameter).into();
         }
         if value.declared == target {
             return Ok(Some(value));
+        }
+        if target.base.is_reference() {
+            return self.convert_to_reference(value, target.base, coercion);
+        } else if let (Operation::Row(_), Type::Record, Some(_)) =
+            (&value.operation, value.base(), target.base.fields())
+        {
+            return self.convert_row(value.operands, target.base, coercion).map(Some);
         }
         let Some(cast) = Cast::find(value.base(), target, coercion) else { return Ok(None) };
         if cast.is_noop() {
@@ -325,7 +336,10 @@ impl Binder<'_> {
     }
 
     /// Binds and optimizes a subquery. Returns also the slots that it reads from outside.
-    fn subquery(&mut self, query: &ast::Query) -> Result<(Query, Vec<Expression>, Vec<Field>)> {
+    pub(super) fn subquery(
+        &mut self,
+        query: &ast::Query,
+    ) -> Result<(Query, Vec<Expression>, Vec<Field>)> {
         let (first_slot, first_reference) = (self.slot_count, self.references.len());
         let (query, fields) = self.result(query)?;
         self.uses.has_subqueries = true;
@@ -388,62 +402,6 @@ impl Binder<'_> {
         let kind = SubqueryKind::Quantified { tests, all };
         Ok(subquery_task(kind, query, operands, outside, Type::Bool.into()))
     }
-
-    /// An array is a subquery, and so is hashed, and can pick the keys of a scan.
-    fn quantified_array(
-        &mut self,
-        left: &Expr,
-        symbol: &str,
-        all: bool,
-        array: &Expr,
-        cast_to: Option<Type>,
-    ) -> Result<Expression> {
-        if all && symbol == "<>" {
-            return Ok(self.quantified_array(left, "=", false, array, cast_to)?.negated());
-        }
-        let left = self.expression(left)?;
-        let guess = || Ok(resolve_operator(symbol, Some(left.base()), Type::Unknown)?.arguments[1]);
-        let (array, base) = self.array(array, || cast_to.map_or_else(guess, Ok))?;
-        let element = self.widen(Expression::slot(0, base), cast_to.unwrap_or(base))?;
-        let resolved = resolve_operator(symbol, Some(left.base()), element.base())?;
-        if resolved.result != Type::Bool {
-            fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
-        }
-        let subquery = Subquery {
-            kind: SubqueryKind::Quantified { tests: vec![resolved.function], all },
-            query: Query { node: Node::Once, outputs: vec![array] },
-            is_correlated: false,
-            element: Some((base, self.widen(element, resolved.arguments[1])?)),
-        };
-        self.uses.has_subqueries = true;
-        let operands = vec![self.widen(left, resolved.arguments[0])?];
-        Ok(Expression::task(Task::Subquery(subquery), operands, Type::Bool))
-    }
-
-    /// Returns also the type of its elements, which is `guess` unless the client has declared one.
-    fn array(
-        &mut self,
-        array: &Expr,
-        guess: impl Fn() -> Result<Type>,
-    ) -> Result<(Expression, Type)> {
-        let mut array = match array.kind {
-            ExprKind::Parameter(position) => self.parameter(position)?,
-            _ => self.expression(array)?,
-        };
-        let declared =
-            if array.base() == Type::Unknown { guess()?.array() } else { Some(array.base()) };
-        let Some((declared, element)) = declared.and_then(|base| Some((base, base.element()?)))
-        else {
-            unsupported!("ANY or ALL of an array of this type");
-        };
-        if let Some(slot) = array.as_slot() {
-            self.parameters[slot] = declared;
-        } else if let Some(text) = array.as_constant().and_then(Value::as_str) {
-            Value::from_text(declared, text, &Context::default())?;
-        }
-        array.declared = declared.into();
-        Ok((array, element))
-    }
 }
 
 /// In parts. Without a limit, copies within copies would grow exponentially.
@@ -453,20 +411,20 @@ fn size_of(expression: &Expression) -> usize {
     1 + expression.operands.iter().map(size_of).sum::<usize>()
 }
 
-fn subquery_task(
+pub(super) fn subquery_task(
     kind: SubqueryKind,
     query: Query,
     mut operands: Vec<Expression>,
     outside: Vec<Expression>,
     declared: DeclaredType,
 ) -> Expression {
-    let subquery = Subquery { kind, query, is_correlated: !outside.is_empty(), element: None };
+    let subquery = Subquery { kind, query, is_correlated: !outside.is_empty(), is_array: false };
     operands.extend(outside);
     Expression::task(Task::Subquery(subquery), operands, declared)
 }
 
 /// Computes an immutable operation now, if all its operands are constants.
-fn fold(expression: &Expression) -> Option<Result<Expression>> {
+pub(super) fn fold(expression: &Expression) -> Option<Result<Expression>> {
     if let Operation::Function(function) = expression.operation
         && effort::is_costly(
             function,

@@ -84,7 +84,16 @@ pub(super) enum CommonSource {
     OutOfReach,
 }
 
+/// What a column is called that `*` leaves out. No client can write such a name.
+pub(super) fn hidden(name: &str) -> String {
+    format!("\0{name}")
+}
+
 impl Name {
+    pub fn is_shown(&self) -> bool {
+        !self.name.starts_with('\0')
+    }
+
     pub fn expression(&self) -> Expression {
         Expression::slot(self.slot, self.declared)
     }
@@ -213,8 +222,14 @@ impl Binder<'_> {
             (Some(column), _) => Ok(self.read(&column)),
             (None, Some(variable)) => variable,
             (None, None) => match qualifier {
-                None if self.find_relation(name).is_some() => {
-                    unsupported!("a whole row as a value")
+                _ if let Some(column) = self.find_column(qualifier, &hidden(name))?.cloned() => {
+                    Ok(self.read(&column))
+                }
+                None if let Some(relation) = self.find_relation(name) => {
+                    let columns = relation.columns.clone().into_iter().filter(Name::is_shown);
+                    let (values, names) =
+                        columns.map(|it| (self.read(&it), it.name.into())).unzip();
+                    Ok(super::parts::row(values, names))
                 }
                 _ if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
                     unsupported!("the system column {name}")

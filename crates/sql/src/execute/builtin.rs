@@ -7,6 +7,7 @@ use conclave_value::{Result, Value, timestamp_of};
 
 use super::tape::Source;
 use super::{Executor, Frame, RowStore, query};
+use crate::activity::{self, Pid, Signal};
 use crate::configuration::Configuration;
 use crate::plan::{Builtin, Expression, Task};
 use crate::stop::{Flow, unsupported};
@@ -31,6 +32,10 @@ impl Executor<'_> {
                 let name = self.value(&operands[0], frame).await?;
                 self.next_value(name.as_str().unwrap_or_default(), false).await.map(Value::Int)
             }
+            Task::System(function) => {
+                let arguments = self.values(operands, frame).await?;
+                function.call(self, &arguments)
+            }
             Task::Builtin(builtin) => {
                 let arguments = self.values(operands, frame).await?;
                 self.builtin(*builtin, &arguments).await
@@ -50,7 +55,11 @@ impl Executor<'_> {
         if arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        let text = |position: usize| arguments[position].as_str().unwrap_or_default();
+        let text = |position: usize| match &arguments[position] {
+            Value::Labeled(object) => object.label.as_str(),
+            value => value.as_str().unwrap_or_default(),
+        };
+        let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
         Ok(match builtin {
             Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
             Builtin::RandomUuid => {
@@ -113,9 +122,26 @@ impl Executor<'_> {
                 // Routines have no owner whose name could be given.
                 Some(_) => unsupported!("current_user in a SECURITY DEFINER routine"),
             },
+            Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
+            Builtin::CancelBackend => Box::pin(self.signal(pid(), Signal::Cancel)).await?,
+            Builtin::TerminateBackend => Box::pin(self.signal(pid(), Signal::Terminate)).await?,
             Builtin::SessionUser => Value::text(&*self.identity()?.user.name),
             Builtin::CurrentDatabase => Value::text(&*self.identity()?.database),
         })
+    }
+
+    /// No rollback undoes a signal, so a second run of the transaction does not repeat it.
+    async fn signal(&mut self, pid: Pid, signal: Signal) -> Flow<Value> {
+        self.identity()?;
+        let source = Source::Signal(pid, signal);
+        if let Some(was_found) = self.work.tape.draws.repeat(source) {
+            return Ok(Value::Bool(was_found != 0));
+        }
+        // The choice of the session may rest on reads.
+        self.work.transaction.confirm().await?;
+        let is_found = activity::send_signal(self, pid, signal).await?;
+        self.work.tape.draws.record(source, is_found.into());
+        Ok(Value::Bool(is_found))
     }
 
     /// `SET`, or `RESET` if there is no value.

@@ -14,6 +14,7 @@ use conclave_transaction::{Error, Transaction, TreeId};
 
 use super::Executor;
 use crate::Engine;
+use crate::activity::Blockage;
 use crate::catalog::{Catalog, Hold, Object, ObjectKey, Table, write_change};
 use crate::stop::{Flow, Stop, error, fail};
 
@@ -113,6 +114,7 @@ impl Executor<'_> {
     /// Waits until the hold is gone. That changes the schema version, so it ends in a conflict.
     async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
         let _blocked = self.identity()?.deadline.behind_another();
+        let _shown = self.identity()?.activity.wait(Blockage::Table(hold.token));
         let (engine, runtime) = (self.engine, self.engine.runtime());
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
@@ -162,6 +164,7 @@ impl Executor<'_> {
         let (engine, member) = (self.engine, self.engine.database().me());
         let new = || Holds { engine: engine.clone(), token: engine.runtime().random() };
         let token = self.work.tape.holds.get_or_insert_with(new).token;
+        self.identity()?.activity.note_hold(token);
         let all_or_none = |catalog: &Catalog| match trees
             .iter()
             .all(|&tree| catalog.hold_on(tree).is_none())

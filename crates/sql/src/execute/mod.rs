@@ -32,6 +32,7 @@ pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
 pub(crate) use self::tape::{Draws, Load, Positions};
 pub(crate) use self::work::{Mark, Work};
+use crate::activity::{Blockage, Report};
 use crate::catalog::{Catalog, Object, RoutineId};
 use crate::memory::{Charge, GRAIN, size_of_values};
 use crate::plan::effort::Effort;
@@ -91,6 +92,8 @@ pub(crate) struct Executor<'a> {
     pub as_of: Option<Savepoint>,
     /// Whether even single rows of tables that stand still are read outside the transaction.
     is_loading: bool,
+    /// The sessions of the cluster, with the statement that asked and when.
+    pub survey: Option<(u32, Instant, Arc<[Report]>)>,
     ticks: u32,
     effort_since_tick: usize,
     made_since_tick: usize,
@@ -173,6 +176,7 @@ impl<'a> Executor<'a> {
             is_query: false,
             as_of: None,
             is_loading: false,
+            survey: None,
             ticks: 0,
             effort_since_tick: 0,
             made_since_tick: 0,
@@ -449,7 +453,8 @@ impl<'a> Executor<'a> {
 
     async fn sleep(&mut self, span: Duration) -> Flow<()> {
         let runtime = self.engine.runtime();
-        let end = runtime.now() + span;
+        let (end, _waiting) =
+            (runtime.now() + span, self.identity()?.activity.wait(Blockage::Sleep));
         while runtime.now() < end {
             let deadline = self.next_look().min(end);
             interruptible(self.engine, self.identity()?, Some(deadline), pending::<()>()).await;

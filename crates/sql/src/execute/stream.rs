@@ -74,6 +74,7 @@ impl Executor<'_> {
         // From now on it goes at the client's pace.
         self.identity()?.deadline.lift();
         let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
+        let _shown = self.identity()?.activity.wait(crate::Blockage::Client);
         loop {
             let (deadline, origin) = (self.next_look(), self.origin()?);
             if let Some(result) =

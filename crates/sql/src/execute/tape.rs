@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Drawn;
 use super::hold::Holds;
+use crate::activity::{Pid, Signal};
 use crate::answers::Hash;
 use crate::catalog::SequenceId;
 
@@ -31,6 +32,8 @@ pub(crate) enum Source {
     Sequence(TreeId),
     /// The arguments of `setval`.
     Setting(SequenceId),
+    /// Whether the session was found.
+    Signal(Pid, Signal),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

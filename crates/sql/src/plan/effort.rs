@@ -82,6 +82,9 @@ fn length(value: &Value) -> usize {
     match value {
         Value::Text(text) | Value::Char(text) => text.len(),
         Value::Bytes(bytes) => bytes.len(),
+        Value::Json(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => {
+            value.memory_size()
+        }
         _ => 0,
     }
 }

@@ -36,7 +36,7 @@ fn explain_node(node: &Node, depth: usize, lines: &mut Vec<String>) {
         Node::Scan(scan) => &describe_scan(scan),
         Node::Once => "Result",
         Node::Values { .. } => "Values Scan",
-        Node::Series(_) | Node::Routine { .. } => "Function Scan",
+        Node::Series(_) | Node::Unnest(_) | Node::Routine { .. } => "Function Scan",
         Node::Prelude { .. } => "CTE Scan",
         Node::CopyIn(_) => "Copy",
         Node::Filter { .. } => "Filter",

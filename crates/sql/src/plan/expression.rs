@@ -6,13 +6,14 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Type, Value};
+use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Text, Type, Value};
 use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::effort::Effort;
 use super::{Query, Slot};
 use crate::catalog::RoutineId;
+use crate::system::SystemFunction;
 
 #[derive(Clone, Serialize)]
 pub(crate) struct Expression {
@@ -42,6 +43,13 @@ pub(crate) enum Operation {
     Coalesce,
     Greatest,
     Least,
+    /// An array of the operands.
+    Array,
+    /// A row of the operands, with these names.
+    Row(Arc<[Text]>),
+    Field(usize),
+    /// Whether the first operand compares so with any element of the second, or with all.
+    Quantified(#[serde(serialize_with = "super::by_name")] &'static Function, bool),
     /// An error that counts only if evaluation gets here.
     Fail(SqlError),
     /// Clones share the task, and within one evaluation they share its result.
@@ -60,6 +68,7 @@ pub(crate) enum Task {
     /// The value of a column of the identity kind, which needs no grant.
     Identity,
     Builtin(Builtin),
+    System(#[serde(serialize_with = "super::never_the_same")] &'static SystemFunction),
 }
 
 /// The functions that depend on more than their arguments, the time zone and `now()`.
@@ -79,6 +88,9 @@ pub(crate) enum Builtin {
     CurrentUser,
     SessionUser,
     CurrentDatabase,
+    BlockingPids,
+    CancelBackend,
+    TerminateBackend,
 }
 
 #[derive(Serialize)]
@@ -87,8 +99,8 @@ pub(crate) struct Subquery {
     pub query: Query,
     /// If not, it is run once for the whole statement.
     pub is_correlated: bool,
-    /// The query gives one array, whose elements are the rows. This makes each from slot zero.
-    pub element: Option<(Type, Expression)>,
+    /// The query gives one array, whose elements are the rows.
+    pub is_array: bool,
 }
 
 #[derive(Serialize)]
@@ -135,9 +147,14 @@ impl PartialEq for Expression {
             (Cast(a), Cast(b)) => a == b,
             (IsTruth(a), IsTruth(b)) => a == b,
             (Fail(a), Fail(b)) => a == b,
+            (Array, Array) => self.base() == other.base(),
+            (Row(a), Row(b)) => a == b && self.base() == other.base(),
+            (Field(a), Field(b)) => a == b,
+            (Quantified(a, all), Quantified(b, other_all)) => (a, all) == (b, other_all),
             (Task(a), Task(b)) => match (&**a, &**b) {
                 (self::Task::Routine { id: a, .. }, self::Task::Routine { id: b, .. }) => a == b,
                 (self::Task::Builtin(a), self::Task::Builtin(b)) => a == b,
+                (self::Task::System(a), self::Task::System(b)) => std::ptr::eq(*a, *b),
                 _ => Arc::ptr_eq(a, b),
             },
             (a, b) => std::mem::discriminant(a) == std::mem::discriminant(b),
@@ -215,7 +232,9 @@ impl Expression {
     /// Whether its value depends on nothing but the slots that it reads.
     pub fn is_immutable(&self) -> bool {
         !self.any(&|part| match &part.operation {
-            Operation::Function(function) => !function.is_immutable(),
+            Operation::Function(function) | Operation::Quantified(function, _) => {
+                !function.is_immutable()
+            }
             Operation::Cast(cast) => !cast.is_immutable(),
             operation => matches!(operation, Operation::Task(_)),
         })
@@ -226,12 +245,20 @@ impl Expression {
         use Builtin::*;
         self.any(&|part| match &part.operation {
             Operation::Task(task) => match **task {
-                Task::Subquery(_) => false,
+                Task::Subquery(_) | Task::System(_) => false,
                 Task::Routine { is_volatile, .. } => is_volatile,
                 Task::Identity => true,
                 Task::Builtin(builtin) => matches!(
                     builtin,
-                    Random | RandomUuid | Clock | Sleep | NextValue | SetValue | SetSetting
+                    Random
+                        | RandomUuid
+                        | Clock
+                        | Sleep
+                        | NextValue
+                        | SetValue
+                        | SetSetting
+                        | CancelBackend
+                        | TerminateBackend
                 ),
             },
             _ => false,
@@ -345,11 +372,44 @@ impl Evaluator<'_> {
             }
             Operation::Greatest => self.extreme(operands, |value, best| value > best)?,
             Operation::Least => self.extreme(operands, |value, best| value < best)?,
+            Operation::Array
+            | Operation::Row(_)
+            | Operation::Field(_)
+            | Operation::Quantified(..) => self.compute_with_parts(expression)?,
             Operation::Fail(error) => return Err(error.clone().into()),
             Operation::Task(task) => {
                 let found = self.performed.iter().find(|(done, _)| std::ptr::eq(*done, &**task));
                 found.ok_or(Halt::Needs(task, operands))?.1.clone()
             }
+        })
+    }
+
+    #[inline(never)]
+    fn compute_with_parts<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        let operands = expression.operands.iter().map(|operand| self.evaluate(operand));
+        let operands: Vec<_> = operands.collect::<Result<_, _>>()?;
+        Ok(match (&expression.operation, &operands[..]) {
+            (Operation::Array, _) => Value::array(operands)?,
+            (Operation::Row(names), _) => Value::record(names.clone(), operands)?,
+            (Operation::Field(position), [row]) => {
+                row.items().and_then(|fields| fields.get(*position)).cloned().unwrap_or_default()
+            }
+            (Operation::Quantified(test, all), [left, array])
+                if let Some(items) = array.items() =>
+            {
+                let mut result = Value::Bool(*all);
+                for item in items {
+                    let pair = [left.clone(), item.clone()];
+                    self.effort.count(left).and(self.effort.count_matching(test, &pair))?;
+                    match test.call(&pair, self.context)?.as_bool() {
+                        Some(holds) if holds != *all => return Ok(Value::Bool(holds)),
+                        Some(_) => {}
+                        None => result = Value::Null,
+                    }
+                }
+                result
+            }
+            _ => Value::Null,
         })
     }
 

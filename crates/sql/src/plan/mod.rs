@@ -42,6 +42,13 @@ fn by_name<S: serde::Serializer>(
     encoder.serialize_str(&format!("{part:?}"))
 }
 
+/// For a part whose result depends on the whole catalog, or on the sessions. A plan that has one is
+/// never taken to do what it did before.
+fn never_the_same<S: serde::Serializer, T>(_: &T, encoder: S) -> Result<S::Ok, S::Error> {
+    static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+    encoder.serialize_u64(COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed))
+}
+
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub(crate) struct Plan {
     basis: Basis,

@@ -24,6 +24,8 @@ pub(crate) enum Node {
     },
     /// `generate_series`.
     Series(Box<Series>),
+    /// The rows of built-in functions that return sets, or of a system relation.
+    Unnest(Box<Unnest>),
     /// The rows that a function returns.
     Routine {
         call: Call,
@@ -118,6 +120,28 @@ pub(crate) struct Series {
     pub slot: Slot,
     /// The slot's value plus the step, which is in the slot after it.
     pub successor: Expression,
+}
+
+/// Lists side by side. One that has run out gives nulls.
+#[derive(Clone, Serialize)]
+pub(crate) struct Unnest {
+    pub lists: Vec<List>,
+    /// Where the row's number goes.
+    pub ordinal: Slot,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct List {
+    pub source: ListSource,
+    pub slots: Range<Slot>,
+    /// Each element is a row, whose fields go to the slots.
+    pub is_spread: bool,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) enum ListSource {
+    Array(Expression),
+    System(#[serde(serialize_with = "super::never_the_same")] &'static crate::system::SystemTable),
 }
 
 /// The rows of the first term, and those of the second for each row that either has given.
@@ -367,6 +391,7 @@ impl Node {
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Once | Self::Scan(_) | Self::Values { .. } | Self::Series(_) => Vec::new(),
+            Self::Unnest(_) => Vec::new(),
             Self::Routine { .. } | Self::Prelude { .. } | Self::CopyIn(_) => Vec::new(),
             Self::Filter { input, .. } | Self::Project { input, .. } => vec![input],
             Self::Distinct { input, .. } | Self::Limit { input, .. } => vec![input],
@@ -396,6 +421,12 @@ impl Node {
             Self::Prelude { slots, .. } | Self::Match { slots, .. } => slots.clone().collect(),
             Self::CopyIn(copy) => copy.slots.clone().collect(),
             Self::Series(series) => vec![series.slot],
+            Self::Unnest(unnest) => unnest
+                .lists
+                .iter()
+                .flat_map(|it| it.slots.clone())
+                .chain([unnest.ordinal])
+                .collect(),
             Self::Project { assignments, hides_input, .. } => {
                 let assigned = assignments.iter().map(|(slot, _)| *slot);
                 if *hides_input {

@@ -1,7 +1,7 @@
 //! A client's request, on another connection, to stop what it is running.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use conclave_value::SqlError;
 use tokio::sync::Notify;
@@ -16,7 +16,10 @@ pub struct Canceller(Arc<State>);
 struct State {
     is_cancelled: AtomicBool,
     is_dismissed: AtomicBool,
+    is_terminated: AtomicBool,
     signal: Notify,
+    /// Wakes the connection, if it is idle.
+    connection: OnceLock<Arc<Notify>>,
 }
 
 impl Canceller {
@@ -32,9 +35,29 @@ impl Canceller {
         self.cancel();
     }
 
+    /// Cancels what is running and all that would follow, and has the connection closed.
+    pub(crate) fn terminate(&self) {
+        self.0.is_terminated.store(true, Ordering::Release);
+        self.cancel();
+        self.0.connection.get().inspect(|connection| connection.notify_one());
+    }
+
+    /// Has `connection` told when the session is terminated.
+    pub fn tell(&self, connection: Arc<Notify>) {
+        self.0.connection.get_or_init(|| connection);
+    }
+
+    /// The error with which the connection must be closed, if the session has been terminated.
+    pub fn termination(&self) -> Option<SqlError> {
+        let error =
+            || error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+        self.0.is_terminated.load(Ordering::Acquire).then(error)
+    }
+
     /// The error that ends what is running, if it has been cancelled.
     pub(crate) fn reason(&self) -> Option<SqlError> {
         self.is_cancelled().then(|| match self.0.is_dismissed.load(Ordering::Acquire) {
+            _ if let Some(termination) = self.termination() => termination,
             true => error!(CANNOT_CONNECT_NOW, "this instance is stopping; use another"),
             false => error!(QUERY_CANCELED, "canceling statement due to user request"),
         })
@@ -45,7 +68,7 @@ impl Canceller {
     }
 
     fn is_cancelled(&self) -> bool {
-        self.0.is_cancelled.load(Ordering::Acquire)
+        self.0.is_cancelled.load(Ordering::Acquire) || self.0.is_terminated.load(Ordering::Acquire)
     }
 
     pub(crate) async fn cancelled(&self) {

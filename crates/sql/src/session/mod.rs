@@ -28,6 +28,7 @@ use self::names::Names;
 pub(crate) use self::remote::HostedSessions;
 use self::script::{Ending, Script};
 use self::step::Step;
+use crate::activity::{Activity, Listing, Pid};
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
 use crate::execute::{Drawn, Origin, Work};
@@ -48,10 +49,19 @@ pub(crate) struct Identity {
     pub database: String,
     pub canceller: Canceller,
     pub deadline: Deadline,
+    pub activity: Arc<Activity>,
+    /// Present once the session has met an engine.
+    listing: Option<Listing>,
     /// What `RESET` goes back to.
     pub startup: Arc<Configuration>,
     /// By earlier transactions.
     pub drawn: Drawn,
+}
+
+impl Identity {
+    pub fn pid(&self) -> Pid {
+        self.listing.as_ref().map(|listing| listing.pid).unwrap_or_default()
+    }
 }
 
 /// One client's prepared statements, settings and open transaction. It is tied to an [`Engine`]
@@ -98,10 +108,15 @@ impl Session {
     /// such as `application_name` and `options`.
     pub fn new(user: User, database: &str, options: &[(String, String)]) -> Result<Self, SqlError> {
         let configuration = Arc::new(Configuration::at_startup(&user, options)?);
+        let canceller = Canceller::default();
+        let activity = Activity::new(&user, database, &canceller);
+        activity.describe_client(configuration.application(), None);
         let identity = Identity {
+            activity,
+            listing: None,
             user,
             database: database.to_owned(),
-            canceller: Canceller::default(),
+            canceller,
             deadline: Deadline::default(),
             startup: configuration.clone(),
             drawn: Drawn::default(),
@@ -126,8 +141,21 @@ impl Session {
             .for_each(|(name, value)| client.send(Response::ParameterStatus { name, value }));
     }
 
-    pub fn canceller(&self) -> Canceller {
-        self.identity.canceller.clone()
+    pub fn canceller(&self) -> &Canceller {
+        &self.identity.canceller
+    }
+
+    /// Makes the session known to those who ask `engine` about its sessions, also while it is idle.
+    pub fn list_in(&mut self, engine: &Engine) -> Pid {
+        if !self.identity.listing.as_ref().is_some_and(|listing| listing.is_in(engine)) {
+            self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
+        }
+        self.identity.pid()
+    }
+
+    /// For `pg_stat_activity`: `host:port`.
+    pub fn set_client_address(&self, address: &str) {
+        self.identity.activity.describe_client(self.configuration.application(), Some(address));
     }
 
     /// Answers `requests`, and empties it. A batch ends with its only `Query` or `Sync`; or with
@@ -153,6 +181,11 @@ impl Session {
         let has_sync = matches!(requests.last(), Some(Request::Sync));
         let mut steps = take(&mut self.steps);
         let mut query_start = None;
+        let query = if let Some(Request::Query(text)) = requests.last() {
+            Some(text.clone())
+        } else {
+            None
+        };
         for request in requests.drain(..) {
             if self.is_skipping || matches!(steps.last(), Some(Step::Fail(_))) {
                 break;
@@ -167,11 +200,18 @@ impl Session {
         if self.is_skipping && !has_sync {
             return Ok(());
         }
+        if let Some(engine) = engine {
+            self.list_in(engine);
+            let text = query.as_deref().or_else(|| Step::main_text(&steps));
+            self.identity.activity.begin(text, engine.runtime().now());
+        }
+        drop(query);
         // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
         let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
         let closes = query_start.is_some() || (has_sync && !expects_copy);
         let Progress { failed, has_copied } =
             self.run_steps(engine, &mut steps, closes, client).await?;
+        engine.inspect(|engine| self.identity.activity.end(self.status(), engine.runtime().now()));
         steps.shrink_to(64);
         self.steps = steps;
         self.names.settle(
@@ -247,8 +287,10 @@ impl Session {
             _ => {
                 let (now, catalog) =
                     (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
+                let mut transaction = engine.database().begin();
+                transaction.set_session(self.identity.pid().0.cast_unsigned());
                 Box::new(Script::new(Work::new(
-                    engine.database().begin(),
+                    transaction,
                     catalog,
                     self.configuration.clone(),
                     now,
@@ -379,6 +421,7 @@ impl Session {
             changed.for_each(|((name, value), _)| {
                 client.send(Response::ParameterStatus { name, value })
             });
+            self.identity.activity.describe_client(current.application(), None);
             self.reported = current.clone();
         }
     }

@@ -82,6 +82,16 @@ impl Step {
         }
     }
 
+    /// The first statement of a batch that does more than control the transaction, or else the last.
+    pub fn main_text(steps: &[Self]) -> Option<&[u8]> {
+        let mut run = steps.iter().filter_map(|step| match step {
+            Self::Run(run) => Some(&run.prepared.statement),
+            _ => None,
+        });
+        let main = run.clone().find(|it| it.planned().is_some()).or_else(|| run.next_back());
+        main.map(|statement| statement.template.text.as_bytes())
+    }
+
     /// The transaction control that this runs, or prepares to.
     pub fn control(&self) -> Option<&TransactionControl> {
         if let ast::Statement::Transaction(control) = self.tree()? { Some(control) } else { None }
@@ -342,27 +352,5 @@ impl Run {
             Arguments::Values(values) => Ok(values[position].clone()),
             Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whatever is accepted in binary must be accepted again as the text that it is kept as.
-    #[test]
-    fn fuzz_arrays() {
-        let binary =
-            b"\0\0\0\x01\0\0\0\x01\0\0\0\x19\0\0\0\x02\0\0\0\x01\0\0\0\x02\"\\\xFF\xFF\xFF\xFF";
-        let context = Context::default();
-        conclave_simulator::fuzz("arrays", &[binary, br#"{ a\,b , "c\"d",NULL}"#], |input| {
-            match Value::from_binary(Type::TextArray, input) {
-                Ok(kept) => Value::from_text(Type::TextArray, kept.as_str()?, &context).unwrap(),
-                Err(_) => {
-                    Value::from_text(Type::TextArray, str::from_utf8(input).ok()?, &context).ok()?
-                }
-            };
-            Some(input.to_vec())
-        });
     }
 }

@@ -1,6 +1,7 @@
 //! Sessions on whole clusters in the simulator. What single statements answer is compared with
 //! PostgreSQL elsewhere; these tests are about time, concurrency and failure.
 
+mod activity;
 mod check;
 mod connection;
 mod ledger;

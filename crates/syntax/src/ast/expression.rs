@@ -44,17 +44,26 @@ pub enum ExprKind {
     /// Also stands for the `NOT` of `IS NOT …`, `NOT IN` and `NOT BETWEEN`.
     Not(Box<Expr>),
     IsNull(Box<Expr>),
+    /// For a row, this is not the opposite of `IS NULL`.
+    IsNotNull(Box<Expr>),
     /// `IS TRUE`, `IS FALSE`, or for `None`, `IS UNKNOWN`.
     IsTruth(Box<Expr>, Option<bool>),
     IsDistinctFrom(Box<Expr>, Box<Expr>),
-    /// `x = ANY ($1)`. The array is a parameter or a string, and `element` the type that it is cast to.
+    /// `x = ANY (array)`, and the like.
     QuantifiedArray {
         left: Box<Expr>,
         symbol: String,
         all: bool,
         array: Box<Expr>,
-        element: Option<Type>,
     },
+    /// `ARRAY[a, b]`.
+    Array(Vec<Expr>),
+    /// `ARRAY(query)`.
+    ArrayOf(Box<Query>),
+    /// `array[subscript]`, or with two of them `array[from:to]`.
+    Subscript(Box<Expr>, Vec<Expr>),
+    /// `(row).field`.
+    Field(Box<Expr>, String),
     /// `x IN (a, b)`, and `x = ANY (ARRAY[a, b])`.
     InList(Box<Expr>, Vec<Expr>),
     /// `left symbol ANY (query)` or `ALL (query)`. `x IN (query)` is given as `x = ANY (query)`.
@@ -67,7 +76,7 @@ pub enum ExprKind {
     Exists(Box<Query>),
     Subquery(Box<Query>),
     /// `(a, b)` or `ROW(a, b)`. The parser expands comparisons and `IN` lists of such rows, so one
-    /// remains only as the left side of [`ExprKind::Quantified`], or where it is not supported.
+    /// remains only as the left side of [`ExprKind::Quantified`], or as a value.
     Row(Vec<Expr>),
     Case {
         operand: Option<Box<Expr>>,
@@ -92,6 +101,8 @@ pub struct FunctionCall {
     pub arguments: Vec<Expr>,
     /// `name => value` arguments, which follow the others.
     pub named_arguments: Vec<(String, Expr)>,
+    /// The last argument is an array that stands for several.
+    pub variadic: bool,
     /// `count(*)`.
     pub star: bool,
     pub distinct: bool,
@@ -143,7 +154,9 @@ impl Expr {
         match &self.kind {
             ExprKind::Column { name, .. } => Some(name),
             ExprKind::Function(call) => Some(&call.name),
-            ExprKind::Cast(inner, _) => inner.own_name(),
+            ExprKind::Cast(inner, _) | ExprKind::Subscript(inner, _) => inner.own_name(),
+            ExprKind::Field(_, name) => Some(name),
+            ExprKind::Array(_) | ExprKind::ArrayOf(_) => Some("array"),
             ExprKind::Case { otherwise, .. } => otherwise.as_ref()?.own_name(),
             ExprKind::Coalesce(_) => Some("coalesce"),
             ExprKind::NullIf(..) => Some("nullif"),

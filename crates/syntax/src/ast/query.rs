@@ -106,7 +106,7 @@ pub enum LockWait {
 pub enum FromItem {
     Table { schema: Option<String>, name: String, alias: Option<Alias>, position: u32 },
     Subquery { query: Box<Query>, alias: Alias, lateral: bool },
-    Function { call: Box<FunctionCall>, alias: Option<Alias> },
+    Function { call: Box<FunctionCall>, with_ordinality: bool, alias: Option<Alias> },
     Join(Box<Join>),
 }
 

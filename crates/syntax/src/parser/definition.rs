@@ -116,6 +116,8 @@ impl Parser<'_> {
             let name = self.after("constraint", Self::name)?;
             if self.eat("not null") {
                 column.not_null = true;
+            } else if self.eat("collate") {
+                self.collation()?;
             } else if self.eat("null") {
                 nullable = true;
             } else if let Some(default) = self.column_default()? {

@@ -3,7 +3,6 @@
 use conclave_value::{Result, Type, Value};
 
 use super::Parser;
-use super::operand::string_literal;
 use crate::ast::{Expr, ExprKind, FunctionCall};
 use crate::lexer::{Kind, syntax_error};
 
@@ -114,7 +113,7 @@ impl Parser<'_> {
             Some(Precedence::OtherOperator) if self.peek().kind == Kind::Operator => {
                 Precedence::OtherOperator
             }
-            _ => return Ok(Expr { kind: self.operand()?, position }),
+            _ => return self.operand().and_then(|kind| self.indirection(Expr { kind, position })),
         };
         let symbol = self.advance().text;
         let right = self.expression_above(precedence)?;
@@ -126,6 +125,48 @@ impl Parser<'_> {
             _ => ExprKind::Operator { symbol: symbol.into(), left: None, right: Box::new(right) },
         };
         Ok(Expr { kind, position })
+    }
+
+    /// Any subscripts and fields that follow an operand.
+    fn indirection(&mut self, mut expr: Expr) -> Result<Expr> {
+        while self.at_any("[ .") {
+            self.deepen()?;
+            let (position, is_indexed) =
+                (expr.position, matches!(expr.kind, ExprKind::Subscript(..)));
+            let kind = match self.advance().text.as_str() {
+                "." if self.at("*") => {
+                    return Err(self.unsupported("selecting all fields of a value"));
+                }
+                "." => ExprKind::Field(Box::new(expr), self.label()?),
+                _ if is_indexed => return Err(self.unsupported("a second subscript")),
+                _ => ExprKind::Subscript(Box::new(expr), self.subscripts()?),
+            };
+            expr = Expr { kind, position };
+        }
+        Ok(expr)
+    }
+
+    /// What follows `[`. A slice without a bound gets the most distant one.
+    pub(super) fn subscripts(&mut self) -> Result<Vec<Expr>> {
+        let bound = |parser: &mut Self, end, extreme: i32| match parser.at(end) {
+            true => {
+                let kind = ExprKind::Literal(Value::Int(extreme.into()), Type::Int4);
+                Ok(Expr { kind, position: parser.peek().position })
+            }
+            false => parser.expression(),
+        };
+        let mut subscripts = vec![bound(self, ":", i32::MIN)?];
+        subscripts.extend(self.after(":", |parser| bound(parser, "]", i32::MAX))?);
+        self.expect("]").map(|()| subscripts)
+    }
+
+    /// What follows the word `COLLATE`. All text is ordered by its bytes, as these collations have it.
+    pub(super) fn collation(&mut self) -> Result<()> {
+        self.eat("pg_catalog .");
+        match self.label()?.as_str() {
+            "default" | "C" | "POSIX" | "ucs_basic" | "C.utf8" => Ok(()),
+            name => Err(self.unsupported(format_args!("the collation {name}"))),
+        }
     }
 
     fn continuation(&mut self, left: Left, precedence: Precedence) -> Result<ExprKind> {
@@ -141,6 +182,15 @@ impl Parser<'_> {
             Precedence::TimeZone => {
                 self.expect("at time zone")?;
                 Ok(call("timezone", vec![self.expression_above(precedence)?, left.expr]))
+            }
+            Precedence::Collation => {
+                self.expect("collate").and_then(|()| self.collation()).map(|()| left.expr.kind)
+            }
+            _ if self.eat("operator (") => {
+                self.eat("pg_catalog .");
+                let symbol = self.expect_token(Kind::Operator)?;
+                self.expect(")")?;
+                self.right_operand(left, &symbol, precedence)
             }
             _ if self.peek().kind != Kind::Operator => Err(self.unexpected()),
             _ => {
@@ -258,58 +308,31 @@ impl Parser<'_> {
                 query: Box::new(query),
             });
         }
-        if self.at("(") && matches!(self.ahead(1).kind, Kind::Parameter | Kind::String) {
-            return self.parenthesized(|parser| parser.quantified_array(left, symbol, all));
-        }
-        if !matches!((symbol, all), ("=", false) | ("<>", true)) || !self.eat("( array [") {
-            return Err(self.unsupported("ANY or ALL of an array"));
-        }
-        if self.at("[") {
-            return Err(self.unsupported("an array of arrays"));
-        }
-        let mut items = if self.at("]") { Vec::new() } else { self.expressions()? };
-        self.expect("]")?;
-        let element = self.after("::", Self::element_type)?;
-        if element.is_some_and(|_| !self.eat("[ ]")) || !self.eat(")") {
-            return Err(self.unsupported("ANY or ALL of this array"));
-        }
-        let position = left.position;
-        if items.is_empty() {
-            let Some(element) = element else { return Err(self.unsupported("an empty array")) };
-            let (array, element) = (Box::new(string_literal("{}", position)), Some(element.base));
-            let (left, symbol) = (Box::new(left.expr), symbol.into());
-            return Ok(ExprKind::QuantifiedArray { left, symbol, all, array, element });
-        }
-        if let Some(element) = element {
-            let cast = |item| Expr { kind: ExprKind::Cast(Box::new(item), element), position };
-            items = items.into_iter().map(cast).collect();
-        }
-        Ok(negated_if(all, ExprKind::InList(Box::new(left.expr), items), left.position))
-    }
-
-    fn quantified_array(&mut self, left: Left, symbol: &str, all: bool) -> Result<ExprKind> {
-        let position = self.peek().position;
-        let array = Box::new(Expr { kind: self.operand()?, position });
-        let element = self.after("::", Self::element_type)?;
-        if element.is_some_and(|declared| declared.modifier.is_some() || !self.eat("[ ]"))
-            || !self.at(")")
-        {
-            return Err(self.unsupported("ANY or ALL of this array"));
-        }
-        let (left, element) = (Box::new(left.expr), element.map(|declared| declared.base));
-        Ok(ExprKind::QuantifiedArray { left, symbol: symbol.into(), all, array, element })
+        let array = self.parenthesized(Self::expression)?;
+        let is_plain = |item: &Expr| !matches!(item.kind, ExprKind::Array(_) | ExprKind::Row(_));
+        Ok(match (array.kind, symbol, all) {
+            (ExprKind::Array(items), "=", false) | (ExprKind::Array(items), "<>", true)
+                if !items.is_empty() && items.iter().all(is_plain) =>
+            {
+                negated_if(all, ExprKind::InList(Box::new(left.expr), items), left.position)
+            }
+            (kind, ..) => {
+                let (left, array) = (Box::new(left.expr), Box::new(Expr { kind, ..array }));
+                ExprKind::QuantifiedArray { left, symbol: symbol.into(), all, array }
+            }
+        })
     }
 
     fn test(&mut self, left: Left) -> Result<ExprKind> {
         let operand = Box::new(left.expr);
-        if let Some(negated) = self.eat_one_of(&[("isnull", false), ("notnull", true)]) {
-            return Ok(negated_if(negated, ExprKind::IsNull(operand), left.position));
+        if self.eat("isnull") || self.eat("is null") {
+            return Ok(ExprKind::IsNull(operand));
+        } else if self.eat("notnull") || self.eat("is not null") {
+            return Ok(ExprKind::IsNotNull(operand));
         }
         self.expect("is")?;
         let negated = self.eat("not");
-        let kind = if self.eat("null") {
-            ExprKind::IsNull(operand)
-        } else if self.eat("distinct from") {
+        let kind = if self.eat("distinct from") {
             let right = self.expression_above(Precedence::Is)?;
             self.forbid_chaining(Precedence::Is)?;
             ExprKind::IsDistinctFrom(operand, Box::new(right))

@@ -136,7 +136,7 @@ impl<'a> Parser<'a> {
             Kind::Word if names_missing_feature(&token.text) => {
                 self.unsupported(token.text.to_uppercase())
             }
-            Kind::Punctuation if token.text == "[" => self.unsupported("an array"),
+            Kind::Punctuation if token.text == "[" => self.unsupported("this use of an array"),
             _ => self.invalid(format!(
                 "syntax error at or near \"{}\"",
                 &self.source[token.start as usize..token.end as usize]

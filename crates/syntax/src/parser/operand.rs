@@ -19,7 +19,7 @@ pub(crate) fn number_literal(text: &str) -> Result<(Value, Type)> {
     })
 }
 
-pub(super) fn string_literal(text: &str, position: u32) -> Expr {
+fn string_literal(text: &str, position: u32) -> Expr {
     Expr { kind: ExprKind::Literal(Value::text(text), Type::Unknown), position }
 }
 
@@ -66,15 +66,27 @@ impl Parser<'_> {
     }
 
     fn parenthesized_operand(&mut self) -> Result<ExprKind> {
-        let kind = if self.at_parenthesized_query() {
+        Ok(if self.at_parenthesized_query() {
             ExprKind::Subquery(Box::new(self.parenthesized(Self::query)?))
         } else {
             match <[Expr; 1]>::try_from(self.parenthesized(Self::expressions)?) {
                 Ok([only]) => only.kind,
                 Err(items) => ExprKind::Row(items),
             }
-        };
-        if self.at(".") { Err(self.unsupported("selecting a field of a value")) } else { Ok(kind) }
+        })
+    }
+
+    /// What follows the word `ARRAY`.
+    fn array(&mut self) -> Result<ExprKind> {
+        if self.at("(") {
+            return Ok(ExprKind::ArrayOf(Box::new(self.parenthesized(Self::query)?)));
+        }
+        self.expect("[")?;
+        if self.at("[") {
+            return Err(self.unsupported("an array of several dimensions"));
+        }
+        let items = if self.at("]") { Vec::new() } else { self.expressions()? };
+        self.expect("]").map(|()| ExprKind::Array(items))
     }
 
     fn keyword_operand(&mut self) -> Result<Option<ExprKind>> {
@@ -87,6 +99,7 @@ impl Parser<'_> {
         let form: fn(&mut Self) -> Result<ExprKind> = match (self.symbol(), self.symbol_at(1)) {
             ("default", _) => |_| Ok(ExprKind::Default),
             ("case", _) => Self::case,
+            ("array", _) => Self::array,
             ("current_timestamp", "(") => {
                 |parser| parser.rounded_now("current_timestamp", Type::TimestampTz)
             }
@@ -95,8 +108,9 @@ impl Parser<'_> {
             }
             ("current_schema", "(") => return Ok(None),
             (
-                "current_date" | "current_timestamp" | "localtimestamp" | "current_user"
-                | "current_role" | "session_user" | "user" | "current_catalog" | "current_schema",
+                "current_date" | "current_timestamp" | "localtimestamp" | "localtime"
+                | "current_user" | "current_role" | "session_user" | "user" | "current_catalog"
+                | "current_schema",
                 _,
             ) => {
                 return Ok(Some(call(&self.advance().text, Vec::new())));
@@ -276,13 +290,13 @@ impl Parser<'_> {
         }
         let mut names = vec![self.name()?];
         while self.eat(".") {
-            if self.at("*") {
-                return Err(self.unsupported("a whole row as a value"));
+            if self.eat("*") {
+                break;
             }
             names.push(self.label()?);
         }
         let (name, table) = (names.pop().unwrap_or_default(), names.pop());
-        if names.is_empty() || names == ["public"] {
+        if names.len() <= 1 {
             Ok(ExprKind::Column { table, name })
         } else {
             Err(self.unsupported("a column name of so many parts"))
@@ -308,7 +322,7 @@ impl Parser<'_> {
         let mut call = FunctionCall { name: self.label()?, ..FunctionCall::default() };
         if let Some(name) = self.after(".", Self::label)? {
             let schema = std::mem::replace(&mut call.name, name);
-            if schema != "public" && schema != "pg_catalog" {
+            if !matches!(&*schema, "public" | "pg_catalog" | "information_schema") {
                 return Err(no_such_schema(&schema));
             }
         }
@@ -334,6 +348,9 @@ impl Parser<'_> {
     fn arguments(&mut self, call: &mut FunctionCall) -> Result<()> {
         call.distinct = !self.eat("all") && self.eat("distinct");
         self.list(|parser| {
+            if std::mem::replace(&mut call.variadic, parser.eat("variadic")) {
+                return Err(parser.unexpected());
+            }
             if matches!(parser.symbol_at(1), "=>" | ":=") {
                 let name = parser.label()?;
                 parser.advance();

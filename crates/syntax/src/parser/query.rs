@@ -244,7 +244,10 @@ impl Parser<'_> {
         if self.eat("*") {
             return Ok(SelectItem::Wildcard { table: None });
         }
-        if self.symbol_at(1) == "." && self.symbol_at(2) == "*" {
+        if self.symbol_at(1) == "." && self.symbol_at(3) == "." && self.symbol_at(4) == "*" {
+            self.next += 2;
+        }
+        if self.symbol_at(1) == "." && self.symbol_at(2) == "*" && self.symbol_at(3) != "::" {
             let table = Some(self.name()?);
             return self.expect(". *").map(|()| SelectItem::Wildcard { table });
         }
@@ -323,8 +326,8 @@ impl Parser<'_> {
         self.refuse(&["rows from"])?;
         if self.at_function_call() {
             let call = Box::new(self.function_call()?);
-            self.refuse(&["with ordinality"])?;
-            return Ok(FromItem::Function { call, alias: self.alias()? });
+            let with_ordinality = self.eat("with ordinality");
+            return Ok(FromItem::Function { call, with_ordinality, alias: self.alias()? });
         }
         if lateral {
             return Err(self.unexpected());

@@ -4,6 +4,7 @@ use conclave_value::{DeclaredType, Modifier, Result, SqlError, SqlState, Type};
 
 use super::Parser;
 use crate::keywords::is_among;
+use crate::lexer::Kind;
 
 const LENGTH_MAX: i64 = 10 << 20;
 const PRECISION_MAX: i64 = 1000;
@@ -19,26 +20,42 @@ const STANDARD_NAMES: &[(&str, Type)] = &[
     ("dec", Type::Numeric),
     ("double precision", Type::Float8),
     ("float", Type::Float8),
+    ("real", Type::Float4),
     ("character varying", Type::Varchar),
     ("char varying", Type::Varchar),
     ("character", Type::Char),
     ("char", Type::Char),
 ];
 
-const MISSING_TYPES: &str = "aclitem anyarray anyelement bit box char cid cidr circle daterange float4 inet \
-    int2vector int4range int8range json jsonb jsonpath line lseg macaddr macaddr8 money name national nchar \
-    numrange oid oidvector path point polygon real record refcursor regclass regnamespace regproc \
-    regprocedure regrole regtype tid time timetz trigger tsquery tsrange tstzrange tsvector unknown varbit \
-    xid xid8 xml";
+const MISSING_TYPES: &str = "aclitem any anyarray anyelement bit box cid cidr circle daterange inet \
+    int4range int8range jsonpath line lseg macaddr macaddr8 money national nchar numrange path point \
+    polygon refcursor regconfig regoper regoperator tid timetz tsquery tsrange tstzrange tsvector unknown \
+    varbit xid xid8 xml";
 
 impl Parser<'_> {
     pub(super) fn declared_type(&mut self) -> Result<DeclaredType> {
         let declared = self.element_type()?;
-        if self.at_any("[ array") { Err(self.unsupported("an array")) } else { Ok(declared) }
+        if !self.brackets()? {
+            return Ok(declared);
+        }
+        let base =
+            declared.base.array().ok_or_else(|| self.unsupported("an array of this type"))?;
+        Ok(DeclaredType { base, ..declared })
+    }
+
+    /// Whether what follows a type makes it an array. As in PostgreSQL, sizes mean nothing.
+    fn brackets(&mut self) -> Result<bool> {
+        let mut is_array = self.eat("array");
+        while self.eat("[") {
+            _ = self.expect_token(Kind::Number);
+            self.expect("]")?;
+            is_array = true;
+        }
+        Ok(is_array)
     }
 
     /// A type, up to any brackets.
-    pub(super) fn element_type(&mut self) -> Result<DeclaredType> {
+    fn element_type(&mut self) -> Result<DeclaredType> {
         let position = self.peek().position;
         let has_default_length = self.at_any("char character") && self.symbol_at(1) != "varying";
         let mut base = self
@@ -54,6 +71,9 @@ impl Parser<'_> {
         };
         if base == Type::Timestamp && !self.eat("without time zone") && self.eat("with time zone") {
             base = Type::TimestampTz;
+        }
+        if base == Type::Time && !self.eat("without time zone") && self.at("with time zone") {
+            return Err(self.unsupported("the type time with time zone"));
         }
         if base == Type::Interval && self.at_any("year month day hour minute second") {
             return Err(self.unsupported("restricting the fields of an interval"));
@@ -93,7 +113,7 @@ fn modifier(base: Type, numbers: &[i64]) -> Result<Option<Modifier>> {
         {
             numeric(precision, scale)
         }
-        (Type::Timestamp | Type::TimestampTz, &[digits @ 0..=i64::MAX]) => {
+        (Type::Timestamp | Type::TimestampTz | Type::Time, &[digits @ 0..=i64::MAX]) => {
             Modifier::Fraction(digits.min(6) as u8)
         }
         (Type::Float8, [25..=53]) => return Ok(None),

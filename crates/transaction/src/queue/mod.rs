@@ -105,6 +105,12 @@ impl Queues {
         self.last_number.fetch_add(1, Ordering::Relaxed)
     }
 
+    /// Each waiter and its row's holder, by the low halves of their transactions' numbers.
+    pub fn waits(&self) -> Vec<(u32, u32)> {
+        let table = self.table.lock();
+        table.waits().map(|(waiter, holder)| (waiter.1 as u32, holder.1 as u32)).collect()
+    }
+
     /// For the hub, at each interval. Returns `heir` if that can take over, since no row is held.
     pub fn leave_to(&self, heir: Option<Member>) -> Option<Member> {
         let mut table = self.table.lock();

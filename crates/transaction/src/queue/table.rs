@@ -77,6 +77,11 @@ impl Table {
         self.parties.is_empty()
     }
 
+    /// Each waiter, with the holder of its row.
+    pub fn waits(&self) -> impl Iterator<Item = (Owner, Owner)> {
+        self.rows.values().flat_map(|it| it.waiters.iter().map(|waiter| (waiter.owner, it.holder)))
+    }
+
     /// Returns nothing if `owner` must wait. A transaction waits for one row at a time.
     pub fn join(
         &mut self,

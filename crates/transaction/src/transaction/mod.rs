@@ -38,6 +38,8 @@ pub struct Transaction {
     pub(crate) memory: Share,
     pub(crate) turn: Option<Turn>,
     pub(crate) places: Option<Box<Places>>,
+    /// It is the low half of the number by which queues know the transaction.
+    session: u32,
     pub(crate) membership_proof: Option<MembershipProof>,
     pub(crate) will_write: bool,
     pub(crate) coverage: Coverage,
@@ -98,6 +100,7 @@ impl Transaction {
             memory: Share::default(),
             turn: None,
             places: None,
+            session: 0,
             membership_proof: None,
             will_write: false,
             coverage: Coverage::All,

@@ -33,10 +33,21 @@ impl Transaction {
         places.join(shared.queue_master(), tree, key, may_wait).await
     }
 
+    /// Says whose it is, for [`Database::row_waits`](crate::Database::row_waits).
+    pub fn set_session(&mut self, session: u32) {
+        self.session = session;
+    }
+
     /// Names the transaction to other instances, for [`Self::stand_in_for`].
     pub fn number(&mut self) -> u64 {
         let queues = &self.database.0.queues;
-        let new = || Places::new(queues, self.database.me(), queues.new_number());
+        let new = || {
+            Places::new(
+                queues,
+                self.database.me(),
+                queues.new_number() << 32 | u64::from(self.session),
+            )
+        };
         self.places.get_or_insert_with(new).number()
     }
 

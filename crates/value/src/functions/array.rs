@@ -36,7 +36,10 @@ const fn lenient(
 static LENIENT: &[Function] = &[
     lenient(&["array_cat", "||"], &[AnyArray, AnyArray], AnyArray, |it, _| match it {
         [Value::Null, only] | [only, Value::Null] => Ok(only.clone()),
-        _ => like(&it[usize::from(items(&it[0]).is_empty())], [items(&it[0]), items(&it[1])].concat()),
+        _ => like(
+            &it[usize::from(items(&it[0]).is_empty())],
+            [items(&it[0]), items(&it[1])].concat(),
+        ),
     }),
     lenient(&["array_append", "||"], &[AnyArray, AnyElement], AnyArray, |it, _| {
         like(&it[0], [items(&it[0]), &it[1..]].concat())
@@ -45,7 +48,10 @@ static LENIENT: &[Function] = &[
         like(&it[1], [&it[..1], items(&it[1])].concat())
     }),
     lenient(&["array_remove"], &[AnyArray, AnyElement], AnyArray, |it, _| {
-        like(&it[0], or_null!(it[0].items()).iter().filter(|item| **item != it[1]).cloned().collect())
+        like(
+            &it[0],
+            or_null!(it[0].items()).iter().filter(|item| **item != it[1]).cloned().collect(),
+        )
     }),
     lenient(&["array_replace"], &[AnyArray, AnyElement, AnyElement], AnyArray, |it, _| {
         let replace = |item: &Value| if *item == it[1] { &it[2] } else { item }.clone();
@@ -77,15 +83,19 @@ static LENIENT: &[Function] = &[
 ];
 
 static SETS: &[Function] = &[
-    lenient(&["unnest"], &[AnyArray], AnyArray, |it, _| Ok(it[0].clone())).yielding(&[("", AnyElement)]),
-    lenient(&["string_to_table"], &[Text, Text], Type::Array(&Text), |it, _| split(it)).yielding(&[("", Text)]),
+    lenient(&["unnest"], &[AnyArray], AnyArray, |it, _| Ok(it[0].clone()))
+        .yielding(&[("", AnyElement)]),
+    lenient(&["string_to_table"], &[Text, Text], Type::Array(&Text), |it, _| split(it))
+        .yielding(&[("", Text)]),
     lenient(&["generate_subscripts"], &[AnyArray, Int4], Type::Array(&Int4), |it, _| {
         let [Value::Array(array), Value::Int(1)] = it else { return Ok(Value::Null) };
         Value::array((array.first.into()..=array.last()).map(Value::Int).collect())
     })
     .yielding(&[("", Int4)]),
     lenient(&["_pg_expandarray"], &[AnyArray], Type::Array(&Type::Record), |it, _| {
-        let pair = |(item, n): (&Value, _)| Value::record(["x".into(), "n".into()].into(), vec![item.clone(), Value::Int(n)]);
+        let pair = |(item, n): (&Value, _)| {
+            Value::record(["x".into(), "n".into()].into(), vec![item.clone(), Value::Int(n)])
+        };
         Value::array(items(&it[0]).iter().zip(1..).map(pair).collect::<Result<_>>()?)
     })
     .yielding(&[("x", AnyElement), ("n", Int4)]),

@@ -5,7 +5,8 @@ use Type::{Bool, Json, Jsonb, Text};
 use super::*;
 use crate::json::{self, Node, name_of, text_of};
 
-pub(super) static TABLES: &[&[Function]] = &[JSON, JSONB, CONVERSIONS, JSONB_ONLY, WITH_PATHS, BUILDERS, SETS];
+pub(super) static TABLES: &[&[Function]] =
+    &[JSON, JSONB, CONVERSIONS, JSONB_ONLY, WITH_PATHS, BUILDERS, SETS];
 
 const PATH: Type = Type::Array(&Text);
 const TIGHT: [&str; 2] = [":", ","];
@@ -24,8 +25,10 @@ macro_rules! for_either {
     };
 }
 
-static JSON: &[Function] = for_either!(Json, "json_typeof", "json_array_length", "json_strip_nulls");
-static JSONB: &[Function] = for_either!(Jsonb, "jsonb_typeof", "jsonb_array_length", "jsonb_strip_nulls");
+static JSON: &[Function] =
+    for_either!(Json, "json_typeof", "json_array_length", "json_strip_nulls");
+static JSONB: &[Function] =
+    for_either!(Jsonb, "jsonb_typeof", "jsonb_array_length", "jsonb_strip_nulls");
 
 static CONVERSIONS: &[Function] = overloads! {
     "to_json" | "row_to_json" | "array_to_json"(value: Any) [context] -> Json = text_of(value, context);
@@ -59,13 +62,23 @@ static WITH_PATHS: &[Function] = &[
     strict(&["#>"], &[Jsonb, PATH], Jsonb, |it, _| extract(&it[0], path(&it[1]), false)),
     strict(&["#>>"], &[Json, PATH], Text, |it, _| extract(&it[0], path(&it[1]), true)),
     strict(&["#>>"], &[Jsonb, PATH], Text, |it, _| extract(&it[0], path(&it[1]), true)),
-    Function::variadic(&["json_extract_path"], &[Json, Text], Json, |it, _| extract(&it[0], &it[1..], false)),
-    Function::variadic(&["jsonb_extract_path"], &[Jsonb, Text], Jsonb, |it, _| extract(&it[0], &it[1..], false)),
-    Function::variadic(&["json_extract_path_text"], &[Json, Text], Text, |it, _| extract(&it[0], &it[1..], true)),
-    Function::variadic(&["jsonb_extract_path_text"], &[Jsonb, Text], Text, |it, _| extract(&it[0], &it[1..], true)),
+    Function::variadic(&["json_extract_path"], &[Json, Text], Json, |it, _| {
+        extract(&it[0], &it[1..], false)
+    }),
+    Function::variadic(&["jsonb_extract_path"], &[Jsonb, Text], Jsonb, |it, _| {
+        extract(&it[0], &it[1..], false)
+    }),
+    Function::variadic(&["json_extract_path_text"], &[Json, Text], Text, |it, _| {
+        extract(&it[0], &it[1..], true)
+    }),
+    Function::variadic(&["jsonb_extract_path_text"], &[Jsonb, Text], Text, |it, _| {
+        extract(&it[0], &it[1..], true)
+    }),
     strict(&["?|"], &[Jsonb, PATH], Bool, |it, _| Ok(Value::Bool(present(it)?.contains(&true)))),
     strict(&["?&"], &[Jsonb, PATH], Bool, |it, _| Ok(Value::Bool(!present(it)?.contains(&false)))),
-    strict(&["-"], &[Jsonb, PATH], Jsonb, |it, _| json::parse(Jsonb, &without(text(&it[0]), path(&it[1]))?)),
+    strict(&["-"], &[Jsonb, PATH], Jsonb, |it, _| {
+        json::parse(Jsonb, &without(text(&it[0]), path(&it[1]))?)
+    }),
     strict(&["#-"], &[Jsonb, PATH], Jsonb, |it, _| set(it)),
     strict(&["jsonb_set"], &[Jsonb, PATH, Jsonb], Jsonb, |it, _| set(it)),
     strict(&["jsonb_set"], &[Jsonb, PATH, Jsonb, Bool], Jsonb, |it, _| set(it)),
@@ -73,25 +86,46 @@ static WITH_PATHS: &[Function] = &[
 ];
 
 static BUILDERS: &[Function] = &[
-    Function::variadic(&["json_build_object"], &[], Json, |it, context| build_object(Json, it, context)),
-    Function::variadic(&["jsonb_build_object"], &[], Jsonb, |it, context| build_object(Jsonb, it, context)),
-    Function::variadic(&["json_build_array"], &[], Json, |it, context| build_array(Json, it, context)),
-    Function::variadic(&["jsonb_build_array"], &[], Jsonb, |it, context| build_array(Jsonb, it, context)),
+    Function::variadic(&["json_build_object"], &[], Json, |it, context| {
+        build_object(Json, it, context)
+    }),
+    Function::variadic(&["jsonb_build_object"], &[], Jsonb, |it, context| {
+        build_object(Jsonb, it, context)
+    }),
+    Function::variadic(&["json_build_array"], &[], Json, |it, context| {
+        build_array(Json, it, context)
+    }),
+    Function::variadic(&["jsonb_build_array"], &[], Jsonb, |it, context| {
+        build_array(Jsonb, it, context)
+    }),
 ];
 
 const ROWS: Type = Type::Array(&Type::Record);
 
 static SETS: &[Function] = &[
-    strict(&["json_array_elements"], &[Json], Type::Array(&Json), |it, _| each_element(&it[0], false)).yielding(&[("value", Json)]),
-    strict(&["jsonb_array_elements"], &[Jsonb], Type::Array(&Jsonb), |it, _| each_element(&it[0], false)).yielding(&[("value", Jsonb)]),
-    strict(&["json_array_elements_text"], &[Json], PATH, |it, _| each_element(&it[0], true)).yielding(&[("value", Text)]),
-    strict(&["jsonb_array_elements_text"], &[Jsonb], PATH, |it, _| each_element(&it[0], true)).yielding(&[("value", Text)]),
-    strict(&["json_each"], &[Json], ROWS, |it, _| each_member(&it[0], false)).yielding(&[("key", Text), ("value", Json)]),
-    strict(&["jsonb_each"], &[Jsonb], ROWS, |it, _| each_member(&it[0], false)).yielding(&[("key", Text), ("value", Jsonb)]),
-    strict(&["json_each_text"], &[Json], ROWS, |it, _| each_member(&it[0], true)).yielding(&[("key", Text), ("value", Text)]),
-    strict(&["jsonb_each_text"], &[Jsonb], ROWS, |it, _| each_member(&it[0], true)).yielding(&[("key", Text), ("value", Text)]),
+    strict(&["json_array_elements"], &[Json], Type::Array(&Json), |it, _| {
+        each_element(&it[0], false)
+    })
+    .yielding(&[("value", Json)]),
+    strict(&["jsonb_array_elements"], &[Jsonb], Type::Array(&Jsonb), |it, _| {
+        each_element(&it[0], false)
+    })
+    .yielding(&[("value", Jsonb)]),
+    strict(&["json_array_elements_text"], &[Json], PATH, |it, _| each_element(&it[0], true))
+        .yielding(&[("value", Text)]),
+    strict(&["jsonb_array_elements_text"], &[Jsonb], PATH, |it, _| each_element(&it[0], true))
+        .yielding(&[("value", Text)]),
+    strict(&["json_each"], &[Json], ROWS, |it, _| each_member(&it[0], false))
+        .yielding(&[("key", Text), ("value", Json)]),
+    strict(&["jsonb_each"], &[Jsonb], ROWS, |it, _| each_member(&it[0], false))
+        .yielding(&[("key", Text), ("value", Jsonb)]),
+    strict(&["json_each_text"], &[Json], ROWS, |it, _| each_member(&it[0], true))
+        .yielding(&[("key", Text), ("value", Text)]),
+    strict(&["jsonb_each_text"], &[Jsonb], ROWS, |it, _| each_member(&it[0], true))
+        .yielding(&[("key", Text), ("value", Text)]),
     strict(&["json_object_keys"], &[Json], PATH, |it, _| each_name(&it[0])).yielding(&[("", Text)]),
-    strict(&["jsonb_object_keys"], &[Jsonb], PATH, |it, _| each_name(&it[0])).yielding(&[("", Text)]),
+    strict(&["jsonb_object_keys"], &[Jsonb], PATH, |it, _| each_name(&it[0]))
+        .yielding(&[("", Text)]),
 ];
 
 fn text(json: &Value) -> &str {
@@ -148,7 +182,9 @@ fn member<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
 
 /// A negative index counts from the end.
 fn place(index: i64, length: usize) -> Option<usize> {
-    usize::try_from(if index < 0 { index + length as i64 } else { index }).ok().filter(|at| *at < length)
+    usize::try_from(if index < 0 { index + length as i64 } else { index })
+        .ok()
+        .filter(|at| *at < length)
 }
 
 /// For `jsonb`, a scalar is an array of itself.
@@ -175,7 +211,8 @@ fn extract(whole: &Value, path: &[Value], as_text: bool) -> Result<Value> {
 
 /// The keys of an object, or the strings in an array.
 fn names(json: &str) -> Result<Vec<String>> {
-    let string = |item| if let Ok(Node::String(string)) = Node::of(item) { Some(string) } else { None };
+    let string =
+        |item| if let Ok(Node::String(string)) = Node::of(item) { Some(string) } else { None };
     Ok(match Node::of(json)? {
         Node::Object(members) => members.into_iter().map(|(name, _)| name).collect(),
         Node::Array(items) => items.into_iter().filter_map(string).collect(),
@@ -201,9 +238,15 @@ fn contains(a: &str, b: &str, is_top: bool, effort: &mut usize) -> Result<bool> 
     let mut outcomes: Box<dyn Iterator<Item = Result<bool>>> = match (Node::of(a)?, Node::of(b)?) {
         (Node::Object(own), Node::Object(sought)) => {
             let own: std::collections::BTreeMap<_, _> = own.into_iter().collect();
-            Box::new(sought.into_iter().map(move |(name, value)| is_among(own.get(&name).copied().as_slice(), value)))
+            Box::new(
+                sought
+                    .into_iter()
+                    .map(move |(name, value)| is_among(own.get(&name).copied().as_slice(), value)),
+            )
         }
-        (Node::Array(own), Node::Array(sought)) => Box::new(sought.into_iter().map(move |it| is_among(&own, it))),
+        (Node::Array(own), Node::Array(sought)) => {
+            Box::new(sought.into_iter().map(move |it| is_among(&own, it)))
+        }
         (Node::Object(_), _) | (_, Node::Object(_) | Node::Array(_)) => return Ok(false),
         (Node::Array(own), _) => return Ok(is_top && is_among(&own, b)?),
         _ => return Ok(json::sort_key(a) == json::sort_key(b)),
@@ -215,7 +258,8 @@ fn concatenate(a: &str, b: &str) -> Result<String> {
     Ok(match [Node::of(a)?, Node::of(b)?] {
         [Node::Object(a), Node::Object(b)] => json::object(a.into_iter().chain(b), TIGHT),
         nodes => {
-            let items = |(node, text)| if let Node::Array(items) = node { items } else { vec![text] };
+            let items =
+                |(node, text)| if let Node::Array(items) = node { items } else { vec![text] };
             json::array(nodes.into_iter().zip([a, b]).flat_map(items), ",")
         }
     })
@@ -223,10 +267,13 @@ fn concatenate(a: &str, b: &str) -> Result<String> {
 
 fn without(json: &str, names: &[Value]) -> Result<String> {
     let names: std::collections::BTreeSet<_> = names.iter().filter_map(Value::as_str).collect();
-    let is_kept = |item: &&str| !matches!(Node::of(item), Ok(Node::String(it)) if names.contains(&*it));
+    let is_kept =
+        |item: &&str| !matches!(Node::of(item), Ok(Node::String(it)) if names.contains(&*it));
     match Node::of(json)? {
         Node::Array(items) => Ok(json::array(items.into_iter().filter(is_kept), ",")),
-        Node::Object(all) => Ok(json::object(all.into_iter().filter(|it| !names.contains(&*it.0)), TIGHT)),
+        Node::Object(all) => {
+            Ok(json::object(all.into_iter().filter(|it| !names.contains(&*it.0)), TIGHT))
+        }
         node => Err(cannot("delete from", &node)),
     }
 }
@@ -235,9 +282,10 @@ fn without(json: &str, names: &[Value]) -> Result<String> {
 fn set(arguments: &[Value]) -> Result<Value> {
     let (json, creates) = (text(&arguments[0]), arguments.get(3).is_none_or(Value::is_true));
     match Node::of(json)? {
-        Node::Array(_) | Node::Object(_) => {
-            json::parse(Jsonb, &edit(json, path(&arguments[1]), arguments.get(2).map(text), creates)?)
-        }
+        Node::Array(_) | Node::Object(_) => json::parse(
+            Jsonb,
+            &edit(json, path(&arguments[1]), arguments.get(2).map(text), creates)?,
+        ),
         node => Err(cannot("follow a path in", &node)),
     }
 }
@@ -260,7 +308,8 @@ fn edit(json: &str, path: &[Value], new: Option<&str>, creates: bool) -> Result<
             json::object(members, TIGHT)
         }
         Node::Array(mut items) => {
-            let index = step.parse::<i32>().map_err(|_| SqlError::invalid_input("integer", step))?;
+            let index =
+                step.parse::<i32>().map_err(|_| SqlError::invalid_input("integer", step))?;
             let (at, value) = match place(index.into(), items.len()) {
                 Some(at) => (at, changed(items.remove(at))?),
                 None => (if index < 0 { 0 } else { items.len() }, added),
@@ -276,10 +325,15 @@ fn strip_nulls(json: &str, depth: usize) -> Result<String> {
     let inner = |json| strip_nulls(json, depth + 1);
     Ok(match Node::of(json)? {
         _ if depth > 64 => return Err(too_complex()),
-        Node::Array(items) => json::array(items.into_iter().map(inner).collect::<Result<Vec<_>>>()?, ","),
+        Node::Array(items) => {
+            json::array(items.into_iter().map(inner).collect::<Result<Vec<_>>>()?, ",")
+        }
         Node::Object(members) => {
             let kept = members.into_iter().filter(|(_, value)| *value != "null");
-            json::object(kept.map(|(name, value)| Ok((name, inner(value)?))).collect::<Result<Vec<_>>>()?, TIGHT)
+            json::object(
+                kept.map(|(name, value)| Ok((name, inner(value)?))).collect::<Result<Vec<_>>>()?,
+                TIGHT,
+            )
         }
         Node::String(string) => json::quote(&string),
         _ => json.trim_ascii().to_owned(),
@@ -288,8 +342,12 @@ fn strip_nulls(json: &str, depth: usize) -> Result<String> {
 
 fn pretty(json: &str, depth: usize) -> Result<String> {
     let (brackets, lines): (_, Vec<_>) = match Node::of(json)? {
-        Node::Array(items) => (['[', ']'], items.into_iter().map(|it| (String::new(), it)).collect()),
-        Node::Object(all) => (['{', '}'], all.into_iter().map(|it| (json::quote(&it.0) + ": ", it.1)).collect()),
+        Node::Array(items) => {
+            (['[', ']'], items.into_iter().map(|it| (String::new(), it)).collect())
+        }
+        Node::Object(all) => {
+            (['{', '}'], all.into_iter().map(|it| (json::quote(&it.0) + ": ", it.1)).collect())
+        }
         _ => return Ok(json.to_owned()),
     };
     let (indent, mut output) = ("    ".repeat(depth), brackets[0].to_string());
@@ -309,8 +367,12 @@ fn build_object(base: Type, values: &[Value], context: &Context) -> Result<Value
     let (pairs, []) = values.as_chunks() else {
         return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
     };
-    let member = |[name, value]: &[Value; 2]| Ok((name_of(name, context)?, text_of(value, context)));
-    json::parse(base, &json::object(pairs.iter().map(member).collect::<Result<Vec<_>>>()?, [" : ", ", "]))
+    let member =
+        |[name, value]: &[Value; 2]| Ok((name_of(name, context)?, text_of(value, context)));
+    json::parse(
+        base,
+        &json::object(pairs.iter().map(member).collect::<Result<Vec<_>>>()?, [" : ", ", "]),
+    )
 }
 
 fn each_element(whole: &Value, as_text: bool) -> Result<Value> {
@@ -320,7 +382,9 @@ fn each_element(whole: &Value, as_text: bool) -> Result<Value> {
 
 fn each_member(whole: &Value, as_text: bool) -> Result<Value> {
     let names: std::sync::Arc<[_]> = ["key".into(), "value".into()].into();
-    let row = |(name, part)| Value::record(names.clone(), vec![Value::text(name), part_of(whole, part, as_text)?]);
+    let row = |(name, part)| {
+        Value::record(names.clone(), vec![Value::text(name), part_of(whole, part, as_text)?])
+    };
     Value::array(members(text(whole))?.into_iter().map(row).collect::<Result<_>>()?)
 }
 

@@ -30,7 +30,6 @@ kinds! {
     Float8: Float(float) => f64 = *float, f64 => Ok(Value::Float(float));
     Float4: Real(float) => f64 = (*float).into(), f64 => crate::format::checked_real(float as f32, float).map(Value::Real);
     Time: Time(time) => i64 = *time, i64 => Ok(Value::Time(time));
-    Uuid: Uuid(bytes) => [u8; 16] = *bytes, [u8; 16] => Ok(Value::Uuid(bytes));
     Json: Json(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Json, text.as_ref());
     Jsonb: Jsonb(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Jsonb, text.as_ref());
     AnyArray: Array(array) => &crate::Array = array, crate::Array => array.checked();
@@ -51,13 +50,19 @@ impl Char {
     }
 }
 
+/// No function returns one.
+pub struct Uuid;
+
+impl Uuid {
+    pub fn unpack(value: &Value) -> Result<[u8; 16]> {
+        if let Value::Uuid(bytes) = value { Ok(*bytes) } else { Err(mismatch()) }
+    }
+}
+
+/// No function takes one.
 pub struct Bool;
 
 impl Bool {
-    pub fn unpack(value: &Value) -> Result<bool> {
-        value.as_bool().ok_or_else(mismatch)
-    }
-
     pub fn pack(truth: bool) -> Result<Value> {
         Ok(Value::Bool(truth))
     }

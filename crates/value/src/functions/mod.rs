@@ -305,7 +305,9 @@ pub fn resolve_operator(
             vec![Type::Text; 2]
         }
         // A `real` meets any other kind of number in double precision.
-        [Type::Float4, other] | [other, Type::Float4] if other.is_integer() || other == Type::Numeric => {
+        [Type::Float4, other] | [other, Type::Float4]
+            if other.is_integer() || other == Type::Numeric =>
+        {
             vec![Type::Float8; 2]
         }
         _ => given.clone(),
@@ -331,17 +333,15 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'sta
         return Err(SqlError::unsupported(format_args!("the function {name}")));
     }
     // It quotes the text of a value of any type.
-    let assumed =
-        if matches!(name, "quote_literal" | "quote_nullable") && arguments.len() == 1 { &[Type::Text] } else { arguments };
+    let assumed = if matches!(name, "quote_literal" | "quote_nullable") && arguments.len() == 1 {
+        &[Type::Text]
+    } else {
+        arguments
+    };
     let resolved = choose(candidates, assumed)
         .map_err(|reason| reason.explain("function", name, arguments))?;
     if let Body::Missing = resolved.function.body {
-        let types = resolved
-            .arguments
-            .iter()
-            .map(Type::to_string)
-            .collect::<Vec<_>>()
-            .join(", ");
+        let types = resolved.arguments.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
         return Err(SqlError::unsupported(format_args!("the function {name}({types})")));
     }
     Ok(resolved)
@@ -381,7 +381,9 @@ mod tests {
             Type::AnyArray => return extremes(Type::Array(&Type::Text)),
             Type::Any | Type::AnyElement => return extremes(Type::Text),
             Type::Array(_) => "{}|{NULL}|{a,0,-1}|{-2147483648}",
-            Type::Json | Type::Jsonb => r#"null|1e1000|"a"|[]|{}|[1,{"a":[null]}]|{"a":{"0":1},"a":[2]}"#,
+            Type::Json | Type::Jsonb => {
+                r#"null|1e1000|"a"|[]|{}|[1,{"a":[null]}]|{"a":{"0":1},"a":[2]}"#
+            }
             Type::Time => "00:00|24:00",
             Type::Numeric | Type::Float4 | Type::Float8 => {
                 "0|-1|0.5|1|1e-307|1e308|-1e19|1e-2000|1e2000|NaN|Infinity|-Infinity"

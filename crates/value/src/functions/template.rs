@@ -22,9 +22,14 @@ static TEMPLATES: &[Function] = overloads! {
 };
 
 static OTHERS: &[Function] = &[
-    Function::new(&["quote_nullable"], &[Type::Text], Type::Text, Body::Lenient(|it, _| {
-        Ok(Value::text(it[0].as_str().map_or("NULL".to_owned(), quote_literal)))
-    })),
+    Function::new(
+        &["quote_nullable"],
+        &[Type::Text],
+        Type::Text,
+        Body::Lenient(|it, _| {
+            Ok(Value::text(it[0].as_str().map_or("NULL".to_owned(), quote_literal)))
+        }),
+    ),
     Function::variadic(&["format"], &[Type::Text], Type::Text, format),
     Function::missing(&["to_char"], &[Type::Float8, Type::Text]),
     Function::missing(&["to_char"], &[Type::Interval, Type::Text]),

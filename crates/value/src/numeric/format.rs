@@ -88,7 +88,7 @@ impl Numeric {
             return Err(invalid_binary());
         };
         if !odd.is_empty()
-            || groups.len() != count.into()
+            || groups.len() != usize::from(count)
             || u32::from(scale) > SCALE_MAX
             || groups.iter().any(|&group| group > 9999)
         {

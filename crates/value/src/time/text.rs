@@ -106,7 +106,8 @@ pub(super) enum Fault {
 
 impl Fault {
     pub(super) fn explain(self, target: Type, text: &str) -> SqlError {
-        let name = if target == Type::Timestamp { "timestamp" } else { target.to_string() };
+        let name =
+            if target == Type::Timestamp { "timestamp".to_owned() } else { target.to_string() };
         match self {
             Self::Syntax => SqlError::new(
                 SqlState::INVALID_DATETIME_FORMAT,

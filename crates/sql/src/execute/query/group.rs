@@ -86,7 +86,7 @@ pub(super) async fn next_group(
                 .iter()
                 .try_for_each(|row| state.accumulator.add(&row[call.order.len()..]))?;
         }
-        frame.slots[call.slot] = state.accumulator.result()?;
+        frame.slots[call.slot] = state.accumulator.result(&executor.work.context)?;
     }
     Ok(true)
 }

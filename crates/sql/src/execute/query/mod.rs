@@ -7,6 +7,7 @@ mod recursion;
 mod rows;
 mod scan;
 mod subquery;
+mod unnest;
 mod window;
 
 pub(crate) use self::rows::Cursor;

@@ -34,6 +34,7 @@ pub(crate) enum Cursor {
     At(usize),
     Scan(Box<ScanState>),
     Series(Box<[Value; 3]>),
+    Unnest(Box<(Vec<Value>, usize)>),
     Stored(Box<(RowStore, usize)>),
     Copy(Box<CopyState>),
     Join(Box<JoinState>),
@@ -71,6 +72,7 @@ fn next_of_other<'s>(
             Box::pin(next_of_values(executor, rows, slots, cursor, frame))
         }
         Node::Series(series) => Box::pin(next_of_series(executor, series, cursor, frame)),
+        Node::Unnest(unnest) => Box::pin(super::unnest::next(executor, unnest, cursor, frame)),
         Node::Routine { call, slots } => {
             Box::pin(next_of_routine(executor, call, slots, cursor, frame))
         }

@@ -1,7 +1,7 @@
 //! Subqueries in expressions.
 
 use conclave_types::HashSet;
-use conclave_value::{Comparison, Context, Function, Result, Value, for_each_element};
+use conclave_value::{Comparison, Context, Function, Result, Value};
 
 use super::Cursor;
 use crate::Engine;
@@ -130,15 +130,12 @@ async fn memo(executor: &mut Executor<'_>, subquery: &Subquery, frame: &mut Fram
             SubqueryKind::Scalar => first = Some(executor.value(&query.outputs[0], frame).await?),
             SubqueryKind::Quantified { .. } => {
                 let row = executor.values(&query.outputs, frame).await?;
-                let (engine, context) = (executor.engine, &executor.work.context);
                 // A null array gives what one null element does.
-                match subquery.element.as_ref().zip(row[0].as_str()) {
-                    None => rows.add(row, engine)?,
-                    Some(((base, element), text)) => {
-                        for_each_element(text, *base, context, |value| {
-                            rows.add(vec![element.evaluate(&[value], context)?], engine)
-                        })?
-                    }
+                match row[0].items().filter(|_| subquery.is_array) {
+                    None => rows.add(row, executor.engine)?,
+                    Some(items) => items
+                        .iter()
+                        .try_for_each(|it| rows.add(vec![it.clone()], executor.engine))?,
                 }
             }
         }

@@ -176,7 +176,7 @@ async fn aggregate_rows(
             accumulator.add(state.arguments(window, position))?;
         }
     }
-    let result = accumulator.result()?;
+    let result = accumulator.result(&executor.work.context)?;
     state.running = Some((accumulator, rows));
     Ok(result)
 }

@@ -1,0 +1,166 @@
+//! Asking all members about their sessions.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use conclave_mesh::Channel;
+use conclave_types::codec;
+use conclave_value::Value;
+use futures::FutureExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Pid, Report};
+use crate::execute::Executor;
+use crate::stop::{Flow, error, fail};
+use crate::{Engine, Severity};
+
+/// A member that is paused or cut off must not keep an operator from seeing the others.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A statement that asks about each session in turn makes do with one survey for this long.
+const FRESHNESS: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Signal {
+    Cancel,
+    Terminate,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Report,
+    /// The sender is a role, or else an administrator.
+    Signal {
+        pid: Pid,
+        signal: Signal,
+        sender: Option<Arc<str>>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Report(Vec<Report>, Vec<(Pid, Pid)>),
+    NoSuchSession,
+    Denied,
+    Signalled,
+}
+
+/// Answers the other members, for as long as `engine` gives one.
+pub(crate) fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + Sync + 'static) {
+    own.database().membership().mesh().serve_calls(Channel::Sessions, move |_, question| {
+        let engine = engine();
+        async move {
+            let question = codec::decode(&question).expect("members speak one protocol");
+            codec::encode(&engine.map_or(Answer::NoSuchSession, |it| answer(&it, &question)))
+        }
+    });
+}
+
+fn answer(engine: &Engine, question: &Question) -> Answer {
+    let Question::Signal { pid, signal, sender } = question else {
+        return Answer::Report(engine.reports(), engine.row_waits());
+    };
+    let target = engine.sessions().listed.lock().by_pid.get(pid).and_then(Weak::upgrade);
+    let Some(target) = target else { return Answer::NoSuchSession };
+    match (sender, signal) {
+        (Some(role), _) if target.user.is_administrator || target.user.name != *role => {
+            return Answer::Denied;
+        }
+        (_, Signal::Cancel) => target.canceller.cancel(),
+        (_, Signal::Terminate) => target.canceller.terminate(),
+    }
+    Answer::Signalled
+}
+
+/// The answers of the members that give one in time. The client is warned of the others.
+async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Answer>> {
+    let (engine, identity) = (executor.engine, executor.identity()?);
+    let (membership, encoded) = (engine.database().membership(), codec::encode(question));
+    let (view, mesh) = (membership.view(), membership.mesh());
+    let ask = async |&member| {
+        if member == membership.me() {
+            return Ok(answer(engine, question));
+        }
+        mesh.room(member, Channel::Sessions).now_or_never().ok_or(member)?;
+        let reply =
+            engine.runtime().timeout(PATIENCE, mesh.call(member, Channel::Sessions, &encoded));
+        let reply = reply.await.ok().and_then(Result::ok).ok_or(member)?;
+        Ok(codec::decode(&reply).expect("members speak one protocol"))
+    };
+    // An administrator never waits behind the roles.
+    let _turn =
+        if engine.role().is_some() { Some(engine.sessions().asking.lock().await) } else { None };
+    let outcomes =
+        identity.deadline.suspended(engine.runtime(), join_all(view.members.iter().map(ask))).await;
+    let mut answers = Vec::new();
+    for outcome in outcomes {
+        match outcome {
+            Ok(answer) => answers.push(answer),
+            Err(conclave_types::Member { node, .. }) => executor.notice(
+                Severity::Warning,
+                error!(WARNING, "instance {node} did not answer, so its sessions are left out"),
+            )?,
+        }
+    }
+    Ok(answers)
+}
+
+/// All sessions of the cluster.
+pub(crate) async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
+    let (now, statement) = (executor.engine.runtime().now(), executor.work.statement);
+    if let Some((made_for, at, reports)) = &executor.survey
+        && *made_for == statement
+        && now.duration_since(*at) < FRESHNESS
+    {
+        return Ok(reports.clone());
+    }
+    let (mut reports, mut row_waits) = (Vec::new(), Vec::new());
+    for answer in ask_all(executor, &Question::Report).await? {
+        if let Answer::Report(own_reports, own_waits) = answer {
+            reports.extend(own_reports);
+            row_waits.extend(own_waits);
+        }
+    }
+    Report::connect(&mut reports, &row_waits);
+    reports.sort_by_key(|report| report.pid);
+    let made = (statement, executor.engine.runtime().now(), reports.into());
+    Ok(executor.survey.insert(made).2.clone())
+}
+
+pub(crate) async fn blocking_pids(executor: &mut Executor<'_>, pid: Pid) -> Flow<Value> {
+    let reports = survey(executor).await?;
+    let found = reports.binary_search_by_key(&pid, |report| report.pid);
+    let blockers = found.map_or(&[][..], |position| &reports[position].blocked_by);
+    Ok(Value::list(blockers.iter().map(|pid| Value::Int(pid.0.into()))))
+}
+
+/// Returns whether there is such a session. A role may signal only its own sessions.
+pub(crate) async fn send_signal(
+    executor: &mut Executor<'_>,
+    pid: Pid,
+    signal: Signal,
+) -> Flow<bool> {
+    let question = Question::Signal { pid, signal, sender: executor.role.clone() };
+    for answer in ask_all(executor, &question).await? {
+        match answer {
+            Answer::Signalled => return Ok(true),
+            Answer::Denied => fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be a superuser, or the role whose session is being signalled"
+            ),
+            Answer::NoSuchSession | Answer::Report(..) => {}
+        }
+    }
+    let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);
+    executor.notice(Severity::Warning, warning).map(|()| false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Question, Answer);
+    }
+}

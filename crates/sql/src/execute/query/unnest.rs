@@ -1,0 +1,43 @@
+//! Turns arrays and system relations into rows.
+
+use conclave_value::Value;
+
+use super::rows::{Cursor, state};
+use crate::execute::{Executor, Frame};
+use crate::plan::{ListSource, Unnest};
+use crate::stop::Flow;
+
+pub(super) async fn next(
+    executor: &mut Executor<'_>,
+    unnest: &Unnest,
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let (arrays, given) = state!(cursor, Unnest, {
+        let mut arrays = Vec::new();
+        for list in &unnest.lists {
+            arrays.push(match &list.source {
+                ListSource::Array(array) => executor.value(array, frame).await?,
+                ListSource::System(table) => table.read(executor).await?,
+            });
+        }
+        (arrays, 0)
+    });
+    let element = |array| Value::items(array)?.get(*given);
+    if arrays.iter().all(|array| element(array).is_none()) {
+        return Ok(false);
+    }
+    for (list, array) in unnest.lists.iter().zip(&*arrays) {
+        let element = element(array).map(std::slice::from_ref).unwrap_or_default();
+        let values = match list.is_spread {
+            true => element.first().and_then(Value::items).unwrap_or_default(),
+            false => element,
+        };
+        for (position, slot) in list.slots.clone().enumerate() {
+            frame.slots[slot] = values.get(position).cloned().unwrap_or_default();
+        }
+    }
+    *given += 1;
+    frame.slots[unnest.ordinal] = Value::Int(*given as i64);
+    Ok(true)
+}

@@ -1,0 +1,38 @@
+//! The relations that describe sessions.
+
+use std::time::Duration;
+
+use conclave_value::{Value, timestamp_of};
+
+use super::{Rows, add};
+use crate::activity::survey;
+use crate::execute::Executor;
+use crate::stop::Flow;
+
+/// A role sees of other roles' sessions only that they are there.
+pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
+    let reports = survey(executor).await?;
+    let now = timestamp_of(executor.engine.runtime().wall_clock());
+    let ago = |age: Duration| Value::TimestampTz(now - age.as_micros() as i64);
+    for report in &*reports {
+        let shown =
+            Some(report).filter(|it| executor.role.as_ref().is_none_or(|role| *role == it.user));
+        let (client, event) =
+            (shown.and_then(|it| it.client.rsplit_once(':')), shown.and_then(|it| it.wait_event()));
+        add!(rows,
+            datname: &report.database, pid: report.pid.0, usename: &*report.user,
+            application_name: &report.application, instance: u32::from(report.node.0),
+            blocked_by: report.blocked_by.iter().map(|pid| pid.0).collect::<Vec<_>>(),
+            client_addr: client.map(|(host, _)| host.trim_matches(['[', ']'])),
+            client_port: client.and_then(|(_, port)| port.parse::<i32>().ok()),
+            backend_start: shown.map(|it| ago(it.session_age)),
+            xact_start: shown.and_then(|it| it.transaction_age).map(ago),
+            query_start: shown.map(|it| ago(it.statement_age)),
+            state_change: shown.map(|it| ago(it.state_age)),
+            wait_event_type: event.map(|(kind, _)| kind), wait_event: event.map(|(_, name)| name),
+            state: shown.map(|it| it.state()), backend_type: shown.map(|_| "client backend"),
+            query: shown.map_or("<insufficient privilege>", |it| &it.statement),
+        );
+    }
+    Ok(())
+}

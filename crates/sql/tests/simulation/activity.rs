@@ -1,0 +1,81 @@
+//! Seeing, cancelling and ending the sessions of other instances.
+
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+
+use crate::connection::Connection;
+use crate::{connect, start};
+
+const MOMENT: Duration = Duration::from_millis(300);
+
+#[test]
+fn an_administrator_finds_the_session_that_blocks_another_and_ends_it() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 3).await;
+        let (mut holder, mut waiter) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        let mut watcher = connect(&cluster, 3).await;
+        holder.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+        let pid = holder.run("SELECT pg_backend_pid()").await;
+        holder.run("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE").await;
+        let watch = async {
+            world.sleep(MOMENT).await;
+            let blocked = "SELECT instance, state, wait_event_type, query, pg_blocking_pids(pid)
+                FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0";
+            let expected = format!("2|active|Lock|BEGIN; SELECT id FROM t FOR UPDATE|{{{pid}}}");
+            assert_eq!(watcher.run(blocked).await, expected);
+            let end = format!(
+                "SELECT state, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {pid}"
+            );
+            assert_eq!(watcher.run(&end).await, "idle in transaction|t");
+            // Its connection would now drop it.
+            assert_eq!(holder.session.canceller().termination().unwrap().state.as_str(), "57P01");
+            drop(holder);
+        };
+        let wait = waiter.run("BEGIN; SELECT id FROM t FOR UPDATE");
+        let (row, ()) = world
+            .within(Duration::from_secs(2), async { futures::future::join(wait, watch).await })
+            .await;
+        assert_eq!(row, "1");
+        assert_eq!(watcher.run("SELECT count(*) FROM pg_stat_activity").await, "2");
+    });
+}
+
+#[test]
+fn a_role_sees_and_cancels_only_its_own_sessions() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut administrator = connect(&cluster, 1).await;
+        let pid = administrator.run("CREATE USER bank; SELECT pg_backend_pid()").await;
+        let log_in =
+            async |node| Connection::new(cluster.next_life(node).await.layers, "bank", false);
+        let (mut sleeper, mut bank) = (log_in(1).await, log_in(2).await);
+        let watch = async {
+            world.sleep(MOMENT).await;
+            let others = "SELECT usename, wait_event, query FROM pg_stat_activity WHERE instance = 1 ORDER BY 1";
+            let expected = "bank|PgSleep|SELECT pg_sleep(60) conclave||<insufficient privilege>";
+            assert_eq!(bank.run(others).await, expected);
+            assert_eq!(bank.refusal(&format!("SELECT pg_terminate_backend({pid})")).await, "42501");
+            assert_eq!(bank.run("SELECT pg_cancel_backend(1)").await, "f");
+            bank.run(
+                "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'",
+            )
+            .await;
+        };
+        let (state, ()) =
+            futures::future::join(sleeper.refusal("SELECT pg_sleep(60)"), watch).await;
+        assert_eq!(state, "57014");
+        assert_eq!(sleeper.run("SELECT 1").await, "1");
+    });
+}
+
+#[test]
+fn an_instance_that_is_cut_off_does_not_hide_the_others() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut watcher = connect(&cluster, 1).await;
+        watcher.run("SELECT 1").await;
+        world.isolate(&cluster.node(3));
+        assert_eq!(watcher.run("SELECT instance FROM pg_stat_activity").await, "1");
+    });
+}
