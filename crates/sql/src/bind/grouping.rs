@@ -39,6 +39,10 @@ impl Binder<'_> {
             }
             Ok((bound, result))
         })?;
+        // PostgreSQL finds the distinct values by sorting, and that shows in what collects them.
+        if call.distinct && bound.order.is_empty() && call.name.ends_with("_agg") {
+            bound.order.extend(bound.arguments.iter().map(|it| SortKey::natural(it.clone(), false)));
+        }
         let (own, outer) = self.scopes.split_last().expect("it was just used");
         let reads = |scope: &Scope| {
             let mut read = self.references[first_reference..].iter();

@@ -15,7 +15,7 @@ fn a_statement_can_be_cancelled_or_timed_out() {
         connection.run("CREATE TABLE t (x int)").await;
         let endless = ["SELECT pg_sleep(1000)", "COPY t FROM STDIN"];
         for text in endless {
-            let canceller = connection.session.canceller();
+            let canceller = connection.session.canceller().clone();
             let cancel = async {
                 world.sleep(Duration::from_millis(50)).await;
                 canceller.cancel();
@@ -31,7 +31,7 @@ fn a_statement_can_be_cancelled_or_timed_out() {
             "SELECT count(*) FROM generate_series(1, 1e15)",
         ];
         for text in busy {
-            let canceller = connection.session.canceller();
+            let canceller = connection.session.canceller().clone();
             assert_eq!(
                 join(connection.refusal(text), async { canceller.cancel() }).await.0,
                 "57014"

@@ -54,7 +54,7 @@ fn mutate(world: &World, line: &str, others: &[Vec<&str>]) -> String {
 
 /// Cancels a statement that keeps the processor, which takes no simulated time.
 async fn attempt(world: &World, connection: &mut Connection, text: &str) -> Outcome {
-    let canceller = connection.session.canceller();
+    let canceller = connection.session.canceller().clone();
     let (mut query, mut polls) = (pin!(connection.query(text)), 0);
     let counted = std::future::poll_fn(|context| {
         polls += 1;

@@ -125,7 +125,7 @@ fn a_row_is_let_go_however_its_holder_or_a_waiter_ends() {
             assert_eq!(world.within(soon, b.refusal(&format!("BEGIN; {ADD}"))).await, state);
             b.run("ROLLBACK; RESET ALL").await;
         }
-        let (canceller, wait) = (b.session.canceller(), format!("BEGIN; {ADD}"));
+        let (canceller, wait) = (b.session.canceller().clone(), format!("BEGIN; {ADD}"));
         let cancel = async {
             world.sleep(Duration::from_millis(100)).await;
             canceller.cancel();

@@ -173,6 +173,7 @@ impl Expr {
         match &self.kind {
             ExprKind::Cast(_, target) => Some(target.base.internal_name()),
             ExprKind::Case { .. } => Some("case"),
+            ExprKind::Subscript(array, _) => array.fallback_name(),
             _ => None,
         }
     }

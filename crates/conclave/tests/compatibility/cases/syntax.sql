@@ -65,19 +65,19 @@ select 1 order by 'a'
 select 1 group by 2
 
 -- What PostgreSQL has and we lack
-refused: select array[1]
-refused: select '{}'::int[]
-refused: select '{}'::jsonb
-refused: select 1::real
-refused: select '1:00'::time
+select array[1]
+select '{}'::int[]
+select '{}'::jsonb
+select 1::real
+select '1:00'::time
 refused: select current_time
 refused: select B'01'
 refused: select 'a' similar to 'a'
-refused: select 'a' collate "C"
+select 'a' collate "C"
 refused: select 'Infinity'::numeric
 refused: select 'aa' ~ '(a)\1'
 refused: select sin(1)
-refused: select array_agg(1)
+select array_agg(1)
 refused: select percentile_cont(0.5) within group (order by 1)
 refused: select 1 group by rollup (1)
 refused: select 1 order by 1 fetch first 1 row with ties
