@@ -41,7 +41,9 @@ impl Binder<'_> {
         })?;
         // PostgreSQL finds the distinct values by sorting, and that shows in what collects them.
         if call.distinct && bound.order.is_empty() && call.name.ends_with("_agg") {
-            bound.order.extend(bound.arguments.iter().map(|it| SortKey::natural(it.clone(), false)));
+            bound
+                .order
+                .extend(bound.arguments.iter().map(|it| SortKey::natural(it.clone(), false)));
         }
         let (own, outer) = self.scopes.split_last().expect("it was just used");
         let reads = |scope: &Scope| {

@@ -48,6 +48,20 @@ pub(crate) fn fields(row: &Expression) -> Option<Vec<(String, Expression)>> {
     Some(row.base().fields()?.iter().enumerate().map(select).collect())
 }
 
+/// The elements of a short array that the statement spells out, if it has any.
+fn listed(array: &Expression) -> Option<Vec<Expression>> {
+    let element = array.base().element()?;
+    let items = match &array.operation {
+        Operation::Array => array.operands.clone(),
+        Operation::Constant(value) => {
+            let items = value.items().filter(|items| items.len() <= 64)?;
+            items.iter().map(|item| Expression::constant(item.clone(), element)).collect()
+        }
+        _ => return None,
+    };
+    (!items.is_empty()).then_some(items)
+}
+
 fn array_type(element: DeclaredType) -> Result<DeclaredType> {
     match element.base.array() {
         Some(base) => Ok(DeclaredType { base, ..element }),
@@ -145,12 +159,18 @@ impl Binder<'_> {
         }
         let is_fixed = self.references.len() == first_reference && !array.is_volatile();
         let left = self.widen(left, resolved.arguments[0])?;
-        let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
         let is_membership = match resolved.function.comparison() {
             Some(Comparison::Equal) => !all,
             Some(Comparison::NotEqual) => all,
             _ => false,
         };
+        if let (true, Some(items)) = (is_membership, listed(&array)) {
+            let items = items.into_iter().map(|item| self.widen(item, resolved.arguments[1]));
+            let operands = std::iter::once(Ok(left)).chain(items).collect::<Result<_>>()?;
+            let is_member = Expression::condition(Operation::In, operands);
+            return Ok(if all { is_member.negated() } else { is_member });
+        }
+        let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
         // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
         if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
             let operation = Operation::Quantified(resolved.function, all);

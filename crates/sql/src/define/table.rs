@@ -110,7 +110,7 @@ impl Definer<'_, '_> {
         if table.columns.len() == COLUMNS_MAX {
             fail!(TOO_MANY_COLUMNS, "tables can have at most {COLUMNS_MAX} columns");
         }
-        if matches!(declared.base, Type::Void | Type::Unknown) {
+        if declared.base.is_pseudo() {
             fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {declared}");
         }
         let sequence =
@@ -322,6 +322,10 @@ fn index_name(
     columns: &[usize],
     suffix: &str,
 ) -> Result<String> {
+    let mut types = columns.iter().chain(&table.key).map(|&it| table.columns[it].declared.base);
+    if let Some(base) = types.find(|base| !base.is_indexable()) {
+        unsupported!("an index on a column of type {base}");
+    }
     let is_taken =
         |name: &str| catalog.is_name_taken(name) || table.name == name || table.has_index(name);
     match given {

@@ -64,7 +64,7 @@ pub enum ExprKind {
     Subscript(Box<Expr>, Vec<Expr>),
     /// `(row).field`.
     Field(Box<Expr>, String),
-    /// `x IN (a, b)`, and `x = ANY (ARRAY[a, b])`.
+    /// `x IN (a, b)`.
     InList(Box<Expr>, Vec<Expr>),
     /// `left symbol ANY (query)` or `ALL (query)`. `x IN (query)` is given as `x = ANY (query)`.
     Quantified {

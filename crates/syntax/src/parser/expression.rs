@@ -308,19 +308,8 @@ impl Parser<'_> {
                 query: Box::new(query),
             });
         }
-        let array = self.parenthesized(Self::expression)?;
-        let is_plain = |item: &Expr| !matches!(item.kind, ExprKind::Array(_) | ExprKind::Row(_));
-        Ok(match (array.kind, symbol, all) {
-            (ExprKind::Array(items), "=", false) | (ExprKind::Array(items), "<>", true)
-                if !items.is_empty() && items.iter().all(is_plain) =>
-            {
-                negated_if(all, ExprKind::InList(Box::new(left.expr), items), left.position)
-            }
-            (kind, ..) => {
-                let (left, array) = (Box::new(left.expr), Box::new(Expr { kind, ..array }));
-                ExprKind::QuantifiedArray { left, symbol: symbol.into(), all, array }
-            }
-        })
+        let (left, array) = (Box::new(left.expr), Box::new(self.parenthesized(Self::expression)?));
+        Ok(ExprKind::QuantifiedArray { left, symbol: symbol.into(), all, array })
     }
 
     fn test(&mut self, left: Left) -> Result<ExprKind> {

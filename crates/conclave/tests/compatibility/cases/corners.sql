@@ -184,7 +184,7 @@ select justify_interval('2147483647 days 24 hours'), justify_interval('214748364
 select 'a' = any(array['a']::text[]), 1 <> all(array['2', '3']::int[]), 2 = any(array[1.5, null]::int[]), 'a' = any(array['ab']::varchar(1)[])
 select 1 = any(array[]::int[]), null::int <> all(array[]::int[])
 select 1 = any(array['1']::text[])
-refused: select 1 = any(array[1] || array[2])
+select 1 = any(array[1] || array[2])
 refused: select 1 = any(array[[1], [2]])
 
 -- What stored text calls stays the same

@@ -8,6 +8,8 @@ select array_to_string(array[1,null,3], ','), array_to_string(array[1,null], ','
 select array_position(array['a','b'], 'b'), array_remove(array[1,null,1,2], 1), array_replace(array[1,2], 2, 5), array_append(null, 1), array_cat('{}', array[1])
 select array[1,2] @> array[2], array[1] <@ array[1,null], array[null::int] && array[null::int], array[1,2] < array[1,3], array[1] = '{1}'
 select 1 = any('{}'::int[]), null::int = any('{}'::int[]), 1 = any(null::int[]), 1 <> all('{2,null}'), 3 > all(array[1,2]), 'ab' like any(array['x','a%'])
+select 1 = any(array['1'])
+select 'a '::char(2) = any(array['a '])
 select * from unnest(array[3,1]) with ordinality as u(x, n) order by n
 select * from unnest(array[1,2], array['a']) t(a, b)
 select unnest(array[1,2]), generate_subscripts(array[5,6,7], 1)
