@@ -75,17 +75,7 @@ impl Executor<'_> {
                     draws.repeat(Source::Clock).unwrap_or_else(|| draws.record(Source::Clock, now)),
                 )
             }
-            Builtin::Sleep => {
-                if let (Value::Float(seconds), false) =
-                    (&arguments[0], self.work.answers.is_replaying())
-                {
-                    // No page is kept from others meanwhile.
-                    self.work.transaction.confirm().await?;
-                    let span = Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default();
-                    Box::pin(self.sleep(span)).await?;
-                }
-                Value::text("")
-            }
+            Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
             Builtin::NextValue => Value::Int(self.next_value(text(0), true).await?),
             Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
             Builtin::LastValue => Value::Int(self.current_value(None)?),
@@ -96,7 +86,6 @@ impl Executor<'_> {
                 );
                 Value::Int(Box::pin(self.set_value(text(0), value, is_called)).await?)
             }
-            Builtin::SerialSequence => self.serial_sequence(text(0), text(1))?,
             Builtin::CurrentSetting | Builtin::SetSetting => {
                 self.identity()?;
                 if builtin == Builtin::SetSetting {
@@ -125,9 +114,16 @@ impl Executor<'_> {
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
             Builtin::CancelBackend => Box::pin(self.signal(pid(), Signal::Cancel)).await?,
             Builtin::TerminateBackend => Box::pin(self.signal(pid(), Signal::Terminate)).await?,
-            Builtin::SessionUser => Value::text(&*self.identity()?.user.name),
-            Builtin::CurrentDatabase => Value::text(&*self.identity()?.database),
         })
+    }
+
+    async fn sleep_for(&mut self, seconds: &Value) -> Flow<Value> {
+        if let (Value::Float(seconds), false) = (seconds, self.work.answers.is_replaying()) {
+            // No page is kept from others meanwhile.
+            self.work.transaction.confirm().await?;
+            self.sleep(Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default()).await?;
+        }
+        Ok(Value::text(""))
     }
 
     /// No rollback undoes a signal, so a second run of the transaction does not repeat it.

@@ -242,7 +242,7 @@ impl Executor<'_> {
         self.work.put_object(Object::Sequence(Arc::new(sequence))).await
     }
 
-    pub(super) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
+    pub(crate) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
         let table = self.catalog().table(&relation_name(table))?;
         Ok(match &table.columns[table.column(column)?].default {
             Some(ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. }) => {

@@ -37,6 +37,12 @@ static FUNCTIONS: &[SystemFunction] = {
     functions! {
         "version"() -> Text => |_, _| concat!("PostgreSQL 15.0 (Conclave ", env!("CARGO_PKG_VERSION"), ")");
         "current_schema"() -> Name => |_, _| "public";
+        "session_user"() -> Name => |it, _| &*it.identity()?.user.name;
+        "current_database" | "current_catalog"() -> Name => |it, _| &it.identity()?.database;
+        "pg_get_serial_sequence"(Text, Text) -> Text => |it, names| match names {
+            [Value::Text(table), Value::Text(column)] => it.serial_sequence(table, column)?,
+            _ => Value::Null,
+        };
         "pg_backend_pid"() -> Int4 => |it, _| it.identity()?.pid().0;
         "::"(Text) -> Text => |_, _| refuse()?;
     }
