@@ -122,7 +122,7 @@ impl Task {
             Self::Subquery(_)
                 | Self::Identity
                 | Self::Builtin(Random | RandomUuid | Clock | NextValue | CurrentSetting)
-                | Self::Builtin(CurrentUser | SessionUser | CurrentDatabase)
+                | Self::Builtin(CurrentUser)
         )
     }
 }
