@@ -137,4 +137,5 @@ Entries stay as they were written, and many use words that the code has since gi
 - [145. Three seeds that were left failing](145-three-seeds.md)
 - [146. Why `check` once ran for six minutes](146-the-slow-check.md)
 - [147. Emptying full disks](147-emptying-full-disks.md)
+- [169. A block that could be read, and was not durable](169-readable-but-not-durable.md)
 - [121. Serving while a fault lasts, and under any load](121-serving-while-a-fault-lasts.md)

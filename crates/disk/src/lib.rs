@@ -27,6 +27,9 @@
 //!    they are for the next start to show. It looks after each read, around each durable change,
 //!    and ten times a second. Contents pass for current only if they lack no more than the last
 //!    tenth of a second's writes.
+//! 8. Once a fence is acknowledged, whatever can be read of the writes that ended before it is
+//!    durable. A write that failed, or whose flush never came, may lie in the device's cache; so
+//!    a fence flushes the device if there has been one, and so does every start.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.

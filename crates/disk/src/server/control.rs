@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_runtime::{Bug, Instant, Runtime};
+use conclave_runtime::{Bug, Device, Instant, Runtime};
 use conclave_transport::{Connection, FrameReader, Outbox};
 use conclave_types::codec::encode;
 use conclave_types::{DiskId, Epoch, Member, NodeId};
@@ -34,6 +34,8 @@ pub(super) struct ControlLane {
     runtime: Runtime,
     settings: Settings,
     gate: Gate,
+    /// The device's separate queue.
+    device: Device,
     /// Held from reading the state until its successor is durable.
     superblock: tokio::sync::Mutex<Superblock>,
     pub sentry: Sentry,
@@ -63,6 +65,7 @@ impl ControlLane {
         runtime: Runtime,
         settings: Settings,
         gate: Gate,
+        device: Device,
         superblock: Superblock,
         state: State,
     ) -> Self {
@@ -76,6 +79,7 @@ impl ControlLane {
             runtime,
             settings,
             gate,
+            device,
             sentry: superblock.sentry(),
             superblock: tokio::sync::Mutex::new(superblock),
             memory: Mutex::new(memory),
@@ -270,6 +274,7 @@ impl ControlLane {
         // Read before the drain: whoever this record drops has been shut out by now.
         let held = self.memory.lock().state.record.clone().expect("a record was installed");
         self.gate.drain_revoked().await;
+        self.flush_for_fence().await?;
         let mut memory = self.memory.lock();
         if memory.fenced.as_ref().is_none_or(|fenced| fenced.epoch < held.epoch) {
             let disk = memory.state.label.disk;
@@ -278,6 +283,16 @@ impl ControlLane {
             memory.fenced = Some(held);
         }
         installed
+    }
+
+    /// Whoever tidies up after the fenced takes what it reads for durable (invariant 8).
+    async fn flush_for_fence(&self) -> Result<(), Error> {
+        if !self.gate.is_exposed() {
+            return Ok(());
+        }
+        self.runtime.probe("disk: a fence flushed the device");
+        let flushed = self.gate.flush(&self.device).await;
+        flushed.map_err(|error| self.gate.device_failed(&error, true))
     }
 
     async fn vote(

@@ -183,7 +183,7 @@ impl Session {
 
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
-        let _in_flight = self.admission.enter(Access::Write { bytes: length })?;
+        let in_flight = self.admission.enter(Access::Write { bytes: length })?;
         if self.lane.runtime.planted(Bug::SlowDevice)
             && (self.admission.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
         {
@@ -192,6 +192,9 @@ impl Session {
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         self.observe_write(offset, length, Some(data));
+        if durability == Durability::Volatile || result.is_err() {
+            self.lane.gate.note_exposure(&in_flight);
+        }
         self.judge_write(result)
     }
 
@@ -199,9 +202,12 @@ impl Session {
         let end = offset + length;
         for start in (offset..end).step_by(ZEROING_STEP_BYTES as usize) {
             let length = ZEROING_STEP_BYTES.min(end - start);
-            let _in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
+            let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
+            if result.is_err() {
+                self.lane.gate.note_exposure(&in_flight);
+            }
             self.judge_write(result)?;
         }
         Ok(())
@@ -209,7 +215,7 @@ impl Session {
 
     async fn flush(&self) -> Result<(), Stopped> {
         let _in_flight = self.admission.enter(Access::Flush)?;
-        self.judge(self.lane.device.flush().await, |_| true)
+        self.judge(self.lane.gate.flush(&self.lane.device).await, |_| true)
     }
 
     async fn holds_data(&self, offset: u64, length: u64) -> Result<bool, Stopped> {

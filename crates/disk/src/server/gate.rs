@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use conclave_runtime::{Bug, Instant, Runtime, Watched};
+use conclave_runtime::{Bug, Device, Instant, Runtime, Watched};
 use conclave_types::{Epoch, Member, number_type};
 use tokio::sync::oneshot;
 
@@ -15,6 +15,11 @@ use crate::{BootId, Confirmation, Counters, Error};
 number_type! {
     /// Counts the data sessions of one run of a server.
     SessionId(u64)
+}
+
+number_type! {
+    /// Counts the writes that may have reached only the device's cache.
+    Exposures(u64)
 }
 
 #[derive(Clone)]
@@ -35,6 +40,10 @@ struct GateState {
     sessions: BTreeMap<SessionId, Session>,
     /// When the device last finished something, or was last idle.
     progressed: Instant,
+    /// Volatile writes and failed ones, both of which may be readable without being durable.
+    exposed: Exposures,
+    /// How many of those a flush has covered.
+    flushed: Exposures,
 }
 
 /// The gate's part of a disk's header.
@@ -74,6 +83,8 @@ impl Gate {
                 next_session: SessionId::default(),
                 sessions: BTreeMap::new(),
                 progressed: runtime.now(),
+                exposed: Exposures::default(),
+                flushed: Exposures::default(),
             }),
         };
         gate.revoke(state);
@@ -131,6 +142,25 @@ impl Gate {
     /// Waits until no revoked member has a write at the device.
     pub async fn drain_revoked(&self) {
         self.drain(|gate, session| gate.revoked.contains(session.hello.member)).await;
+    }
+
+    /// Notes a write that may be readable without being durable. It must still be in flight, so
+    /// that a fence which has waited for it will also see this.
+    pub fn note_exposure(&self, _write: &InFlight) {
+        self.state.update(|gate| gate.exposed = gate.exposed.next());
+    }
+
+    /// Whether some write may be readable without being durable.
+    pub fn is_exposed(&self) -> bool {
+        self.state.read(|gate| gate.flushed < gate.exposed)
+    }
+
+    /// Makes durable all that the writes which have ended left on `device`.
+    pub async fn flush(&self, device: &Device) -> io::Result<()> {
+        let covered = self.state.read(|gate| gate.exposed);
+        device.flush().await?;
+        self.state.update(|gate| gate.flushed = gate.flushed.max(covered));
+        Ok(())
     }
 
     /// Starts a session. It ends the member's session in the same lane and those of its other

@@ -81,7 +81,8 @@ impl DiskServer {
         };
         let control_queue = device.separate_queue().unwrap_or_else(|| device.clone());
         let (superblock, state) = Superblock::open(control_queue.clone(), blank).await?;
-        let pulse = Arc::new(Pulse::new(control_queue, superblock.sentry(), runtime.random()));
+        let pulse =
+            Arc::new(Pulse::new(control_queue.clone(), superblock.sentry(), runtime.random()));
 
         let control_runtime = runtime.dedicated("control");
         let listener = control_runtime
@@ -96,8 +97,14 @@ impl DiskServer {
             gate.clone(),
             pulse.clone(),
         );
-        let control =
-            ControlLane::new(control_runtime.clone(), settings.clone(), gate, superblock, state);
+        let control = ControlLane::new(
+            control_runtime.clone(),
+            settings.clone(),
+            gate,
+            control_queue,
+            superblock,
+            state,
+        );
         let door = Arc::new(Door {
             credentials: credentials.clone(),
             control_runtime: control_runtime.clone(),

@@ -1,9 +1,9 @@
 //! A fenced member writes nothing, now or ever.
 
-use conclave_disk::Durability::Durable;
+use conclave_disk::Durability::{Durable, Volatile};
 use conclave_disk::{Priority, RESERVED_BYTES};
 use conclave_runtime::Bug;
-use conclave_simulator::{DeviceSpeed, catch_bug, simulate};
+use conclave_simulator::{DeviceFailure, DeviceSpeed, catch_bug, simulate};
 
 use super::*;
 
@@ -99,5 +99,28 @@ fn an_acknowledged_fence_survives_a_torn_successor_or_a_damaged_copy() {
         rig.drive.corrupt(*world.choose(&[0, 256 << 10]));
         rig.power_cycle().await;
         assert_eq!(rig.control.survey().await.unwrap().record, Some(found));
+    });
+}
+
+/// Whoever tidies up after a member takes what every copy shows for durable.
+#[test]
+fn what_a_fenced_member_left_readable_survives_a_power_cut() {
+    simulate(0..24, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let (data, blocks) = (rig.client(ONE, boot), Bytes::from(block(1).repeat(16)));
+        data.ready().await.unwrap();
+        let failures = [None, Some(DeviceFailure::Writes), Some(DeviceFailure::Full)];
+        let failure = failures[world.seed() as usize % failures.len()];
+        failure.inspect(|&failure| rig.drive.fail(failure));
+        let durability = if failure.is_some() { Durable } else { Volatile };
+        let written = data.write(0, blocks, durability, Priority::Redo).await;
+        assert_eq!(written.is_err(), failure.is_some());
+        rig.drive.repair();
+
+        rig.fence(2, &[TWO]).await.unwrap();
+        let contents = || rig.drive.peek(RESERVED_BYTES, 16 * BLOCK_SIZE);
+        let shown = contents();
+        rig.power_cycle().await;
+        assert!(contents() == shown, "blocks that could be read after the fence have vanished");
     });
 }

@@ -2,7 +2,7 @@
 
 use conclave_redo::{Error, Lsn, Settings};
 use conclave_runtime::Watched;
-use conclave_simulator::{DeviceSpeed, Drive, Probe, simulate};
+use conclave_simulator::{DeviceFailure, DeviceSpeed, Drive, Probe, simulate};
 use conclave_types::{BLOCK_SIZE, NodeId};
 
 use crate::{Cluster, SECOND, commit, read_all, restart, start};
@@ -236,5 +236,38 @@ fn mending_the_place_that_the_log_writes_next_does_not_overwrite_a_commit() {
         let (flaws, ()) = tokio::join!(biased; redo.check(NodeId(2), 0..1 << 20, true), race);
         assert_eq!(flaws.unwrap().damaged, 1);
         both_copies_of(&cluster, b"the second record");
+    });
+}
+
+/// A write that fails on every disk may yet be readable on all of them, from their caches.
+#[test]
+fn a_block_that_was_sealed_after_its_write_failed_survives_a_power_cut() {
+    simulate(0..40, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        let life = cluster.next_life(2).await;
+        let drives = [cluster.drive(1), cluster.drive(2)];
+        drives.iter().for_each(|drive| drive.fail(DeviceFailure::Writes));
+        let redo = &life.layers.redo;
+        redo.append(redo.reserve(5).await.unwrap(), b"doubt");
+        world.sleep(SECOND).await;
+        cluster.node(2).kill();
+        drives.iter().for_each(Drive::repair);
+
+        let sealed = async || loop {
+            let redo = cluster.next_life(1).await.layers.redo;
+            let logs = redo.sealed_logs().await.unwrap_or_default();
+            if let Some(&span) = logs.iter().find(|it| it.member == life.membership.me()) {
+                return read_all(&redo, span, 1 << 20).await.unwrap();
+            }
+            world.sleep(SECOND / 10).await;
+        };
+        let before = world.within(60 * SECOND, sealed()).await;
+        assert!(before.starts_with(&written));
+        cluster.node(1).cut_power();
+        cluster.disks().iter().for_each(|disk| disk.cut_power());
+        (1..=2).for_each(|disk| cluster.start_disk(disk));
+        cluster.start_node(1);
+        assert_eq!(world.within(60 * SECOND, sealed()).await, before);
     });
 }

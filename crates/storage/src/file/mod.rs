@@ -51,7 +51,8 @@ pub struct Copies {
 impl Copies {
     /// Whether all copies are known to be equal. Whoever tidies up after a dead writer must write
     /// the bytes again unless they are: a copy that is away may hold what the others never got, and
-    /// only a write tells its resync to look there.
+    /// only a write tells its resync to look there. What a fenced writer left equal is also durable
+    /// (disk invariant 8).
     pub fn agree(&self) -> bool {
         let is_all = self.complete && !self.is_shadowed;
         is_all && self.current.iter().all(|copy| *copy == self.current[0])
