@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_value::{Context, Result, TimeZone, Type, Value};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::stop::{error, fail, unsupported};
 use crate::{Severity, User};
@@ -29,6 +29,16 @@ enum Kind {
 }
 
 const LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
+
+/// An isolation level that a client has asked for. Every transaction is serializable all the same.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Isolation(u8);
+
+impl Isolation {
+    pub fn named(name: &str) -> Option<Self> {
+        LEVELS.iter().position(|level| level.eq_ignore_ascii_case(name)).map(|at| Self(at as u8))
+    }
+}
 
 /// The name, the default, what may be set, and whether clients are told of changes.
 const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
@@ -90,6 +100,8 @@ pub(crate) struct Configuration {
     /// Whose grants apply. Absent for the administrator.
     pub role: Option<Arc<str>>,
     pub is_read_only: bool,
+    /// What a transaction counts as having asked for, until it asks.
+    pub default_isolation: Isolation,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -149,8 +161,13 @@ impl Configuration {
     }
 
     /// For forwarded work, which looks at nothing else.
-    pub fn borrowed(zone: TimeZone, role: Option<Arc<str>>, is_read_only: bool) -> Self {
-        Self { zone, role, is_read_only, ..Self::default() }
+    pub fn borrowed(
+        zone: TimeZone,
+        role: Option<Arc<str>>,
+        is_read_only: bool,
+        default_isolation: Isolation,
+    ) -> Self {
+        Self { zone, role, is_read_only, default_isolation, ..Self::default() }
     }
 
     /// The parameter's name as it is spelt, and its value.
@@ -212,7 +229,12 @@ impl Configuration {
                 default.to_owned()
             }
             Kind::Only(_) => unsupported!("setting {name} to \"{value}\""),
-            Kind::Overruled(values) if values.contains(&&*lower) => default.to_owned(),
+            Kind::Overruled(values) if values.contains(&&*lower) => {
+                if name == "default_transaction_isolation" {
+                    self.default_isolation = Isolation::named(value).ok_or_else(invalid)?;
+                }
+                default.to_owned()
+            }
             Kind::Overruled(_) => return Err(invalid()),
             Kind::Free => value.to_owned(),
             Kind::Flag => {

@@ -49,7 +49,7 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
 /// What a call of a function comes to.
 pub(super) enum Called {
     Value(Expression),
-    /// The value of a routine, and the name of its column.
+    /// The value of a routine, and the name of its `OUT` parameter.
     Named(String, Expression),
     /// Rows, and the names and values of their columns.
     Rows(Node, Vec<(String, Expression)>),
@@ -283,7 +283,11 @@ impl Binder<'_> {
         let results = routine.results();
         if let (false, [(name, base)]) = (routine.returns_set, &results[..]) {
             let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
-            return Ok(Called::Named(name.clone(), self.task(task, call.arguments, *base)));
+            let value = self.task(task, call.arguments, *base);
+            return Ok(match routine.names_its_result() {
+                true => Called::Named(name.clone(), value),
+                false => Called::Value(value),
+            });
         }
         self.volatile_count += usize::from(routine.volatile);
         let slots = self.allocate(results.len());

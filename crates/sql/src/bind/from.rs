@@ -327,6 +327,14 @@ impl Binder<'_> {
             let column = (name, Expression::slot(slot, value.declared));
             (Node::Once.projected(vec![(slot, value)], false), vec![column])
         };
+        // A parameter's name is kept, even if it is the function's.
+        let is_named = match &called {
+            Called::Named(..) => true,
+            Called::Rows(Node::Routine { call, .. }, _) => {
+                self.catalog.routine(call.routine).is_some_and(|it| it.names_its_result())
+            }
+            _ => false,
+        };
         let (node, mut columns) = match called {
             Called::Value(value) => single(self.allocate(1).start, call.name.clone(), value),
             Called::Named(name, value) => single(self.allocate(1).start, name, value),
@@ -337,6 +345,7 @@ impl Binder<'_> {
         }
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
             && *name == call.name
+            && !is_named
         {
             name.clone_from(&alias.name);
         }

@@ -283,6 +283,10 @@ impl Catalog {
         })
     }
 
+    pub fn routine(&self, id: RoutineId) -> Option<&Arc<Routine>> {
+        self.whole().routines.get(&id).map(|compiled| &compiled.routine)
+    }
+
     /// The routine's compiled form, which is made when it is first wanted.
     pub fn program(&self, id: RoutineId) -> Result<Arc<Program>> {
         let Some(compiled) = self.whole().routines.get(&id) else {

@@ -242,6 +242,10 @@ impl Routine {
         }
         results
     }
+
+    pub fn names_its_result(&self) -> bool {
+        self.parameters.iter().any(|parameter| parameter.is_output && parameter.name.is_some())
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

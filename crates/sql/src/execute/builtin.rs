@@ -8,7 +8,7 @@ use conclave_value::{Result, Value, timestamp_of};
 use super::tape::Source;
 use super::{Executor, Frame, RowStore, query};
 use crate::activity::{self, Pid, Signal};
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, Isolation};
 use crate::plan::{Builtin, Expression, Task};
 use crate::stop::{Flow, unsupported};
 
@@ -169,6 +169,9 @@ impl Executor<'_> {
             _ if is_local || name == "transaction_read_only" => (changed(current)?, before.clone()),
             _ => (changed(current)?, changed(before)?),
         };
+        if let ("transaction_isolation", Some(level)) = (name, value.and_then(Isolation::named)) {
+            work.ask_for_isolation(level)?;
+        }
         work.permit_mode(current.is_read_only)?;
         work.configure(current, Some(lasting));
         Ok(())

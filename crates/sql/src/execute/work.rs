@@ -12,7 +12,7 @@ use super::{Drawn, Portal};
 use crate::Engine;
 use crate::answers::Answers;
 use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, Isolation};
 use crate::memory::{Charge, GRAIN};
 use crate::stop::{Flow, Stop, fail};
 
@@ -56,8 +56,10 @@ pub(crate) struct Work {
     pub answered_steps: usize,
     /// The client has been asked for the data of a `COPY`.
     pub has_copied: bool,
-    /// It has run a statement or set a savepoint, so it can no longer cease to be read-only.
+    /// It has run a statement or set a savepoint, so it can no longer cease to be read-only, nor ask
+    /// for another isolation level.
     pub is_mode_fixed: bool,
+    isolation: Isolation,
     /// Counts the client's statements.
     pub statement: u32,
     /// The tables that have buffered writes, by the trees of their rows.
@@ -95,6 +97,7 @@ impl Work {
             tape: Tape::default(),
             context: Context { zone: configuration.zone.clone(), now },
             initial: configuration.clone(),
+            isolation: configuration.default_isolation,
             is_interactive: false,
             patience: Duration::ZERO,
             step_bytes: 0,
@@ -151,6 +154,7 @@ impl Work {
         self.configure(self.initial.clone(), None);
         (self.catalog, self.is_catalog_read) = (engine.latest_catalog(), false);
         (self.statement, self.is_mode_fixed) = (0, false);
+        self.isolation = self.initial.default_isolation;
         self.written.clear();
         self.portals.clear();
         self.drawn = Drawn::default();
@@ -196,6 +200,18 @@ impl Work {
                 "transaction read-write mode must be set before any query"
             );
         }
+        Ok(())
+    }
+
+    /// Every transaction is serializable, so this decides only what it may ask for later.
+    pub fn ask_for_isolation(&mut self, isolation: Isolation) -> Flow<()> {
+        if self.is_mode_fixed && isolation != self.isolation {
+            fail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+            );
+        }
+        self.isolation = isolation;
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use conclave_value::{SqlError, Type, Value};
 
 use super::script::Ending;
 use super::step::{Arguments, Run, Step, result_fields};
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, Isolation};
 use crate::execute::{Executor, Mark, Outcome};
 use crate::respond::Responder;
 use crate::statement::Statement;
@@ -198,6 +198,13 @@ impl Block {
                 "SET"
             }
             SetDefaultModes(modes) => {
+                if modes.isolation.is_some() {
+                    executor.set_parameter(
+                        "default_transaction_isolation",
+                        modes.isolation,
+                        false,
+                    )?;
+                }
                 if let Some(read_only) = modes.read_only {
                     executor.set_parameter(
                         "default_transaction_read_only",
@@ -242,9 +249,11 @@ impl Block {
     }
 }
 
-/// Every transaction is serializable, so the level that it asks for changes nothing.
 fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
     let work = &mut *executor.work;
+    if let Some(level) = modes.isolation.and_then(Isolation::named) {
+        work.ask_for_isolation(level)?;
+    }
     if let Some(is_read_only) = modes.read_only {
         work.permit_mode(is_read_only)?;
         work.set_read_only(is_read_only);

@@ -123,6 +123,10 @@ create function unnamed_out(a int, out int) language sql as 'select a * 2'
 create function unnamed_rows(out int) returns setof int language sql as 'select 1'
 select * from named_out(1), named_out(2) a, named_out(3) b(c), unnamed_out(4), unnamed_out(5) d, unnamed_rows()
 select named_out(1), unnamed_out(1)
+create function namesake(out namesake int) language sql as 'select 1'
+create function namesakes(out namesakes int) returns setof int language sql as 'select 1'
+select * from namesake() a, namesakes() b, unnamed_rows() c
+select a, a.namesake from namesake() a
 create table returned (id int primary key, n int)
 create function first_of_two() returns int language sql as 'insert into returned values (1, 1), (2, 2), (3, 3) returning id'
 select first_of_two()

@@ -77,6 +77,21 @@ refused: set client_encoding = 'LATIN1'
 refused: set bytea_output = escape
 refused: set intervalstyle = iso_8601
 
+-- The isolation level is asked for before any query
+begin isolation level serializable; select 1; set transaction isolation level read committed
+rollback
+begin isolation level read committed; select 1; set transaction isolation level read committed; commit
+begin isolation level repeatable read; select 1; set transaction_isolation = 'serializable'
+rollback
+begin isolation level serializable; savepoint a; set transaction isolation level repeatable read
+rollback
+set session characteristics as transaction isolation level repeatable read
+begin; select 1; set transaction isolation level repeatable read; commit
+begin; select 1; set transaction isolation level serializable
+rollback
+set default_transaction_isolation = serializable
+begin; set transaction isolation level read committed; set transaction isolation level serializable; select 1; commit
+
 -- A read-only transaction stays so
 begin read only; select 1; set transaction read write
 rollback

@@ -156,7 +156,12 @@ fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>)
             }
         };
         let zone = request.zone.unwrap_or_default();
-        let configuration = Configuration::borrowed(zone, request.role, request.is_read_only);
+        let configuration = Configuration::borrowed(
+            zone,
+            request.role,
+            request.is_read_only,
+            request.default_isolation,
+        );
         let mut work =
             Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
         (work.answers, work.tape.draws) =

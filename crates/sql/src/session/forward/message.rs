@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::Formats;
 use crate::answers::{Hash, Seal};
 use crate::catalog::SchemaVersion;
+use crate::configuration::Isolation;
 use crate::execute::{Drawn, Draws};
 use crate::statement::Template;
 
@@ -42,6 +43,7 @@ pub(super) struct Request<'a> {
     pub zone: Option<TimeZone>,
     pub role: Option<Arc<str>>,
     pub is_read_only: bool,
+    pub default_isolation: Isolation,
     pub draws: Cow<'a, Draws>,
     /// The answers that have left, and how many of the calls gave them.
     pub given: Option<Seal>,

@@ -162,6 +162,7 @@ impl Script {
             zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
             role: configuration.role.clone(),
             is_read_only: configuration.is_read_only,
+            default_isolation: configuration.default_isolation,
             draws: Cow::Borrowed(&work.tape.draws),
             given: work.answers.given(),
             answered: self.first,
