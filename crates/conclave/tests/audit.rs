@@ -34,8 +34,11 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
 
 /// Whether a bug does harm in one round is a matter of timing, so it is given a few.
 fn assert_caught(bug: Bug, faults: &[Fault], claim: Claim) {
-    let round = Round { bugs: vec![bug], ..Round::new(faults) };
-    assert!((0..6).any(|_| run(&round).findings.broken().contains(&claim)), "{bug:?} went unseen");
+    let round = |seed| Round { bugs: vec![bug], seed, ..Round::new(faults) };
+    assert!(
+        (0..6).any(|seed| run(&round(seed)).findings.broken().contains(&claim)),
+        "{bug:?} went unseen"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `claims` | what is promised |
 //! | `clients`, `session`, `record` | the work, and what is written down about it |
-//! | `faults`, `stage`, [`scenarios`] | what is done to the cluster meanwhile |
+//! | `faults`, `draws`, `stage`, [`scenarios`] | what is done to the cluster meanwhile |
 //! | `judge` | what the record proves |
 //!
 //! # Invariants
@@ -26,6 +26,7 @@
 
 mod claims;
 mod clients;
+mod draws;
 mod faults;
 mod judge;
 mod record;
@@ -77,6 +78,8 @@ pub struct Round {
     pub load: Load,
     /// For showing that the audit can fail. The program must have been built with them.
     pub bugs: Vec<Bug>,
+    /// Fixes the choices of the faults.
+    pub seed: u64,
 }
 
 impl Round {
@@ -87,12 +90,15 @@ impl Round {
             placement: Placement::Spread,
             load: Load::default(),
             bugs: Vec::new(),
+            seed: 0,
         }
     }
 
     pub fn run(&self, program: &Path) -> Verdict {
         stage::perform(program, self.cluster(), self.load, |stage| {
-            for fault in &self.faults {
+            stage.remarks.push(format!("The faults were drawn from seed {}.", self.seed));
+            for (position, fault) in self.faults.iter().enumerate() {
+                draws::begin(self.seed, position);
                 stage.await_placement(self.placement);
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
             }

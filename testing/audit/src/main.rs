@@ -42,6 +42,9 @@ enum Command {
         /// Plant a bug, in a program built with the feature planted-bugs
         #[arg(long, value_parser = |name: &str| Bug::named(name).context("there is no such bug"))]
         bug: Vec<Bug>,
+        /// Fixes whom the named faults strike, and when [default: a new one]
+        #[arg(long, requires = "faults")]
+        seed: Option<u64>,
         #[command(flatten)]
         load: LoadArguments,
     },
@@ -90,9 +93,11 @@ fn main() -> Result<ExitCode> {
     let program = program
         .map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("conclave")), Ok)?;
     let passed = match command {
-        Command::Faults { faults, instances, placement: chosen, bug, load } => {
+        Command::Faults { faults, instances, placement: chosen, bug, seed, load } => {
             let placement = chosen.unwrap_or(Placement::Spread);
-            let template = Round { faults, instances, placement, load: load.into(), bugs: bug };
+            let seed = seed.unwrap_or_else(rand::random);
+            let template =
+                Round { faults, instances, placement, load: load.into(), bugs: bug, seed };
             let rounds = if template.faults.is_empty() {
                 all_rounds(&template, chosen)
             } else {
@@ -136,8 +141,12 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let of_the_standby = [&again, Fault::OF_THE_STANDBY].concat();
     let aimed = [(&again[..], Placement::Spread), (&of_the_standby, Placement::Gathered)];
     let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
-    let round =
-        |(faults, placement)| Round { faults: shuffled(faults), placement, ..template.clone() };
+    let round = |(faults, placement)| Round {
+        faults: shuffled(faults),
+        placement,
+        seed: rand::random(),
+        ..template.clone()
+    };
     groups.zip(placements).chain(aimed).map(round).collect()
 }
 

@@ -13,7 +13,6 @@ use conclave_instance::status::{DiskState, InstanceState, Status};
 use conclave_runtime::Runtime;
 use conclave_storage::FileMap;
 use conclave_testbed::{Options, Process, Testbed};
-use rand::seq::IndexedRandom;
 
 use crate::clients::{Crowd, Load};
 use crate::faults::restore;
@@ -342,7 +341,7 @@ pub fn processes(instances: &[u16]) -> Vec<Process> {
 }
 
 pub fn any<T: Copy>(choices: &[T]) -> T {
-    *choices.choose(&mut rand::rng()).expect("there is a choice")
+    choices[crate::draws::random_range(0..choices.len())]
 }
 
 pub fn list_files(cluster: &Testbed) -> Vec<Arc<FileMap>> {

@@ -6,12 +6,12 @@ use std::os::unix::fs::FileExt;
 use conclave_storage::Kind;
 use conclave_testbed::Process;
 use conclave_types::BLOCK_SIZE;
-use rand::random_range;
 
 use super::disks::mirror_of;
 use super::reshaping::{self, Mishap};
 use super::{instances, sleep_up_to};
 use crate::Claim;
+use crate::draws::{chance, fill, random_range};
 use crate::stage::{Stage, any, list_files};
 
 const BLOCKS_TO_CORRUPT: usize = 500;
@@ -41,7 +41,7 @@ pub fn scrub(stage: &mut Stage, disk: u16) {
 
 /// The move must neither spread the damage, nor give up the only sound copy.
 pub fn replace_beside_rot(stage: &mut Stage, disk: u16) {
-    rot(stage, if rand::random() { disk } else { mirror_of(stage, disk) });
+    rot(stage, if chance(0.5) { disk } else { mirror_of(stage, disk) });
     reshaping::replace(stage, disk, Mishap::None);
     stage.repeat();
     mend(stage);
@@ -87,7 +87,7 @@ fn damage(stage: &Stage, disk: u16, extents: &[u64]) {
         if block != [0; BLOCK_SIZE] {
             match damaged % 3 {
                 0 => block[random_range(0..BLOCK_SIZE)] ^= 1 << random_range(0..8),
-                1 => rand::fill(&mut block[..]),
+                1 => fill(&mut block[..]),
                 _ => block.fill(0),
             }
             device.write_all_at(&block, position).expect("a disk can be written");

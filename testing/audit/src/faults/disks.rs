@@ -7,10 +7,10 @@ use std::thread::sleep;
 
 use conclave_instance::status::DiskState;
 use conclave_testbed::Process;
-use rand::random_range;
 
 use super::{LINGER, OUTAGE, sleep_up_to};
 use crate::Claim;
+use crate::draws::{chance, random_range};
 use crate::stage::{Stage, list_files};
 
 /// What a disk holds when it comes back.
@@ -80,7 +80,7 @@ pub fn kill(stage: &mut Stage, disk: u16, returns: Return) {
     stage.cluster.kill(Process::Disk(disk));
     swap(stage, disk, returns);
     // A disk that is back before anyone has missed it is the more dangerous.
-    if returns == Return::Intact || rand::random() {
+    if returns == Return::Intact || chance(0.5) {
         outlast(stage, disk);
     }
     stage.cluster.launch(Process::Disk(disk));
@@ -150,7 +150,7 @@ pub fn swap_under_server(stage: &mut Stage, disk: u16) {
     let (cluster, server) = (stage.cluster, Process::Disk(disk));
     photograph(stage, disk, Return::Old);
     stage.strike(&[], Some(3));
-    if rand::random() {
+    if chance(0.5) {
         swap(stage, disk, Return::Old);
     } else {
         copy(&image_path(stage, disk), &cluster.disk_path(disk));

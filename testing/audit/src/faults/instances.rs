@@ -4,9 +4,9 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use conclave_testbed::Process;
-use rand::random_range;
 
 use super::{LINGER, sleep_up_to};
+use crate::draws::{chance, random_range};
 use crate::record::Outcome;
 use crate::stage::{Stage, processes};
 
@@ -149,7 +149,7 @@ pub fn isolate(stage: &mut Stage, victim: u16, at_least: Duration) {
 /// The larger side must win, and of equal sides the one with instance 1.
 pub fn split(stage: &mut Stage) {
     let mut side = vec![1];
-    while side.len() < stage.instances().count() / 2 && rand::random_bool(0.7) {
+    while side.len() < stage.instances().count() / 2 && chance(0.7) {
         side.push(stage.any_but(&side));
     }
     let rest = Vec::from_iter(stage.instances().filter(|id| !side.contains(id)));
@@ -174,7 +174,7 @@ pub fn split_with_disks(stage: &mut Stage, winner: u16) {
 /// Either end could go. The groups that remain are equal, so the lower number stays.
 pub fn cut_one_way(stage: &mut Stage, one: u16) {
     let other = stage.any_but(&[one]);
-    let (from, to) = if rand::random() { (one, other) } else { (other, one) };
+    let (from, to) = if chance(0.5) { (one, other) } else { (other, one) };
     stage.strike(&[from.max(to)], Some(4));
     stage.cluster.cut_one_way(Process::Instance(from), Process::Instance(to));
     heal(stage, &[from.max(to)]);

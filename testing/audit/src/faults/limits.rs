@@ -5,10 +5,10 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use conclave_testbed::Process;
-use rand::random_range;
 
 use super::{LINGER, instances};
 use crate::Claim;
+use crate::draws::random_range;
 use crate::record::{DISKS_FULL, Outcome};
 use crate::stage::Stage;
 

@@ -4,11 +4,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use conclave_testbed::Process;
-use rand::random_range;
 
 use super::LINGER;
 use super::disks::{Return, mirror_of, swap, take_image};
 use super::instances::relaunch;
+use crate::draws::random_range;
 use crate::stage::{Stage, any};
 
 /// Long enough for a cluster to start without the disks that are late, if it is going to.

@@ -13,11 +13,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use rand::random_range;
 
 pub use self::backups::restore;
 use self::disks::Return;
 use self::reshaping::Mishap;
+use crate::draws::random_range;
 use crate::stage::{Stage, any};
 
 /// How long a fault goes on once the survivors are at work. The victims' clients keep asking.
