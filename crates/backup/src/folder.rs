@@ -31,6 +31,11 @@ impl Folder {
             // A parent that cannot be read cannot be flushed, and is not ours to mend.
             File::open(parent).map_or(Ok(()), |parent| parent.sync_all())?;
         }
+        Self::change(path)
+    }
+
+    /// The same for a directory that must exist.
+    pub fn change(path: &Path) -> io::Result<Self> {
         Self::locked(path, File::try_lock)
     }
 
@@ -102,6 +107,10 @@ impl Store for Folder {
     }
 
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
-        self.with(&name, |path| fs::remove_file(path))
+        self.with(&name, |path| {
+            fs::remove_file(path)?;
+            // A manifest must not come back after a power cut without its files.
+            File::open(path.parent().expect("a file in a directory"))?.sync_all()
+        })
     }
 }

@@ -1,9 +1,10 @@
 //! Consistent backups of a running database of any size, and restoring them.
 //!
-//! A backup copies the pages from the shared disks while they go on changing, and meanwhile follows
-//! every redo log. When it has all the pages it fixes the ends of all logs at one instant, and reads
-//! up to there. A restore merges the pages with their redo in one pass. The instances only answer
-//! requests (`service`); all state lies with the command (`take`) and in its files (`part`, `manifest`).
+//! A backup first copies the runs that its store lacks. Then it copies the pages from the shared disks
+//! while they go on changing, and meanwhile follows every redo log. When it has all the pages it fixes
+//! the ends of all logs at one instant, reads up to there, and copies the rest of that instant's runs. A
+//! restore merges the pages with their redo in one pass. The instances only answer requests (`service`);
+//! all state lies with the command (`take`) and in its files (`part`, `run`, `manifest`, `series`).
 //!
 //! # Invariants
 //!
@@ -24,8 +25,12 @@
 //!    A backup is read back in this way before it counts as finished. (`part`, `rebuild`)
 //! 5. **A restore serves all or nothing.** It runs as the formatting of new disks, which no instance
 //!    can join until it is finished. (`restore`)
-//! 6. **Memory does not grow with the pages.** Redo is stored in runs sorted by page, and a restore
+//! 6. **Memory does not grow with the pages.** Redo is stored in files sorted by page, and a restore
 //!    needs one small buffer for each.
+//! 7. **A backup has just the runs that its pages list.** The trees' manifests are read between the two
+//!    reports of 2, and a run never changes, so a copy from any time will do. Members put off deleting
+//!    those runs, for a bounded time and while there is room. If one is gone all the same, another
+//!    instant is chosen, so no clock decides what a backup holds. (`service`, `take::runs`)
 
 mod cursors;
 mod folder;
@@ -33,6 +38,8 @@ mod manifest;
 mod part;
 mod rebuild;
 mod restore;
+mod run;
+mod series;
 mod service;
 mod store;
 mod take;
@@ -41,12 +48,14 @@ use std::io;
 use std::time::Duration;
 
 use conclave_pages::PageId;
+use conclave_runs::RunId;
 use conclave_runtime::{Runtime, Task};
 
 pub use folder::Folder;
 pub use manifest::Manifest;
 pub use rebuild::{Rebuild, verify};
 pub use restore::{Bookmark, restore};
+pub use series::Series;
 pub use service::{Refusal, Request, Service};
 pub use store::{MemoryStore, Store};
 pub use take::{Source, take};
@@ -57,13 +66,15 @@ pub enum Error {
     Absent,
     #[error("the backup was never finished; run `conclave backup` on it again to finish it")]
     Unfinished,
-    #[error("a finished backup is there already; choose another place, or remove it first")]
-    AlreadyFinished,
+    #[error("there is no backup {0} there; `conclave backups` lists those that are")]
+    NoSuchBackup(u64),
+    #[error(
+        "backup {0} is the latest, which is always kept; to be rid of all, remove the directory"
+    )]
+    IsLatest(u64),
     #[error("{0:?} is there, and is no part of a backup; choose an empty or new directory")]
     Occupied(String),
-    #[error(
-        "an unfinished backup of another database is there; choose another place, or remove it"
-    )]
+    #[error("a backup of another database is there; choose another place, or remove it")]
     OtherDatabase,
     #[error("the backup is damaged: {0}; use another copy of it")]
     Damaged(String),
@@ -81,6 +92,10 @@ pub enum Error {
     Unavailable(String),
     #[error("page {0} of the database has no sound copy; see `conclave check`")]
     CorruptPage(PageId),
+    #[error("run {0} of the database is lost or has no sound copy; see `conclave check`")]
+    CorruptRun(RunId),
+    #[error("run {0} was replaced before it had been copied")]
+    RunDeleted(RunId),
     #[error("the backup lacks page {0}, which the database had lost; use an earlier backup")]
     MissingPage(PageId),
     #[error(
@@ -99,9 +114,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The most bytes of pages that a backup reads each second. Redo is read as fast as it comes.
+    /// The most bytes of pages and runs that a backup reads each second. Redo is read as fast as it comes.
     pub bytes_per_second: u64,
-    /// How many pages are read, or restored, at once.
+    /// How many pages, or blocks of a run, are read, or restored, at once.
     pub batch_pages: u64,
     /// How much of a log is read at once.
     pub chunk_bytes: usize,
@@ -154,12 +169,21 @@ pub struct Progress {
     pub total_pages: u64,
     /// Of those done, the pages that an earlier run did.
     pub resumed_pages: u64,
+    pub run_blocks: Tally,
     /// The redo that a backup has gathered.
     pub redo_bytes: u64,
     /// How often a backup has had to start over.
     pub restarts: u32,
     /// Once a backup has everything: how many pages it has read back, and of how many.
     pub read_back: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub done: u64,
+    pub total: u64,
+    /// Of those done, the ones that were there already.
+    pub found: u64,
 }
 
 /// Work that goes on behind its caller, one piece at a time and in order.

@@ -13,10 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::cursors::Cursors;
 use crate::part::Part;
+use crate::run::{self, BLOCK, Run};
+use crate::series::name_of_earlier;
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8; 16] = b"CONCLAVE BACKUP\n";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Room for the parts of some petabytes.
 const FILE_BYTES_MAX: u64 = 1 << 30;
 
@@ -28,14 +30,19 @@ pub(crate) const DRAFT: &str = "draft";
 pub(crate) struct Formats {
     changes: u32,
     trees: u32,
+    runs: u32,
 }
 
 impl Formats {
-    pub const KNOWN: Self =
-        Self { changes: conclave_pages::export::FORMAT, trees: conclave_tree::FORMAT };
+    pub const KNOWN: Self = Self {
+        changes: conclave_pages::export::FORMAT,
+        trees: conclave_tree::FORMAT,
+        runs: conclave_runs::FORMAT,
+    };
 
     pub fn require_known(self) -> Result<()> {
         require("changes", self.changes, Self::KNOWN.changes)?;
+        require("runs", self.runs, Self::KNOWN.runs)?;
         require("trees", self.trees, Self::KNOWN.trees)
     }
 }
@@ -48,6 +55,9 @@ fn require(what: &'static str, found: u32, known: u32) -> Result<()> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub(crate) formats: Formats,
+    pub(crate) database: u32,
+    /// Its place in its series, from 1.
+    pub number: u64,
     /// Drawn at random.
     pub id: u64,
     /// The instant that it shows, by the wall clock of one instance.
@@ -57,16 +67,27 @@ pub struct Manifest {
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// Those of pages are in order.
     pub(crate) parts: Vec<Part>,
+    pub(crate) runs: Vec<Run>,
 }
 
 impl Manifest {
-    /// Reads the manifest, and sees that each file is there at its full length.
+    /// Reads the latest manifest, and sees that each file is there at its full length.
     pub async fn open(store: &dyn Store) -> Result<Self> {
+        Self::open_number(store, None).await
+    }
+
+    /// The same for any backup of the series.
+    pub async fn open_number(store: &dyn Store, number: Option<u64>) -> Result<Self> {
         let files = store.list().await?;
-        let Some(manifest) = read::<Self>(store, &files, MANIFEST).await? else {
-            return Err(if files.contains_key(DRAFT) {
+        let earlier = number.map(name_of_earlier).filter(|name| files.contains_key(name));
+        let found = read::<Self>(store, &files, earlier.as_deref().unwrap_or(MANIFEST)).await?;
+        let Some(manifest) = found.filter(|it| number.is_none_or(|number| it.number == number))
+        else {
+            return Err(if let Some(number) = number {
+                Error::NoSuchBackup(number)
+            } else if files.contains_key(DRAFT) {
                 Error::Unfinished
-            } else if files.keys().any(|name| Part::is_name(name)) {
+            } else if files.keys().any(|name| Part::is_name(name) || run::of_file(name).is_some()) {
                 Error::Damaged("its manifest is missing".into())
             } else {
                 Error::Absent
@@ -74,12 +95,22 @@ impl Manifest {
         };
         manifest.formats.require_known()?;
         require_parts(&manifest.parts, &files)?;
+        manifest.runs.iter().try_for_each(|run| run.require_whole(&files))?;
         Ok(manifest)
     }
 
-    /// The size of its data.
+    /// The size of its data, including the runs that it shares with other backups.
     pub fn bytes(&self) -> u64 {
-        self.parts.iter().map(|part| part.bytes).sum()
+        self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.run_blocks() * BLOCK
+    }
+
+    /// What the database takes, in one copy.
+    pub fn database_bytes(&self) -> u64 {
+        (self.page_count + self.run_blocks()) * BLOCK
+    }
+
+    pub(crate) fn run_blocks(&self) -> u64 {
+        self.runs.iter().map(|run| run.blocks).sum()
     }
 }
 
@@ -144,11 +175,14 @@ mod tests {
     fn fuzz_manifests() {
         let manifest = Manifest {
             formats: Formats::KNOWN,
+            database: 5,
+            number: 1,
             id: 7,
             instant: SystemTime::UNIX_EPOCH,
             page_count: 300,
             latest_lives: [(NodeId(1), Incarnation(2))].into(),
             parts: Vec::new(),
+            runs: Vec::new(),
         };
         conclave_simulator::fuzz("manifests", &[&encode(&manifest)], |input| {
             assert_eq!(decode::<Manifest>(MANIFEST, input).ok()?, manifest);

@@ -9,19 +9,27 @@ use conclave_runtime::Watched;
 use conclave_tree::Muster;
 
 use crate::part::{Kind, Reader};
-use crate::{Error, Manifest, Progress, Result, Settings, Store};
+use crate::run::batches;
+use crate::{Error, Manifest, Progress, Result, Settings, Store, Tally};
 
 /// Reads all of a backup and rebuilds every page, as a restore would, but writes nothing.
 pub async fn verify(
     store: Arc<dyn Store>,
+    manifest: &Manifest,
     settings: &Settings,
     progress: &Watched<Progress>,
-) -> Result<Manifest> {
-    let manifest = Manifest::open(&*store).await?;
-    progress.set(Progress { total_pages: manifest.page_count, ..Progress::default() });
+) -> Result<()> {
+    let run_blocks = Tally { total: manifest.run_blocks(), ..Tally::default() };
+    progress.set(Progress { total_pages: manifest.page_count, run_blocks, ..Progress::default() });
+    let files = store.list().await?;
+    for piece in manifest.runs.iter().flat_map(|run| run.pieces(&files)) {
+        for blocks in batches(piece.blocks.clone(), settings.batch_pages) {
+            piece.read(&*store, blocks.clone()).await?;
+            progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
+        }
+    }
     let report = |pages| progress.update(|progress| progress.done_pages = pages);
-    read_through(&store, &manifest, settings, report).await?;
-    Ok(manifest)
+    read_through(&store, manifest, settings, report).await
 }
 
 /// Rebuilds every page, and now and then reports how many are done.
@@ -76,11 +84,11 @@ impl Rebuild {
         settings: &Settings,
     ) -> Result<Self> {
         let parts = manifest.parts.iter().copied().filter(|part| part.last_page >= first);
-        let (pages, runs): (VecDeque<_>, _) = parts.partition(|part| part.kind == Kind::Pages);
-        let run_bytes = settings.read_ahead_bytes / runs.len().max(1);
-        let runs = runs.into_iter().map(|run| Reader::new(store.clone(), [run].into(), run_bytes));
+        let (pages, redo): (VecDeque<_>, _) = parts.partition(|part| part.kind == Kind::Pages);
+        let redo_bytes = settings.read_ahead_bytes / redo.len().max(1);
+        let redo = redo.into_iter().map(|it| Reader::new(store.clone(), [it].into(), redo_bytes));
         let pages = Reader::new(store.clone(), pages, settings.read_ahead_bytes);
-        let readers = runs.chain([pages]).collect();
+        let readers = redo.chain([pages]).collect();
         let (page_count, muster) = (manifest.page_count, Muster::default());
         let mut rebuild = Self { readers, heads: BinaryHeap::new(), first, page_count, muster };
         for index in 0..rebuild.readers.len() {

@@ -1,24 +1,32 @@
-//! Writing a backup's pages into a disk group that is being formatted.
+//! Writing a backup's runs, and then its pages, into a disk group that is being formatted.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_pages::{DATA_FILE, PageId, export};
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_storage::{DiskGroup, File, Options, Priority};
 use conclave_types::{BLOCK_SIZE, codec};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Manifest, Progress, Rebuild, Result, Settings, Store, outcome_of};
+use crate::run::{BLOCK, Piece, Run, batches};
+use crate::{Error, Manifest, Progress, Rebuild, Result, Settings, Store, Tally, outcome_of};
 
 /// Exists from before the first page is restored until after the last.
 const BOOKMARK_FILE: &str = "db/restore";
+
+/// So that one run's file is made and zeroed while others are written.
+const RUNS_AT_ONCE: usize = 4;
 
 /// How far a restore has come. On disk it is one block: a CRC-32C of the rest, and this.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {
     /// The id of the backup, if it is known.
     pub backup: Option<u64>,
+    /// An index into the backup's runs.
+    next_run: usize,
     next_page: PageId,
 }
 
@@ -46,7 +54,7 @@ impl Bookmark {
     }
 }
 
-/// Makes the data file in `group`, which must be empty or have this backup's [`Bookmark`]. It is
+/// Makes the database's files in `group`, which must be empty or have this backup's [`Bookmark`]. It is
 /// refused unless `spare_bytes` of the disks remain free. It may be dropped at any point.
 pub async fn restore(
     runtime: &Runtime,
@@ -55,59 +63,137 @@ pub async fn restore(
     settings: &Settings,
     progress: &Watched<Progress>,
 ) -> Result<()> {
-    let size = (manifest.page_count * BLOCK_SIZE as u64).next_multiple_of(group.extent_size());
-    let (first, file, bookmark_file) = match Bookmark::find(group).await? {
-        Some(Bookmark { backup, next_page }) => {
-            assert_eq!(backup, Some(manifest.id), "the disks hold a part of another backup");
+    let (bookmark, file) = match Bookmark::find(group).await? {
+        Some(bookmark) => {
+            assert_eq!(
+                bookmark.backup,
+                Some(manifest.id),
+                "the disks hold a part of another backup"
+            );
             runtime.probe("backup: a restore went on from an earlier run");
-            (next_page, group.open_file(DATA_FILE).await?, group.open_file(BOOKMARK_FILE).await?)
+            (bookmark, group.open_file(BOOKMARK_FILE).await?)
         }
         None => {
-            let file = create_data_file(group, size, spare_bytes).await?;
-            let block = BLOCK_SIZE as u64;
-            (PageId(0), file, group.create(BOOKMARK_FILE, block, Options::database()).await?)
+            require_room(group, manifest, spare_bytes).await?;
+            let size = size_of_file(group, manifest.page_count);
+            group.create(DATA_FILE, size, Options::database()).await?;
+            let bookmark = Bookmark { backup: Some(manifest.id), ..Bookmark::default() };
+            (bookmark, group.create(BOOKMARK_FILE, BLOCK, Options::database()).await?)
         }
     };
-    let bookmark = |next_page| Bookmark { backup: Some(manifest.id), next_page };
-    bookmark(first).write(group, &bookmark_file).await?;
-    let (done_pages, total_pages) = (first.0, manifest.page_count);
+    bookmark.write(group, &file).await?;
+    let found = manifest.runs[..bookmark.next_run].iter().map(|run| run.blocks).sum();
     progress.set(Progress {
-        done_pages,
-        total_pages,
-        resumed_pages: first.0,
+        done_pages: bookmark.next_page.0,
+        total_pages: manifest.page_count,
+        resumed_pages: bookmark.next_page.0,
+        run_blocks: Tally { done: found, total: manifest.run_blocks(), found },
         ..Progress::default()
     });
-
-    let mut rebuild = Rebuild::start(store, manifest, first, settings).await?;
-    let (mut writes, mut saved_at) = (VecDeque::new(), runtime.now());
-    loop {
-        while writes.len() < settings.writes {
-            let (pages, file) = (rebuild.next_pages(settings.batch_pages).await?, file.clone());
-            let Some(next_page) = pages.last().map(|last| last.page().next()) else { break };
-            let write = async move { Ok(export::import(&file, pages).await?) };
-            writes.push_back((next_page, runtime.spawn_owned(write)));
-        }
-        let Some((next_page, write)) = writes.pop_front() else { break };
-        outcome_of(write).await?;
-        progress.update(|progress| progress.done_pages = next_page.0);
-        if runtime.now() - saved_at >= settings.save_period {
-            bookmark(next_page).write(group, &bookmark_file).await?;
-            saved_at = runtime.now();
-        }
-    }
+    let restore = Restore { runtime, store, manifest, group, settings, progress };
+    let mut place = Place { bookmark, file, saved_at: runtime.now() };
+    restore.write_runs(&mut place).await?;
+    restore.write_pages(&mut place).await?;
     group.raise_stamp().await?;
     group.delete(BOOKMARK_FILE).await?;
-    progress.update(|progress| progress.done_pages = total_pages);
+    progress.update(|progress| progress.done_pages = manifest.page_count);
     Ok(())
 }
 
-async fn create_data_file(group: &DiskGroup, size: u64, spare_bytes: u64) -> Result<File> {
-    let options = Options::database();
+struct Restore<'a> {
+    runtime: &'a Runtime,
+    store: &'a Arc<dyn Store>,
+    manifest: &'a Manifest,
+    group: &'a DiskGroup,
+    settings: &'a Settings,
+    progress: &'a Watched<Progress>,
+}
+
+/// The bookmark, which may be ahead of its file.
+struct Place {
+    bookmark: Bookmark,
+    file: File,
+    saved_at: Instant,
+}
+
+impl Restore<'_> {
+    async fn save_if_due(&self, place: &mut Place) -> Result<()> {
+        if self.runtime.now() - place.saved_at >= self.settings.save_period {
+            place.bookmark.write(self.group, &place.file).await?;
+            place.saved_at = self.runtime.now();
+        }
+        Ok(())
+    }
+
+    async fn write_runs(&self, place: &mut Place) -> Result<()> {
+        let files = self.store.list().await?;
+        let runs = self.manifest.runs[place.bookmark.next_run..].to_vec();
+        let write = |run: Run| self.write_run(run, run.pieces(&files));
+        let mut writes = stream::iter(runs).map(write).buffered(RUNS_AT_ONCE);
+        while writes.try_next().await?.is_some() {
+            place.bookmark.next_run += 1;
+            self.save_if_due(place).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_run(&self, run: Run, pieces: Vec<Piece>) -> Result<()> {
+        let (name, size) = (run.id.file_name(), size_of_file(self.group, run.blocks));
+        let file = match self.group.create(&name, size, Options::database()).await {
+            Err(conclave_storage::Error::AlreadyExists(_)) => self.group.open_file(&name).await?,
+            file => file?,
+        };
+        let end = pieces.last().map_or(0, |last| last.blocks.end);
+        if end < run.blocks {
+            return Err(Error::Damaged(format!("a file of run {} has gone", run.id)));
+        }
+        for piece in &pieces {
+            let write = |blocks| self.write_blocks(&file, piece, blocks);
+            let batches = stream::iter(batches(piece.blocks.clone(), self.settings.batch_pages));
+            let at_once = self.settings.writes.div_ceil(RUNS_AT_ONCE);
+            batches.map(write).buffer_unordered(at_once).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    async fn write_blocks(&self, file: &File, piece: &Piece, blocks: Range<u64>) -> Result<()> {
+        let bytes = piece.read(&**self.store, blocks.clone()).await?;
+        file.write(blocks.start * BLOCK, bytes, Priority::Read).await?;
+        self.progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
+        Ok(())
+    }
+
+    async fn write_pages(&self, place: &mut Place) -> Result<()> {
+        let Self { runtime, store, manifest, settings, .. } = *self;
+        let file = self.group.open_file(DATA_FILE).await?;
+        let mut rebuild =
+            Rebuild::start(store, manifest, place.bookmark.next_page, settings).await?;
+        let mut writes = VecDeque::new();
+        loop {
+            while writes.len() < settings.writes {
+                let (pages, file) = (rebuild.next_pages(settings.batch_pages).await?, file.clone());
+                let Some(next_page) = pages.last().map(|last| last.page().next()) else { break };
+                let write = async move { Ok(export::import(&file, pages).await?) };
+                writes.push_back((next_page, runtime.spawn_owned(write)));
+            }
+            let Some((next_page, write)) = writes.pop_front() else { return Ok(()) };
+            outcome_of(write).await?;
+            self.progress.update(|progress| progress.done_pages = next_page.0);
+            place.bookmark.next_page = next_page;
+            self.save_if_due(place).await?;
+        }
+    }
+}
+
+fn size_of_file(group: &DiskGroup, blocks: u64) -> u64 {
+    (blocks * BLOCK).next_multiple_of(group.extent_size())
+}
+
+async fn require_room(group: &DiskGroup, manifest: &Manifest, spare_bytes: u64) -> Result<()> {
+    let files = manifest.runs.iter().map(|run| run.blocks).chain([manifest.page_count, 1]);
+    let size: u64 = files.map(|blocks| size_of_file(group, blocks)).sum();
     let disks = group.status().await?.disks;
     let free = disks.iter().map(|disk| disk.capacity_bytes - disk.used_bytes).sum();
-    let needed = (size + group.extent_size()) * u64::from(options.copies) + spare_bytes;
-    if needed > free {
-        return Err(Error::NoRoom { needed, free });
-    }
-    Ok(group.create(DATA_FILE, size, options).await?)
+    let needed = size * u64::from(Options::database().copies) + spare_bytes;
+    if needed > free { Err(Error::NoRoom { needed, free }) } else { Ok(()) }
 }

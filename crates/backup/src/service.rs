@@ -11,8 +11,9 @@ use conclave_mesh::Channel;
 use conclave_pages::export::changes;
 use conclave_pages::{PageId, Pages};
 use conclave_redo::{Chunk, Life, LogSpan};
+use conclave_runs::RunId;
 use conclave_runtime::{Bug, Task};
-use conclave_storage::DiskGroup;
+use conclave_transaction::Database;
 use conclave_types::{Incarnation, Member, NodeId, codec};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -20,10 +21,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::cursors::{Log, Ring, Rings};
 use crate::manifest::Formats;
+use crate::run::Run;
 
 const PAGES_MAX: u64 = 4096;
 /// No request makes a member hold its commits for longer.
 pub(crate) const HOLD_MAX: Duration = Duration::from_millis(500);
+/// For how long one request keeps runs from being deleted.
+pub(crate) const PIN_LEASE: Duration = Duration::from_secs(15);
 /// How often the logs' ends are read in one hold.
 const LOOKS_MAX: usize = 8;
 /// A silent member must not keep the others' logs from being followed.
@@ -38,6 +42,12 @@ pub enum Request {
     Pages(Range<u64>),
     /// The changes in this part of a log.
     Redo(Chunk),
+    /// The runs that are listed now, those that will last longest first.
+    Runs,
+    /// These blocks of a run.
+    Run { run: RunId, blocks: Range<u64> },
+    /// That the members keep these runs for a while yet.
+    Pin(Vec<RunId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +55,8 @@ pub enum Refusal {
     /// That redo has been overwritten.
     Overtaken,
     CorruptPage(PageId),
+    CorruptRun(RunId),
+    RunDeleted(RunId),
     /// Asking again, perhaps elsewhere, may succeed.
     ForNow(String),
 }
@@ -67,6 +79,16 @@ impl From<conclave_redo::Error> for Refusal {
     }
 }
 
+impl From<conclave_runs::Error> for Refusal {
+    fn from(error: conclave_runs::Error) -> Self {
+        match error {
+            conclave_runs::Error::Deleted(run) => Self::RunDeleted(run),
+            conclave_runs::Error::Damaged(run, _) => Self::CorruptRun(run),
+            conclave_runs::Error::Storage(error) => Self::ForNow(error.to_string()),
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Survey {
     pub formats: Formats,
@@ -80,10 +102,12 @@ pub(crate) struct Survey {
     /// Counted after the logs were looked at.
     pub page_count: u64,
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
+    /// Those of the instant, if it is one.
+    pub runs: Vec<Run>,
 }
 
 /// From one member to another. Each is answered with the receiver's log, from its cut.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Call {
     /// As far as it is durable.
     Durable,
@@ -93,22 +117,25 @@ enum Call {
     Look,
     /// As far as it is durable, once the hold is over and all that had been appended is.
     Release,
+    /// As far as it is durable, after pinning these runs.
+    Pin(Vec<RunId>),
 }
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Service {
     pages: Pages,
-    database: u32,
+    database: Database,
     /// Keeps a hold until its time is up.
     holding: Arc<Mutex<Option<Task<()>>>>,
 }
 
 impl Service {
     /// Every member must start one, since each is asked about its log.
-    pub fn start(pages: &Pages, group: &DiskGroup) -> Self {
+    pub fn start(database: &Database) -> Self {
+        let pages = database.forest().pages();
         let service =
-            Self { pages: pages.clone(), database: group.identity(), holding: Arc::default() };
+            Self { pages: pages.clone(), database: database.clone(), holding: Arc::default() };
         let served = service.clone();
         pages.membership().mesh().serve_calls(Channel::Backup, move |_, call| {
             let (service, call) = (served.clone(), codec::decode(&call));
@@ -123,10 +150,7 @@ impl Service {
             Request::Survey { hold_limit: None } => codec::encode(&self.survey().await?),
             Request::Survey { hold_limit: Some(it) } => codec::encode(&self.instant(it).await?),
             Request::Pages(pages) => {
-                let is_fit = pages.start < pages.end && pages.end - pages.start <= PAGES_MAX;
-                if !is_fit || pages.end > u64::MAX >> 16 {
-                    return Err(Refusal::ForNow(format!("pages {pages:?} cannot be read at once")));
-                }
+                require_batch(&pages)?;
                 self.pages.export(pages).await?
             }
             Request::Redo(chunk) => {
@@ -136,8 +160,26 @@ impl Service {
                 found.for_each(|change| all.extend_from_slice(change.encoded));
                 all
             }
+            Request::Runs => codec::encode(&self.listed_runs().await?),
+            Request::Run { run, blocks } => {
+                require_batch(&blocks)?;
+                return Ok(self.database.runs().export(run, blocks).await?);
+            }
+            Request::Pin(runs) => {
+                self.call_all(&self.pages.membership().view(), Call::Pin(runs)).await;
+                Vec::new()
+            }
         };
         Ok(answer.into())
+    }
+
+    /// At some instant during the call.
+    async fn listed_runs(&self) -> Result<Vec<Run>, Refusal> {
+        let manifests = self.database.read_manifests().await;
+        let manifests = manifests.map_err(|error| Refusal::ForNow(error.to_string()))?;
+        let mut runs = Vec::from_iter(manifests.values().flat_map(|it| it.levels.runs()));
+        runs.sort_by_key(|&(rank, _)| rank);
+        Ok(runs.iter().map(|(_, it)| Run { id: it.meta().id, blocks: it.meta().blocks }).collect())
     }
 
     async fn take(&self, call: Call) -> Option<LogSpan> {
@@ -152,6 +194,10 @@ impl Service {
                     drop(hold);
                 });
                 drop(self.holding.lock().replace(holding));
+            }
+            Call::Pin(runs) => {
+                self.database.runs().pin(&runs, PIN_LEASE);
+                return Some(logs.span());
             }
             Call::Look => {}
             Call::Release => {
@@ -182,14 +228,19 @@ impl Service {
 
     async fn instant(&self, hold_limit: Duration) -> Result<Survey, Refusal> {
         let view = self.pages.membership().view();
+        // This brings the manifests' pages here, so that reading them again holds nobody up.
+        self.listed_runs().await?;
         let still = self.still_logs(&view, hold_limit).await;
         let taken = self.pages.runtime().wall_clock();
         let durable = self.call_all(&view, Call::Release).await;
         self.pages.runtime().probe("backup: commits were released");
-        let Some(live) = still.filter(|_| durable.len() == view.members.len()) else {
+        let Some((live, runs)) = still.filter(|_| durable.len() == view.members.len()) else {
             self.pages.runtime().probe("backup: the logs did not stand still");
             return Err(Refusal::ForNow("its logs did not all stand still".into()));
         };
+        if !runs.is_empty() {
+            self.call_all(&view, Call::Pin(runs.iter().map(|run| run.id).collect())).await;
+        }
         let survey = self.describe(&view, &live).await?;
         // A joiner can append nothing until every member, this one included, has seen it join.
         let is_same = self.pages.membership().view().members_since == view.members_since;
@@ -201,18 +252,19 @@ impl Service {
             self.pages.runtime().probe("backup: the members changed during an instant");
             return Err(Refusal::ForNow("its members keep changing".into()));
         }
-        let files = self.pages.group().list().await;
-        if !files.is_ok_and(|files| files.iter().all(|file| !file.name.starts_with("db/runs/"))) {
-            return Err(Refusal::ForNow("it has runs, which a backup cannot copy yet".into()));
-        }
-        Ok(Survey { taken, ..survey })
+        Ok(Survey { taken, runs, ..survey })
     }
 
-    /// The members' logs as they all were at one instant, if one can be caught.
-    async fn still_logs(&self, view: &View, hold_limit: Duration) -> Option<Vec<LogSpan>> {
+    /// The members' logs and the listed runs as they all were at one instant, if one can be caught.
+    async fn still_logs(
+        &self,
+        view: &View,
+        hold_limit: Duration,
+    ) -> Option<(Vec<LogSpan>, Vec<Run>)> {
         let runtime = self.pages.runtime();
         if runtime.planted(Bug::BackupEndsRaggedly) {
-            return Some(self.call_all(view, Call::Durable).await);
+            let runs = self.listed_runs().await.ok()?;
+            return Some((self.call_all(view, Call::Durable).await, runs));
         }
         let first = match runtime.buggify("backup: look for an instant without holding commits") {
             true => Call::Look,
@@ -223,9 +275,10 @@ impl Service {
             if before.len() < view.members.len() {
                 break;
             }
+            let runs = runtime.timeout(PEER_PATIENCE, self.listed_runs()).await.ok()?.ok()?;
             let after = self.call_all(view, Call::Look).await;
             if after.iter().map(|log| log.end).eq(before.iter().map(|log| log.end)) {
-                return Some(after);
+                return Some((after, runs));
             }
             before = after;
         }
@@ -253,13 +306,22 @@ impl Service {
         }
         Ok(Survey {
             formats: Formats::KNOWN,
-            database: self.database,
+            database: self.pages.group().identity(),
             taken: self.pages.runtime().wall_clock(),
             rings,
             is_complete,
             page_count: self.pages.page_count().await?,
             latest_lives: view.latest_lives.clone(),
+            runs: Vec::new(),
         })
+    }
+}
+
+fn require_batch(blocks: &Range<u64>) -> Result<(), Refusal> {
+    let is_fit = blocks.start < blocks.end && blocks.end - blocks.start <= PAGES_MAX;
+    match is_fit && blocks.end <= u64::MAX >> 16 {
+        true => Ok(()),
+        false => Err(Refusal::ForNow(format!("blocks {blocks:?} cannot be read at once"))),
     }
 }
 

@@ -1,12 +1,13 @@
-//! `conclave backup`, `conclave verify-backup` and `conclave restore`.
+//! `conclave backup`, `conclave backups`, `conclave verify-backup` and `conclave restore`.
 
 use std::io::{IsTerminal, stderr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use conclave_backup::{Folder, Manifest, Progress, Settings};
+use conclave_backup::{Folder, Manifest, Progress, Series, Settings, Store};
 use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
 use conclave_instance::config::ByteSize;
@@ -21,7 +22,7 @@ use crate::{ERASE_LINE, WrongUsage, local, print, print_json};
 const THREADS: usize = 4;
 
 #[derive(clap::Args)]
-pub struct Place {
+struct Place {
     /// The backup's directory.
     path: PathBuf,
     /// Print the result as JSON.
@@ -30,20 +31,44 @@ pub struct Place {
 }
 
 #[derive(clap::Args)]
+pub struct Choice {
+    #[command(flatten)]
+    place: Place,
+    /// Which of the directory's backups, as `conclave backups` lists them. The default is the latest.
+    #[arg(long)]
+    number: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Listing {
+    #[command(flatten)]
+    place: Place,
+    /// Remove all but the latest COUNT backups.
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<NonZeroUsize>,
+    /// Remove the backup with this number. The others do not depend on it.
+    #[arg(long, value_name = "NUMBER", conflicts_with = "keep")]
+    remove: Option<u64>,
+}
+
+#[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     place: Place,
-    /// The most to read of the database's pages each second. Redo is read as fast as it is written.
+    /// The most to read of the database each second. Redo is read as fast as it is written.
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(Settings::default().bytes_per_second))]
     rate: ByteSize,
     /// The instance that reads for the backup, for as long as it serves. The default is not the hub.
     #[arg(long, value_name = "ID")]
     instance: Option<u16>,
+    /// Once it is finished, remove all but the latest COUNT backups.
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<NonZeroUsize>,
 }
 
 pub fn back_up(
     directory: &Directory,
-    Arguments { place, rate, instance }: Arguments,
+    Arguments { place, rate, instance, keep }: Arguments,
 ) -> Result<()> {
     ensure!(rate.0 >= 1 << 10, WrongUsage("--rate must be at least 1KiB".into()));
     let deployment = directory.load()?;
@@ -51,26 +76,85 @@ pub fn back_up(
     place.run(("back up to", "Backed up"), async |runtime, progress| {
         let cluster = Arc::new(Cluster::reach(runtime, &deployment, instance.map(NodeId)).await?);
         let store = Arc::new(Folder::create(&place.path)?);
-        Ok(conclave_backup::take(runtime, cluster, store, &settings, progress).await?)
+        let manifest =
+            conclave_backup::take(runtime, cluster, store.clone(), &settings, progress).await?;
+        if let Some(count) = keep {
+            Series::read(&*store).await?.keep_latest(&*store, count.get()).await?;
+        }
+        Ok(manifest)
     })
 }
 
-pub fn verify(place: &Place) -> Result<()> {
-    place.run(("verify", "Verified"), async |_, progress| {
-        let store = Arc::new(Folder::open(&place.path)?);
-        Ok(conclave_backup::verify(store, &Settings::default(), progress).await?)
+/// One line of `conclave backups`.
+#[derive(Serialize)]
+struct Listed {
+    number: u64,
+    instant: String,
+    database_bytes: u64,
+    backup_bytes: u64,
+}
+
+pub fn list(Listing { place, keep, remove }: &Listing) -> Result<()> {
+    let outcome = Runtime::run(1, async |_| {
+        let is_change = keep.is_some() || remove.is_some();
+        let store = if is_change { Folder::change } else { Folder::open }(&place.path)?;
+        let mut series = Series::read(&store).await?;
+        if let Some(count) = keep {
+            series.keep_latest(&store, count.get()).await?;
+        } else if let Some(number) = *remove {
+            series.remove(&store, number).await?;
+        }
+        anyhow::Ok((series, store.list().await?.values().sum::<u64>()))
+    })?;
+    let (series, total) = outcome.with_context(|| format!("in {}", place.path.display()))?;
+    let backups = Vec::from_iter(series.backups().map(Listed::of));
+    if place.json {
+        return print_json(&serde_json::json!({ "backups": backups, "directory_bytes": total }));
+    }
+    for Listed { number, instant, database_bytes, .. } in &backups {
+        print(format_args!("{number:>6}  {instant}  {}\n", amount(*database_bytes)))?;
+    }
+    print(format_args!("Backups: {}. Together they take {}.\n", backups.len(), amount(total)))
+}
+
+impl Listed {
+    fn of(manifest: &Manifest) -> Self {
+        Self {
+            number: manifest.number,
+            instant: humantime::format_rfc3339_millis(manifest.instant).to_string(),
+            database_bytes: manifest.database_bytes(),
+            backup_bytes: manifest.bytes(),
+        }
+    }
+}
+
+impl Choice {
+    async fn open(&self) -> Result<(Arc<dyn Store>, Manifest)> {
+        let store = Arc::new(Folder::open(&self.place.path)?);
+        let manifest = Manifest::open_number(&*store, self.number).await?;
+        Ok((store, manifest))
+    }
+}
+
+pub fn verify(choice: &Choice) -> Result<()> {
+    choice.place.run(("verify", "Verified"), async |_, progress| {
+        let (store, manifest) = choice.open().await?;
+        conclave_backup::verify(store, &manifest, &Settings::default(), progress).await?;
+        Ok(manifest)
     })
 }
 
-pub fn restore(directory: &Directory, place: &Place) -> Result<()> {
-    let deployment = directory.load()?;
+pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
+    let (deployment, place) = (directory.load()?, &choice.place);
     let config = &deployment.config;
     let settings = conclave_instance::Settings::of(config, &config.instances[0]);
     place.run(("restore", "Restored"), async |runtime, progress| {
-        let store = Arc::new(Folder::open(&place.path)?);
-        Manifest::open(&*store).await?;
+        let (store, manifest) = choice.open().await?;
         let _disks = local::borrow_disks(runtime, directory, &deployment).await?;
-        conclave_instance::backup::restore(runtime, &deployment, &settings, store, progress).await
+        let backup = (&store, &manifest);
+        conclave_instance::backup::restore(runtime, &deployment, &settings, backup, progress)
+            .await?;
+        Ok(manifest)
     })?;
     if !place.json {
         print("Start it with `conclave up`, or with `conclave instance ID` on each machine.\n")?;
@@ -81,11 +165,9 @@ pub fn restore(directory: &Directory, place: &Place) -> Result<()> {
 /// What a command says when it has succeeded.
 #[derive(Serialize)]
 struct Report {
-    /// The instant that the backup shows.
-    instant: String,
-    database_bytes: u64,
-    backup_bytes: u64,
-    /// Of the database's bytes, those that an earlier run had done.
+    #[serde(flatten)]
+    backup: Listed,
+    /// Of the database's bytes, those that an earlier backup, or an interrupted command, had done.
     resumed_bytes: u64,
     restarts: u32,
     seconds: f64,
@@ -112,26 +194,29 @@ impl Place {
         }
         let (manifest, elapsed) =
             outcome.with_context(|| format!("cannot {verb} {}", self.path.display()))?;
-        let Progress { resumed_pages, restarts, .. } = progress.get();
+        let Progress { resumed_pages, run_blocks, restarts, .. } = progress.get();
         let report = Report {
-            instant: humantime::format_rfc3339_millis(manifest.instant).to_string(),
-            database_bytes: bytes_of(manifest.page_count),
-            backup_bytes: manifest.bytes(),
-            resumed_bytes: bytes_of(resumed_pages),
+            backup: Listed::of(&manifest),
+            resumed_bytes: bytes_of(resumed_pages + run_blocks.found),
             restarts,
             seconds: elapsed.as_secs_f64(),
         };
         if self.json {
             return print_json(&report);
         }
-        let rate = (report.database_bytes - report.resumed_bytes) as f64 / report.seconds;
+        let Report { backup, resumed_bytes, seconds, .. } = report;
+        let rate = backup.database_bytes.saturating_sub(resumed_bytes) as f64 / seconds;
+        let earlier = match resumed_bytes {
+            0 => String::new(),
+            bytes => format!(", of which {} was there already,", amount(bytes)),
+        };
         print(format_args!(
-            "{done} {} in {:.1} s, at {}/s. The backup takes {}, and shows the database as of {}.\n",
-            amount(report.database_bytes),
-            report.seconds,
+            "{done} {}{earlier} in {seconds:.1} s, at {}/s. Backup {} takes {}, and shows the database as of {}.\n",
+            amount(backup.database_bytes),
             amount(rate as u64),
-            amount(report.backup_bytes),
-            report.instant,
+            backup.number,
+            amount(backup.backup_bytes),
+            backup.instant,
         ))
     }
 }
@@ -155,7 +240,7 @@ async fn show(runtime: &Runtime, progress: &Watched<Progress>) {
         runtime.sleep(if after.is_empty() || tick <= 30 { period } else { 30 * period }).await;
         let now = progress.get();
         if now.restarts > last.restarts {
-            eprintln!("{before}Starting over: redo was overwritten before it had been read.");
+            eprintln!("{before}The pages start over: redo was overwritten before it was read.");
             started = runtime.now();
         }
         eprint!("{before}{}{after}", describe(&now, runtime.now() - started));
@@ -167,8 +252,9 @@ fn describe(progress: &Progress, elapsed: Duration) -> String {
     if let Some((done, total)) = progress.read_back {
         return format!("Copied. Reading it back: {}%", 100 * done / total);
     }
-    let [done, total, resumed] =
-        [progress.done_pages, progress.total_pages, progress.resumed_pages].map(bytes_of);
+    let done = bytes_of(progress.done_pages + progress.run_blocks.done);
+    let total = bytes_of(progress.total_pages + progress.run_blocks.total);
+    let resumed = bytes_of(progress.resumed_pages + progress.run_blocks.found);
     let mut line = format!("{:3}%  {} of {}", 100 * done / total, amount(done), amount(total));
     if progress.redo_bytes > 0 {
         line += &format!(", and {} of redo", amount(progress.redo_bytes));

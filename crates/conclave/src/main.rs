@@ -97,16 +97,19 @@ enum Command {
     Scrub(scrub::Arguments),
     /// Copy the running database, as it is at one instant, into a directory.
     ///
-    /// If it is interrupted, run it again: it goes on from where it was while the redo since then
-    /// is still in the logs, and otherwise starts over.
+    /// A directory that holds backups gets one more, which copies only the runs that are new. If it
+    /// is interrupted, run it again: it goes on from where it was, but copies the pages anew if the
+    /// redo since then has left the logs.
     Backup(backup::Arguments),
+    /// List the backups in a directory, or remove old ones. This needs no cluster.
+    Backups(backup::Listing),
     /// Read all of a backup, and say whether it can be restored. This needs no cluster.
-    VerifyBackup(backup::Place),
+    VerifyBackup(backup::Choice),
     /// Put a backup on a new cluster's blank disks, in place of `format`.
     ///
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
-    Restore(backup::Place),
+    Restore(backup::Choice),
     /// Work with the storage manager's files.
     Fs(files::Arguments),
     /// Load and run the settlement workload, check the books, and report rate and latency.
@@ -168,8 +171,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
             block_on(async |it| check::run(it, directory, arguments).await)
         }
         Command::Backup(arguments) => backup::back_up(directory, arguments),
-        Command::VerifyBackup(place) => backup::verify(&place),
-        Command::Restore(place) => backup::restore(directory, &place),
+        Command::Backups(listing) => backup::list(&listing),
+        Command::VerifyBackup(choice) => backup::verify(&choice),
+        Command::Restore(choice) => backup::restore(directory, &choice),
         Command::Scrub(arguments) => {
             block_on(async |it| scrub::run(it, directory, arguments).await)
         }

@@ -107,7 +107,15 @@ fn mistakes_and_damage_are_refused_and_nothing_partial_is_served() {
     query(&cluster, "INSERT INTO t SELECT n, repeat('x', 200) FROM generate_series(1, 20000) n");
     cluster.back_up(path);
     cluster.verify_backup(path).unwrap();
-    assert_refused(outcome_of(&cluster, &["backup", path.to_str().unwrap()]), "there already");
+    cluster.succeed(["backup", path.to_str().unwrap(), "--keep=1"]);
+    assert_refused(
+        outcome_of(&cluster, &["backups", path.to_str().unwrap(), "--remove=2"]),
+        "latest",
+    );
+    assert_refused(
+        outcome_of(&cluster, &["verify-backup", path.to_str().unwrap(), "--number=1"]),
+        "no backup 1",
+    );
     let parent = place.path().to_str().unwrap();
     assert_refused(outcome_of(&cluster, &["backup", parent]), "no part of a backup");
     assert_refused(cluster.verify_backup(place.path()), "no backup there");

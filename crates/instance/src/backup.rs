@@ -86,10 +86,9 @@ pub async fn restore(
     runtime: &Runtime,
     deployment: &Deployment,
     settings: &Settings,
-    store: Arc<dyn Store>,
+    (store, manifest): (&Arc<dyn Store>, &Manifest),
     progress: &Watched<Progress>,
-) -> Result<Manifest> {
-    let manifest = Manifest::open(&*store).await?;
+) -> Result<()> {
     let keeps = |bookmark: Bookmark| Ok(bookmark.backup == Some(manifest.id));
     let Formatting { scope, membership, group } =
         Formatting::begin(runtime, deployment, settings, keeps).await.map_err(
@@ -107,12 +106,12 @@ pub async fn restore(
     let target = (&group, rings * u64::from(group.log_options().copies));
     conclave_backup::restore(
         &scope.runtime(),
-        (&store, &manifest),
+        (store, manifest),
         target,
         &settings.backup,
         progress,
     )
     .await?;
     membership.finish_format_after(manifest.latest_lives.clone()).await?;
-    Ok(manifest)
+    Ok(())
 }

@@ -51,10 +51,10 @@ impl Stack {
         let pages = Pages::open_with(&runtime, &membership, &group, cache, settings.pages, apply)
             .await
             .context("cannot open the database's pages")?;
-        let backups = conclave_backup::Service::start(&pages, &group);
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
+        let backups = conclave_backup::Service::start(&database);
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);

@@ -12,6 +12,7 @@
 //! | `levels`, `scan` | looking into all the runs of a tree |
 //! | `policy`, `merge` | choosing what to compact, and doing it |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
+//! | `pins` | keeping replaced runs a while for a backup |
 //! | `verify` | checking and mending a run |
 //!
 //! # Invariants
@@ -37,6 +38,7 @@ mod layout;
 mod levels;
 mod list;
 mod merge;
+mod pins;
 mod policy;
 mod residency;
 mod run;

@@ -10,7 +10,7 @@ use conclave_storage::Priority;
 use conclave_types::{Direction, KeyRange, codec};
 use tokio::sync::OnceCell;
 
-use crate::file::{PAYLOAD_SIZE, RunFile, storage_error};
+use crate::file::{PAYLOAD_SIZE, RunFile};
 use crate::filter::{self, KeyHash};
 use crate::layout::{RunMeta, Section, Segment};
 use crate::list::{List, Malformed};
@@ -66,10 +66,7 @@ impl Run {
     }
 
     pub(crate) async fn open_file(&self) -> Result<RunFile> {
-        let id = self.meta.id;
-        let file = self.store.group().open_file(&id.file_name()).await;
-        let file = file.map_err(|error| storage_error(id, error))?;
-        Ok(RunFile { id, file, runtime: self.store.runtime().clone() })
+        self.store.open_file(self.meta.id).await
     }
 
     async fn read_directory(&self) -> Result<Directory> {

@@ -1,19 +1,22 @@
 //! What one incarnation has of all runs: their files, the block cache, and counts of its I/O.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use conclave_runtime::Runtime;
-use conclave_storage::DiskGroup;
+use conclave_storage::{DiskGroup, Priority};
 use conclave_types::Member;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::file::storage_error;
+use crate::file::{RunFile, storage_error};
 use crate::layout::RunId;
+use crate::pins::Pins;
 use crate::residency::Residency;
 use crate::{Error, Result, Settings};
 
@@ -45,6 +48,7 @@ struct Shared {
     cache: BlockCache,
     residency: Residency,
     unlisted: Mutex<BTreeMap<RunId, Weak<Unlisted>>>,
+    pins: Pins,
     counters: Counters,
 }
 
@@ -106,6 +110,7 @@ impl Store {
             cache: Cache::with_options(options, BySize, FxBuildHasher, DefaultLifecycle::default()),
             residency: Residency::new(bytes),
             unlisted: Mutex::default(),
+            pins: Pins::default(),
             counters: Counters::default(),
             settings,
         }));
@@ -133,12 +138,28 @@ impl Store {
         Ok(files.iter().filter_map(|file| RunId::of_file(&file.name)).collect())
     }
 
-    /// Frees a run that is not listed and never will be. It may have been freed already.
+    /// Frees a run that is not listed and never will be. It may have been freed already. One that is
+    /// pinned is left for a later call.
     pub async fn delete(&self, id: RunId) -> Result<()> {
+        if self.is_pinned(id).await? {
+            self.0.runtime.probe("runs: a pinned run was kept");
+            return Ok(());
+        }
         match self.0.group.delete(&id.file_name()).await.map_err(|it| storage_error(id, it)) {
             Err(Error::Deleted(_)) => Ok(()),
             outcome => outcome,
         }
+    }
+
+    /// Sound blocks of any run, past the cache.
+    pub async fn export(&self, id: RunId, blocks: Range<u64>) -> Result<Bytes> {
+        self.open_file(id).await?.read(blocks, Priority::Background).await
+    }
+
+    pub(crate) async fn open_file(&self, id: RunId) -> Result<RunFile> {
+        let file = self.0.group.open_file(&id.file_name()).await;
+        let file = file.map_err(|error| storage_error(id, error))?;
+        Ok(RunFile { id, file, runtime: self.0.runtime.clone() })
     }
 
     pub fn statistics(&self) -> Statistics {
@@ -172,6 +193,10 @@ impl Store {
 
     pub(crate) fn residency(&self) -> &Residency {
         &self.0.residency
+    }
+
+    pub(crate) fn pins(&self) -> &Pins {
+        &self.0.pins
     }
 
     pub(crate) fn counters(&self) -> &Counters {

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Request, Settings, Store};
+use conclave_backup::{
+    Error, Manifest, MemoryStore, Progress, Rebuild, Request, Series, Settings, Store,
+};
 use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_pages::{DATA_FILE, Event, Lsn, Observation, PageId, Version};
@@ -33,6 +35,8 @@ use crate::shape::Shape;
 
 /// A restore costs as much as a small run.
 const RESTORES_MAX: usize = 2;
+
+type Backup = (Arc<dyn Store>, Manifest);
 
 /// Every change of every page, in the order in which they were made.
 #[derive(Clone, Default)]
@@ -101,12 +105,17 @@ impl Chronicle {
 /// Takes one backup after another until the run stops.
 pub async fn keep_backing_up(ledger: Ledger, chronicle: Chronicle) {
     let (run, mut restores) = (&ledger.run, 0);
+    let (mut files, mut kept) = (Arc::new(MemoryStore::default()), BTreeMap::new());
     while run.think(2 * SECOND).await {
-        let (files, settings) = (Arc::new(MemoryStore::default()), draw_settings(&run.world));
+        if !has_runs(&run.shape) {
+            (files, kept) = Default::default();
+        }
+        let settings = draw_settings(&run.world);
         let (earliest, operation, manifest) = loop {
             let began = (chronicle.len(), ledger.history.lock().begin(None));
             match attempt(run, &files, &settings).await {
                 Some(manifest) => break (began.0, began.1, manifest),
+                None if !kept.is_empty() => {}
                 // Its manifest was written, but nobody knows after which run's start.
                 None if files.files.lock().contains_key("manifest") => files.files.lock().clear(),
                 None => {
@@ -120,14 +129,43 @@ pub async fn keep_backing_up(ledger: Ledger, chronicle: Chronicle) {
             let longest = *run.world.choose(&[10 * MILLISECOND, 3 * SECOND]);
             run.sleep_up_to(longest).await;
         };
-        let store: Arc<dyn Store> = files;
+        let store: Arc<dyn Store> = files.clone();
         let versions = versions_in(&store, &manifest, &settings).await;
         if restores < RESTORES_MAX && run.world.chance(0.5) {
             restores += 1;
-            let saw = restore_elsewhere(run.runtime.random(), store);
+            let saw = restore_elsewhere(run.runtime.random(), (store.clone(), manifest.clone()));
             ledger.history.lock().end(operation, Outcome::Committed, saw);
         }
         chronicle.verify(run, &versions, earliest).await;
+        kept.insert(manifest.number, manifest);
+        thin_out(run, &store, &mut kept).await;
+    }
+}
+
+fn has_runs(shape: &Shape) -> bool {
+    shape.settings.compaction.delta_bytes < 1 << 20
+}
+
+fn with_runs(mut shape: Shape) -> Shape {
+    if !has_runs(&shape) {
+        shape.settings.compaction = conclave_compaction::Settings::small();
+        shape.settings.transaction.runs = conclave_runs::Settings::small();
+    }
+    shape
+}
+
+/// Neither later backups, finished or not, nor the removal of others may harm one that is kept.
+async fn thin_out(run: &Run, store: &Arc<dyn Store>, kept: &mut BTreeMap<u64, Manifest>) {
+    if kept.len() > 2 {
+        let number = *kept.keys().nth(run.below(2) as usize).expect("there are three");
+        Series::read(&**store).await.unwrap().remove(&**store, number).await.unwrap();
+        kept.remove(&number);
+        run.runtime.probe("backup: an earlier one was removed");
+    }
+    for (&number, manifest) in &*kept {
+        assert_eq!(&Manifest::open_number(&**store, Some(number)).await.unwrap(), manifest);
+        let (settings, progress) = (Settings::default(), Watched::default());
+        conclave_backup::verify(store.clone(), manifest, &settings, &progress).await.unwrap();
     }
 }
 
@@ -215,23 +253,28 @@ async fn versions_in(
 }
 
 /// No time passes in the caller's world meanwhile. Returns what the accounts were found at.
-fn restore_elsewhere(seed: u64, store: Arc<dyn Store>) -> Vec<Sighting> {
+fn restore_elsewhere(seed: u64, backup: Backup) -> Vec<Sighting> {
     let simulate = || {
         let simulation = Simulation::new(seed);
         let _log = simulation.print_log();
-        simulation.block_on(restore_and_look(simulation.world(), store))
+        simulation.block_on(restore_and_look(simulation.world(), backup))
     };
     let thread = std::thread::Builder::new().stack_size(64 << 20);
     std::thread::scope(|scope| thread.spawn_scoped(scope, simulate).expect("a thread").join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-async fn restore_and_look(world: World, store: Arc<dyn Store>) -> Vec<Sighting> {
+async fn restore_and_look(world: World, backup: Backup) -> Vec<Sighting> {
     let mut shape = Shape::draw(&world);
     shape.settings.backup = draw_settings(&world);
+    if backup.1.database_bytes() > backup.1.page_count * BLOCK_SIZE as u64 {
+        shape = with_runs(shape);
+        // However small, each run takes an extent, and these may be larger than the source's.
+        shape.layout.disk_size.0 *= 8;
+    }
     let cluster = SimulatedCluster::blank(&world, shape.layout.clone(), shape.settings.clone());
     let run = Run::new(cluster, shape);
-    world.within(4 * PATIENCE, restore_with_interruptions(&run, store)).await;
+    world.within(4 * PATIENCE, restore_with_interruptions(&run, &backup)).await;
     run.cluster.start_instances().await;
     world.heal();
 
@@ -253,12 +296,37 @@ async fn restore_and_look(world: World, store: Arc<dyn Store>) -> Vec<Sighting> 
         INSERT INTO entries VALUES (1, -1, -7777, 1, 1, 1)";
     world.within(PATIENCE, client.insist(&[writes.to_owned().into()])).await;
     world.within(PATIENCE, run.check(false)).await;
+    if has_runs(&run.shape) {
+        world.within(PATIENCE, demand_that_old_makers_runs_are_freed(&run)).await;
+    }
     let sighting =
         |row: &Vec<i64>| Sighting::Account { account: row[0], entries: row[1], balance: row[2] };
     accounts.iter().map(sighting).collect()
 }
 
-async fn restore_with_interruptions(run: &Run, store: Arc<dyn Store>) {
+/// The makers of a restored cluster's runs were members of another.
+async fn demand_that_old_makers_runs_are_freed(run: &Run) {
+    let store = async || run.any_stack().await.database.runs().clone();
+    let restored = store().await.files().await.unwrap();
+    let mut client = Client::new(run, None, &[]).patient();
+    for table in ["entries", "transfers"] {
+        client.insist(&[format!("DROP TABLE {table} CASCADE").into()]).await;
+    }
+    loop {
+        run.runtime.sleep(5 * SECOND).await;
+        let database = run.any_stack().await.database;
+        let (manifests, files) = (database.read_manifests().await, store().await.files().await);
+        if let (Ok(manifests), Ok(files)) = (manifests, files) {
+            let runs = manifests.values().flat_map(|manifest| manifest.levels.runs());
+            let listed = Vec::from_iter(runs.map(|(_, run)| run.meta().id));
+            if files.iter().all(|file| listed.contains(file) || !restored.contains(file)) {
+                return run.check(false).await;
+            }
+        }
+    }
+}
+
+async fn restore_with_interruptions(run: &Run, (store, manifest): &Backup) {
     let Run { world, runtime, cluster, shape, .. } = run;
     let mut was_at_last_step = false;
     for interruptions_left in (0..=run.below(4)).rev() {
@@ -273,11 +341,11 @@ async fn restore_with_interruptions(run: &Run, store: Arc<dyn Store>) {
             progress.wait_until(has_done(tenths)).await;
             run.sleep_up_to(30 * MILLISECOND).await;
         };
-        let (deployment, store) = (&cluster.deployment, store.clone());
+        let (deployment, backup) = (&cluster.deployment, (store, manifest));
         tokio::select! {
             biased;
             () = interruption, if interruptions_left > 0 => {}
-            outcome = backup::restore(runtime, deployment, &shape.settings, store, &progress) => {
+            outcome = backup::restore(runtime, deployment, &shape.settings, backup, &progress) => {
                 let Err(error) = outcome else { return };
                 let is_complete = was_at_last_step && error.to_string().contains("never overwrites");
                 return assert!(is_complete, "a restore failed: {error}");
@@ -306,6 +374,19 @@ fn backups_are_instants_of_history_and_can_be_restored() {
     simulate(0..24, scenario).assert_reached(&[
         "backup: it went on from an earlier run",
         "backup: a request was repeated",
+    ]);
+}
+
+#[test]
+fn backups_share_runs_and_finish_while_those_come_and_go() {
+    simulate(0..24, async |world: World| {
+        let shape = with_runs(Shape { backs_up: true, ..Shape::draw(&world) });
+        scenario_of(world, shape).await;
+    })
+    .assert_reached(&[
+        "backup: a run was copied after the instant",
+        "backup: an earlier one was removed",
+        "runs: a pinned run was kept",
     ]);
 }
 

@@ -1,6 +1,10 @@
-//! Taking a backup: one task copies the pages, while another follows the logs until it has.
+//! Taking a backup: one task copies the pages, while another follows the logs until it has. The runs
+//! are copied before and after that.
+
+mod runs;
 
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,13 +14,19 @@ use conclave_types::{BLOCK_SIZE, codec};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use crate::cursors::Cursors;
-use crate::manifest::{self, DRAFT, Draft, MANIFEST, Manifest, require_parts};
+use crate::manifest::{self, DRAFT, Draft, Manifest, require_parts};
 use crate::part::{Kind, Part};
 use crate::rebuild::read_through;
+use crate::run::batches;
+use crate::series::{Series, is_ours};
 use crate::service::{HOLD_MAX, Survey};
 use crate::{Behind, Error, Progress, Refusal, Request, Result, Settings, Store, outcome_of};
+
+/// How many instants one run of the command may lose because a run of theirs was deleted.
+const LOST_INSTANTS_MAX: usize = 8;
 
 /// The way to a cluster.
 pub trait Source: Send + Sync {
@@ -24,8 +34,8 @@ pub trait Source: Send + Sync {
     fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>>;
 }
 
-/// Backs up `source` into `store`, going on from an earlier run if its redo can still be followed.
-/// It may be dropped at any point.
+/// Adds a backup of `source` to those in `store`. It may be dropped at any point: the next call keeps
+/// the runs that were copied, and the pages too if their redo can still be followed.
 pub async fn take(
     runtime: &Runtime,
     source: Arc<dyn Source>,
@@ -35,18 +45,28 @@ pub async fn take(
 ) -> Result<Manifest> {
     let (settings, progress) = (settings.clone(), progress.clone());
     let job = Job { runtime: runtime.clone(), source, store, settings, progress };
-    let mut earlier = job.earlier_draft().await?;
+    let (mut earlier, mut deleted) = (job.earlier_draft().await?, Vec::new());
     loop {
         let draft = match earlier.take() {
-            Some(draft) => draft,
-            None => job.new_draft().await?,
+            Some(draft) if draft.next_page > 0 => draft,
+            _ => job.begin().await?,
         };
         let attempt = Arc::new(Attempt { job: job.clone(), draft: Mutex::new(draft) });
-        match attempt.run().await {
+        match attempt.clone().run().await {
             Err(Error::Overtaken) if job.progress.get().restarts < job.settings.restarts => {
                 runtime.probe("backup: redo was overwritten, and it started over");
                 job.progress.update(|progress| progress.restarts += 1);
             }
+            // It was listed after it had been found missing.
+            Err(Error::RunDeleted(run)) if deleted.contains(&run) => {
+                return Err(Error::CorruptRun(run));
+            }
+            Err(Error::RunDeleted(run)) if deleted.len() < LOST_INSTANTS_MAX => {
+                runtime.probe("backup: a run of its instant was deleted");
+                deleted.push(run);
+                earlier = Some(attempt.draft.lock().clone());
+            }
+            Err(error @ Error::RunDeleted(_)) => return Err(Error::Unavailable(error.to_string())),
             outcome => return outcome,
         }
     }
@@ -61,30 +81,39 @@ struct Job {
     progress: Watched<Progress>,
 }
 
-/// Whether a backup could have left this file, perhaps half written.
-fn is_ours(name: &str) -> bool {
-    let name = name.strip_suffix(".new").unwrap_or(name);
-    [MANIFEST, DRAFT].contains(&name) || Part::is_name(name)
-}
-
 impl Job {
     async fn earlier_draft(&self) -> Result<Option<Draft>> {
         let files = self.store.list().await?;
         if let Some(foreign) = files.keys().find(|name| !is_ours(name)) {
             return Err(Error::Occupied(foreign.clone()));
-        } else if files.contains_key(MANIFEST) {
-            return Err(Error::AlreadyFinished);
         }
         let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {
             Err(Error::Damaged(_)) => None,
             draft => draft?,
         };
+        let (series, survey) = (Series::read(&*self.store).await?, self.survey().await?);
+        let owners =
+            series.backups().map(|it| it.database).chain(draft.iter().map(|it| it.database));
+        if owners.into_iter().any(|owner| owner != survey.database) {
+            return Err(Error::OtherDatabase);
+        }
         Ok(draft.filter(|draft| require_parts(&draft.parts, &files).is_ok()))
     }
 
+    /// The first draft only says whose the runs are. Redo is followed from the second on.
+    async fn begin(&self) -> Result<Draft> {
+        self.discard_draft().await?;
+        let Draft { page_count, .. } = self.new_draft().await?;
+        self.progress.update(|it| (it.done_pages, it.total_pages) = (0, page_count));
+        self.copy_runs_ahead().await?;
+        self.new_draft().await
+    }
+
+    async fn discard_draft(&self) -> Result<()> {
+        Series::read(&*self.store).await?.discard_draft(&*self.store).await
+    }
+
     async fn new_draft(&self) -> Result<Draft> {
-        // Freeing the space may take long, and no redo is followed meanwhile.
-        self.remove_all_but(&[]).await?;
         let deadline = self.runtime.now() + self.settings.patience;
         let Survey { formats, database, rings, page_count, .. } = loop {
             let survey = self.survey().await?;
@@ -112,7 +141,7 @@ impl Job {
         let outcome = read_through(&self.store, manifest, &self.settings, report).await;
         if let Err(Error::MissingPage(_) | Error::Damaged(_)) = outcome {
             // No later run must go on from these files.
-            self.remove_all_but(&[]).await?;
+            self.discard_draft().await?;
         }
         outcome.map_err(|error| match error {
             Error::MissingPage(page) => Error::CorruptPage(page),
@@ -120,19 +149,9 @@ impl Job {
         })
     }
 
-    async fn remove_all_but(&self, parts: &[Part]) -> Result<()> {
-        let mut files = self.store.list().await?;
-        for part in parts {
-            files.remove(&part.name());
-        }
-        for name in files.into_keys().filter(|name| is_ours(name) && name != MANIFEST) {
-            // A write that was given up may have renamed it meanwhile.
-            match self.store.remove(name).await {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-                removed => removed?,
-            }
-        }
-        Ok(())
+    /// Whether answers that have gathered since then should go into a file.
+    fn is_due(&self, bytes: usize, since: Instant) -> bool {
+        bytes >= self.settings.part_bytes || self.runtime.now() - since >= self.settings.save_period
     }
 
     async fn survey(&self) -> Result<Survey> {
@@ -149,6 +168,8 @@ impl Job {
                 Ok(answer) => return Ok(answer),
                 Err(Refusal::Overtaken) => return Err(Error::Overtaken),
                 Err(Refusal::CorruptPage(page)) => return Err(Error::CorruptPage(page)),
+                Err(Refusal::CorruptRun(run)) => return Err(Error::CorruptRun(run)),
+                Err(Refusal::RunDeleted(run)) => return Err(Error::RunDeleted(run)),
                 Err(Refusal::ForNow(why)) => why,
             };
             tracing::debug!(?request, why, "a request of a backup was not answered");
@@ -172,8 +193,32 @@ impl Job {
     }
 }
 
-fn decode(survey: &[u8]) -> Result<Survey> {
-    codec::decode(survey).map_err(|error| Error::Unavailable(error.to_string()))
+fn decode<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
+    codec::decode(answer).map_err(|error| Error::Unavailable(error.to_string()))
+}
+
+/// Keeps reads to the backup's rate.
+struct Pace {
+    runtime: Runtime,
+    bytes_per_second: u64,
+    due: Instant,
+}
+
+impl Pace {
+    fn new(Job { runtime, settings, .. }: &Job) -> Self {
+        Self {
+            runtime: runtime.clone(),
+            bytes_per_second: settings.bytes_per_second,
+            due: runtime.now(),
+        }
+    }
+
+    /// When so many blocks may be read.
+    fn admit(&mut self, blocks: u64) -> Instant {
+        let seconds = (blocks * BLOCK_SIZE as u64) as f64 / self.bytes_per_second as f64;
+        let next = self.runtime.now().max(self.due + Duration::from_secs_f64(seconds));
+        mem::replace(&mut self.due, next)
+    }
 }
 
 /// Answers that are not yet in a file.
@@ -194,8 +239,8 @@ impl Pending {
         self.pieces.push(Bytes::copy_from_slice(piece));
     }
 
-    fn is_due(&self, Job { runtime, settings, .. }: &Job) -> bool {
-        self.bytes >= settings.part_bytes || runtime.now() - self.since >= settings.save_period
+    fn is_due(&self, job: &Job) -> bool {
+        job.is_due(self.bytes, self.since)
     }
 }
 
@@ -228,17 +273,21 @@ impl Attempt {
         let copying = outcome_of(runtime.spawn_owned(self.clone().copy_pages()));
         let following = outcome_of(runtime.spawn_owned(self.clone().follow_logs()));
         let ((), instant) = tokio::try_join!(biased; copying, following)?;
+        self.job.complete_runs(&instant.runs).await?;
+        let series = Series::read(&**store).await?;
         let manifest = Manifest {
             formats: instant.formats,
+            database: instant.database,
+            number: series.latest().map_or(1, |latest| latest.number + 1),
             id: runtime.random(),
             instant: instant.taken,
             page_count: instant.page_count,
             latest_lives: instant.latest_lives,
             parts: self.draft.lock().parts.clone(),
+            runs: instant.runs,
         };
         self.job.read_back(&manifest).await?;
-        store.put(MANIFEST.into(), manifest::encode(&manifest)).await?;
-        self.job.remove_all_but(&manifest.parts).await?;
+        series.append(&**store, &manifest).await?;
         Ok(manifest)
     }
 
@@ -251,17 +300,14 @@ impl Attempt {
     async fn copy_pages(self: Arc<Self>) -> Result<()> {
         let Job { runtime, settings, progress, .. } = &self.job;
         let (first, end) = progress.read(|it| (it.resumed_pages, it.total_pages));
-        let batch_bytes = (settings.batch_pages * BLOCK_SIZE as u64) as f64;
-        let pace = Duration::from_secs_f64(batch_bytes / settings.bytes_per_second as f64);
-        let mut due = runtime.now();
-        let request = |first: u64| {
-            let (pages, at) = (first..end.min(first + settings.batch_pages), due);
-            due = runtime.now().max(due + pace);
+        let mut pace = Pace::new(&self.job);
+        let request = |pages: Range<u64>| {
+            let at = pace.admit(pages.end - pages.start);
             let (next_page, task) = (pages.end, self.job.spawn_request(Request::Pages(pages), at));
             async move { (next_page, outcome_of(task).await) }
         };
-        let firsts = (first..end).step_by(settings.batch_pages as usize);
-        let mut answers = stream::iter(firsts).map(request).buffered(settings.requests);
+        let batches = batches(first..end, settings.batch_pages);
+        let mut answers = stream::iter(batches).map(request).buffered(settings.requests);
 
         let (mut pending, mut saving) = (Pending::new(&self.job), Behind::default());
         while let Some((next_page, images)) = answers.next().await {

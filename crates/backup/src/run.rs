@@ -1,0 +1,94 @@
+//! Runs in a backup. Each is kept block for block, in files that are named after the run and their first
+//! block, and all backups of a series share them. The blocks' own checksums cover the run and the place.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use conclave_runs::{RUN_FILE_PREFIX, RunId, verify_block};
+use conclave_types::BLOCK_SIZE;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, Store};
+
+const PREFIX: &str = "run-";
+pub(crate) const BLOCK: u64 = BLOCK_SIZE as u64;
+
+/// A run that the database lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub id: RunId,
+    pub blocks: u64,
+}
+
+/// The blocks of a run that one file holds.
+#[derive(Clone, Debug)]
+pub(crate) struct Piece {
+    pub run: RunId,
+    pub blocks: Range<u64>,
+}
+
+impl Run {
+    /// The pieces among `files` that continue one another from its first block, as far as they do.
+    pub fn pieces(self, files: &BTreeMap<String, u64>) -> Vec<Piece> {
+        let from = |first: u64| {
+            let length = *files.get(&piece_name(self.id, first))?;
+            let blocks = first..first + length / BLOCK;
+            let fits = length > 0 && length.is_multiple_of(BLOCK) && blocks.end <= self.blocks;
+            fits.then_some(Piece { run: self.id, blocks })
+        };
+        std::iter::successors(from(0), |last| from(last.blocks.end)).collect()
+    }
+
+    /// Its blocks from the first that `files` lack.
+    pub fn missing(self, files: &BTreeMap<String, u64>) -> Range<u64> {
+        self.pieces(files).last().map_or(0, |last| last.blocks.end)..self.blocks
+    }
+
+    pub fn require_whole(self, files: &BTreeMap<String, u64>) -> Result<()> {
+        let Some(first) = self.missing(files).next() else { return Ok(()) };
+        let name = piece_name(self.id, first);
+        Err(Error::Damaged(match files.get(&name) {
+            Some(length) => format!("{name} has {length} bytes, which do not fit its run"),
+            None => format!("{name} is missing"),
+        }))
+    }
+}
+
+impl Piece {
+    pub fn name(&self) -> String {
+        piece_name(self.run, self.blocks.start)
+    }
+
+    /// Reads and verifies some of its blocks.
+    pub async fn read(&self, store: &dyn Store, blocks: Range<u64>) -> Result<Bytes> {
+        let offset = |block: u64| (block - self.blocks.start) * BLOCK;
+        let bytes = store.read(self.name(), offset(blocks.start)..offset(blocks.end)).await?;
+        let mut found = blocks.zip(bytes.chunks(BLOCK_SIZE));
+        match found.find(|&(place, block)| !verify_block(self.run, place, block)) {
+            None => Ok(bytes),
+            Some((place, _)) => Err(Error::Damaged(format!(
+                "{} fails its checksum at byte {}",
+                self.name(),
+                offset(place)
+            ))),
+        }
+    }
+}
+
+/// `blocks`, in parts of at most `size`.
+pub(crate) fn batches(blocks: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = blocks.end;
+    blocks.step_by(size as usize).map(move |first| first..end.min(first + size))
+}
+
+fn piece_name(run: RunId, first_block: u64) -> String {
+    format!("{PREFIX}{run}-{first_block}")
+}
+
+/// The run of which a file with this name is a piece.
+pub(crate) fn of_file(name: &str) -> Option<RunId> {
+    let (run, first_block) = name.strip_prefix(PREFIX)?.split_once('-')?;
+    let run = RunId::of_file(&format!("{RUN_FILE_PREFIX}{run}"))?;
+    (piece_name(run, first_block.parse().ok()?) == name).then_some(run)
+}

@@ -1,0 +1,38 @@
+//! Putting off the deletion of runs that a backup has yet to copy.
+//!
+//! A pin is a favour with a time limit, and no promise rests on it: a backup that finds a run deleted
+//! chooses another instant.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use parking_lot::Mutex;
+
+use crate::{Error, Result, RunId, Store};
+
+/// Pins give way when less than one part in so many of the disk group is free.
+const CAPACITY_PER_FREE_BYTE: u64 = 8;
+
+/// When each pin lapses.
+#[derive(Default)]
+pub(crate) struct Pins(Mutex<BTreeMap<RunId, Instant>>);
+
+impl Store {
+    /// This member leaves these runs to a later sweep for so long, while there is room.
+    pub fn pin(&self, runs: &[RunId], lease: Duration) {
+        let (now, mut pins) = (self.runtime().now(), self.pins().0.lock());
+        pins.retain(|_, until| *until > now);
+        pins.extend(runs.iter().map(|&run| (run, now + lease)));
+    }
+
+    pub(crate) async fn is_pinned(&self, run: RunId) -> Result<bool> {
+        if self.pins().0.lock().get(&run).is_none_or(|&until| until <= self.runtime().now()) {
+            return Ok(false);
+        }
+        let disks = self.group().status().await.map_err(Error::Storage)?.disks;
+        let capacity: u64 = disks.iter().map(|disk| disk.capacity_bytes).sum();
+        let used: u64 = disks.iter().map(|disk| disk.used_bytes).sum();
+        Ok(capacity.saturating_sub(used) >= capacity / CAPACITY_PER_FREE_BYTE)
+    }
+}
