@@ -114,6 +114,7 @@ impl Schedule {
 
 pub(crate) struct Desk {
     workload: Workload,
+    history: u64,
     full_mix: bool,
     window: Window,
     random: SmallRng,
@@ -132,6 +133,8 @@ pub(crate) struct Desk {
 #[derive(Clone, Copy)]
 pub(crate) struct Brief {
     pub workload: Workload,
+    /// How many past transfers were loaded.
+    pub history: u64,
     pub full_mix: bool,
     /// Transfers a second.
     pub rate: Option<f64>,
@@ -154,6 +157,7 @@ impl Desk {
         });
         Self {
             workload: brief.workload,
+            history: brief.history,
             full_mix: brief.full_mix,
             window,
             random: SmallRng::seed_from_u64(mix(journal.series) ^ u64::from(journal.worker)),
@@ -284,14 +288,17 @@ impl Desk {
         }
         let hosts = self.latest.len();
         let other = (host + self.random.random_range(1..hosts.max(2))) % hosts;
-        if let Some(transfer) = self.latest[other].filter(|_| pick < OVERDRAFTS + DUPLICATES) {
+        if pick < OVERDRAFTS + DUPLICATES
+            && let Some(transfer) = self.past().or(self.latest[other])
+        {
             return Request::Duplicate(transfer);
         }
         let account = self.workload.account(&mut self.random);
         Request::Read(match self.random.random_range(0..3) {
             0 => Read::LastEntries(account),
             1 => {
-                self.earlier().or(self.latest[other]).map_or(Read::Balance(account), Read::Transfer)
+                let known = self.past().or_else(|| self.earlier()).or(self.latest[other]);
+                known.map_or(Read::Balance(account), Read::Transfer)
             }
             _ => Read::Balance(account),
         })
@@ -300,6 +307,12 @@ impl Desk {
     fn fresh(&mut self, fate: Fate) -> Transfer {
         self.journal.fates.push(fate);
         self.workload.transfer(self.journal.serial(self.journal.fates.len() - 1))
+    }
+
+    /// Half of the time, any transfer of the history.
+    fn past(&mut self) -> Option<Transfer> {
+        let sequence = self.random.random_range(0..(2 * self.history).max(1));
+        (sequence < self.history).then(|| self.workload.transfer(Serial::of_history(sequence)))
     }
 
     /// Any transfer of this run, if it happens to have been acknowledged.
@@ -321,7 +334,15 @@ mod tests {
 
     fn desk(rate: Option<f64>) -> Desk {
         let workload = Workload::new(Case::Banks, 1000);
-        let brief = Brief { workload, full_mix: false, rate, bursts: 1, hosts: 2, connections: 1 };
+        let brief = Brief {
+            workload,
+            history: 0,
+            full_mix: false,
+            rate,
+            bursts: 1,
+            hosts: 2,
+            connections: 1,
+        };
         let limit = Duration::from_millis(25);
         let window = Window { start: at(0), measure_from: at(0), end: at(1000), limit };
         Desk::new(brief, Journal::default(), window)

@@ -3,8 +3,11 @@
 //! Rows that come in order are written once, into full pages. But the history is made up in no
 //! order, and may be far larger than memory. So each row is stood for by eight bytes, and a table is
 //! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, and
-//! sends it in ordinary transactions. Every other slice is a small *seed*, and all those go first:
+//! sends it in ordinary transactions. Every other slice is a small *seed*, which goes some way ahead:
 //! otherwise each connection would begin on the page that its neighbour is just splitting.
+//!
+//! The history comes in *ages*, each an eighth as long as the one before and each over all keys. So a
+//! server that keeps recent rows apart from old ones ends up much as real traffic would leave it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 use crate::Bench;
 use crate::load::{copy, put};
@@ -20,7 +23,9 @@ use crate::workload::{BANKS, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, W
 
 /// The rows that are sorted at a time: 2 GiB.
 const PASS_ROWS: u64 = 1 << 28;
-const SLICE_ROWS: usize = 1 << 19;
+/// The last age is not divided further.
+const YOUNGEST_TRANSFERS: u64 = 1 << 21;
+const SLICE_ROWS: usize = 1 << 16;
 /// Enough to fill a few pages.
 const SEED_ROWS: usize = 512;
 const TRANSACTION_ROWS: usize = 4096;
@@ -86,6 +91,8 @@ struct Pass {
 struct Books {
     /// Each account's gain, and its count of entries.
     accounts: Vec<(AtomicI64, AtomicI64)>,
+    /// The same for the ages before this one.
+    earlier: Vec<Sum>,
     rows: Arc<AtomicU64>,
 }
 
@@ -118,29 +125,44 @@ impl Bench {
     pub(crate) async fn load_history(&self, rows: &Arc<AtomicU64>) -> Result<Vec<(i64, i64)>> {
         let (workload, history) = (self.workload, self.history);
         ensure!(history == 0 || workload.accounts >> RANK_BITS == 0, "too many accounts");
-        let accounts = (0..workload.accounts).map(|_| Default::default()).collect();
-        let books = Arc::new(Books { accounts, rows: rows.clone() });
-        for table in [Table::Transfers, Table::Entries] {
-            let passes = (history * table.rows_per_transfer() as u64).div_ceil(PASS_ROWS);
-            let edge = |pass| table.rank_count(workload) * pass / passes;
-            for pass in 0..passes {
-                let pass = self.sort(table, edge(pass)..edge(pass + 1)).await?;
-                self.send(Arc::new(pass), &books).await?;
-            }
+        let (mut sums, mut start) = (vec![Sum::default(); workload.accounts as usize], 0);
+        while start < history {
+            let left = history - start;
+            let end = if left > YOUNGEST_TRANSFERS { history - left / 8 } else { history };
+            let accounts = sums.iter().map(|sum| (sum.gain.into(), sum.count.into())).collect();
+            let books = Arc::new(Books { accounts, earlier: sums, rows: rows.clone() });
+            self.load_age(start..end, &books).await?;
+            let total = |(gain, count): &(AtomicI64, AtomicI64)| Sum {
+                gain: gain.load(Relaxed),
+                count: count.load(Relaxed),
+            };
+            (sums, start) = (books.accounts.iter().map(total).collect(), end);
         }
-        let closing = |(gain, count): &(AtomicI64, AtomicI64)| {
-            (OPENING_BALANCE + gain.load(Relaxed), count.load(Relaxed))
-        };
-        Ok(books.accounts.iter().map(closing).collect())
+        Ok(sums.iter().map(|sum| (OPENING_BALANCE + sum.gain, sum.count)).collect())
     }
 
-    async fn sort(&self, table: Table, ranks: Range<u64>) -> Result<Pass> {
+    /// One pass is sorted while the one before is sent.
+    async fn load_age(&self, age: Range<u64>, books: &Arc<Books>) -> Result<()> {
+        let mut sorted = None;
+        for table in [Table::Transfers, Table::Entries] {
+            let passes =
+                ((age.end - age.start) * table.rows_per_transfer() as u64).div_ceil(PASS_ROWS);
+            let edge = |pass| table.rank_count(self.workload) * pass / passes;
+            for pass in 0..passes {
+                let sorting = self.sort(table, edge(pass)..edge(pass + 1), age.clone());
+                sorted = Some(try_join(sorting, self.send(sorted, books)).await?.0);
+            }
+        }
+        self.send(sorted, books).await
+    }
+
+    async fn sort(&self, table: Table, ranks: Range<u64>, age: Range<u64>) -> Result<Pass> {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let sort_run = |first: usize| {
-            let ranks = ranks.clone();
+            let (ranks, age) = (ranks.clone(), age.clone());
             self.on_thread(move |bench| async move {
                 let mut run = Vec::new();
-                for sequence in (first as u64..bench.history).step_by(threads) {
+                for sequence in (age.start + first as u64..age.end).step_by(threads) {
                     let transfer = bench.workload.transfer(Serial::of_history(sequence));
                     let wanted = table.ranks(transfer).filter(|rank| ranks.contains(rank));
                     run.extend(wanted.map(|rank| Item::new(rank, sequence)));
@@ -156,9 +178,12 @@ impl Bench {
         Ok(Pass { table, runs, cuts })
     }
 
-    async fn send(&self, pass: Arc<Pass>, books: &Arc<Books>) -> Result<()> {
+    async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
+        let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
         let openings = Arc::new(self.openings(&pass).await?);
-        let seeds = (0..openings.len()).step_by(2);
+        let connections = CONNECTIONS_PER_INSTANCE * self.dialer.target.hosts.len();
+        let lead = 2 * connections + 2;
+        let seeds = (0..openings.len().min(lead)).step_by(2);
         self.send_slices(0, &pass, seeds, &openings, books).await?;
         let next = Arc::new(AtomicUsize::new(1));
         let send_others = |number| {
@@ -167,10 +192,13 @@ impl Bench {
             self.on_thread(move |bench| async move {
                 let count = openings.len();
                 let take = move || Some(next.fetch_add(2, Relaxed)).filter(|&slice| slice < count);
-                bench.send_slices(number, &pass, std::iter::from_fn(take), &openings, &books).await
+                let with_seed = move |slice| {
+                    [slice - 1 + lead, slice].into_iter().filter(move |&it| it < count)
+                };
+                let slices = std::iter::from_fn(take).flat_map(with_seed);
+                bench.send_slices(number, &pass, slices, &openings, &books).await
             })
         };
-        let connections = CONNECTIONS_PER_INSTANCE * self.dialer.target.hosts.len();
         try_join_all((0..connections.min(openings.len() / 2)).map(send_others)).await.map(drop)
     }
 
@@ -199,13 +227,11 @@ impl Bench {
                     Table::Transfers => item.transfer_row(self.workload),
                     Table::Entries => books.enter(item, self.workload, &mut account),
                 }));
-                if waiting.len() >= TRANSACTION_ROWS || items.len() > TRANSACTION_ROWS {
-                    waiting.sort_unstable();
-                    send(&mut waiting).await?;
-                }
+                waiting.sort_unstable();
+                send(&mut waiting).await?;
             }
         }
-        send(&mut waiting).await
+        Ok(())
     }
 
     /// For each slice, the entries that its first account has in the slices before. A hot account
@@ -273,6 +299,8 @@ impl Books {
         let (total_gain, total_count) = &self.accounts[*account as usize - 1];
         total_gain.fetch_add(gain, Relaxed);
         total_count.fetch_add(1, Relaxed);
-        [*account as i64, sum.count, bank, reference, gain, OPENING_BALANCE + sum.gain]
+        let earlier = self.earlier[*account as usize - 1];
+        let balance = OPENING_BALANCE + earlier.gain + sum.gain;
+        [*account as i64, earlier.count + sum.count, bank, reference, gain, balance]
     }
 }

@@ -170,6 +170,7 @@ impl Bench {
         let has_report = self.options.full_mix && journal.worker == 0;
         let brief = Brief {
             workload: self.workload,
+            history: self.history,
             full_mix: self.options.full_mix,
             rate: rate.map(|rate| f64::from(rate) * share),
             bursts: self.options.bursts,

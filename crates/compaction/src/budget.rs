@@ -28,6 +28,12 @@ impl Budget {
         }
     }
 
+    /// Whether trees have grown by more than their budget since their flushes began.
+    pub fn is_overdrawn(&self, settings: &Settings) -> bool {
+        let added = self.0.values().filter(|it| !is_queue(it)).map(|growth| growth.added);
+        added.sum::<u64>() / 3 * 2 > settings.delta_bytes
+    }
+
     /// The tree that is to be flushed next among those that `may` be, whose count then begins again.
     pub fn take_due(
         &mut self,
@@ -35,9 +41,12 @@ impl Budget {
         may: impl Fn(TreeId) -> bool,
     ) -> Option<TreeId> {
         let largest = |bytes: fn(&Growth) -> u64, limit: u64| {
-            let trees = || self.0.iter().filter(|&(&tree, it)| !is_queue(it) && may(tree));
-            let is_due = trees().map(|(_, growth)| bytes(growth)).sum::<u64>() >= limit;
-            trees().filter(|_| is_due).max_by_key(|(_, it)| bytes(it)).map(|(&tree, _)| tree)
+            let trees = || self.0.iter().filter(|(_, growth)| !is_queue(growth));
+            let total: u64 = trees().map(|(_, growth)| bytes(growth)).sum();
+            let (&tree, growth) = trees().filter(|it| may(*it.0)).max_by_key(|it| bytes(it.1))?;
+            // A tree that has hardly grown is no substitute for one that must wait.
+            let is_worth_it = bytes(growth) * trees().count() as u64 >= total;
+            (total >= limit && is_worth_it).then_some(tree)
         };
         let tree = largest(|growth| growth.added, settings.delta_bytes)
             .or_else(|| largest(|growth| growth.promoted, settings.promoted_bytes))?;

@@ -1,11 +1,14 @@
 //! Moving a tree's rows into runs, a slice of its leaves at a time.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use conclave_runs::NewRun;
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Task};
 use conclave_transaction::{Error, Result, Rows, TreeId, unless_tombstone};
 use conclave_tree::{Generation, Key, Leaf, Step};
+use futures::FutureExt;
+use tokio::sync::mpsc;
 
 use crate::Compactor;
 use crate::budget::Budget;
@@ -13,6 +16,11 @@ use crate::budget::Budget;
 /// About a tenth of a millisecond of work, after which payments get a turn.
 const ROWS_PER_TURN: usize = 1024;
 const LEAVES_PER_TURN: usize = 8;
+
+/// Each has up to three slices in memory.
+const FLUSHES_MAX: usize = 2;
+
+type Writing = Task<Result<(Slice, NewRun)>>;
 
 /// Neighbouring leaves' entries, each as it was when its leaf was marked.
 struct Slice {
@@ -27,41 +35,65 @@ struct Slice {
 impl Compactor {
     pub(crate) async fn keep_flushing(self) {
         let (database, mut budget) = (self.database(), Budget::default());
+        let mut flushing = BTreeMap::<TreeId, Task<()>>::new();
         loop {
             self.runtime().sleep(self.settings.tick).await;
             budget.add(database.take_growth(), &self.settings);
+            flushing.retain(|_, task| task.now_or_never().is_none());
             let manifests = database.known_manifests();
             let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
-            let has_room = |tree| depth(tree) < self.settings.depth_max;
-            if let Some(tree) = budget.take_due(&self.settings, has_room)
-                && let Err(error) = self.flush(tree).await
+            let may = |tree| depth(tree) < self.settings.depth_max && !flushing.contains_key(&tree);
+            if flushing.len() < FLUSHES_MAX
+                && let Some(tree) = budget.take_due(&self.settings, may)
             {
-                self.rest_after(&error, "a flush", tree).await;
+                flushing.insert(tree, self.runtime().spawn_owned(self.clone().flush_or_rest(tree)));
             }
+            database.slow_large_commits(budget.is_overdrawn(&self.settings));
         }
     }
 
-    /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
+    async fn flush_or_rest(self, tree: TreeId) {
+        if let Err(error) = self.flush(tree).await {
+            self.rest_after(&error, "a flush", tree).await;
+        }
+    }
+
+    /// Moves into runs the rows that `tree` has now, but for those that change meanwhile. One slice is
+    /// copied and written while the one before is published and trimmed.
     pub async fn flush(&self, tree: TreeId) -> Result<()> {
         assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
-        let (hub, mut next) = (self.router.other_hub(), Some(Vec::new()));
-        // Going on would take the leaves from a new hub.
-        while let Some(low) =
-            next.filter(|_| self.router.other_hub().is_none_or(|it| Some(it) == hub))
-        {
-            let slice = self.copy(tree, low).await?;
-            if let Some(run) = self.write(&slice).await? {
+        let (written, mut to_publish) = mpsc::channel::<Writing>(1);
+        let publish_all = async {
+            // It stops at the first that fails, so no slice follows a rival's.
+            while let Some(writing) = to_publish.recv().await {
+                let (slice, run) = writing.await.map_err(|_| Error::Unavailable)??;
                 self.publish(&slice, run).await?;
                 self.trim(&slice).await?;
             }
-            next = slice.high;
+            Ok(())
+        };
+        tokio::try_join!(biased; publish_all, self.write_slices(tree, written)).map(drop)
+    }
+
+    async fn write_slices(&self, tree: TreeId, written: mpsc::Sender<Writing>) -> Result<()> {
+        let mut flush = self.database().read_manifest(tree).await?.generation().next();
+        let (hub, mut next) = (self.router.other_hub(), Some(Vec::new()));
+        // Going on would take the leaves from a new hub.
+        let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
+        while let Some(low) = next.filter(|_| is_in_place()) {
+            let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
+            let slice = self.copy(tree, flush, low).await?;
+            next = slice.high.clone();
+            if !slice.entries.is_empty() {
+                place.send(self.runtime().spawn_owned(self.clone().write(slice)));
+                flush = flush.next();
+            }
         }
         Ok(())
     }
 
-    async fn copy(&self, tree: TreeId, low: Vec<u8>) -> Result<Slice> {
+    async fn copy(&self, tree: TreeId, flush: Generation, low: Vec<u8>) -> Result<Slice> {
         let forest = self.database().forest();
-        let flush = self.database().read_manifest(tree).await?.generation().next();
         let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low));
         while let Some(key) = walk.next(self).await? {
             let copy = |leaf: &Leaf| {
@@ -80,7 +112,7 @@ impl Compactor {
         Ok(Slice { tree, flush, low, high: walk.step.next, entries })
     }
 
-    async fn write(&self, slice: &Slice) -> Result<Option<NewRun>> {
+    async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
         let prefixer = (self.prefixers)(slice.tree).await;
         let mut writer =
             self.database().runs().writer(prefixer, slice.entries.memory_bytes() as u64 * 5 / 8);
@@ -91,9 +123,9 @@ impl Compactor {
                 self.runtime().yield_now().await;
             }
         }
-        let run = writer.finish().await?;
+        let run = writer.finish().await?.expect("the slice has entries");
         self.runtime().probe("flush: written");
-        Ok(run)
+        Ok((slice, run))
     }
 
     async fn publish(&self, slice: &Slice, run: NewRun) -> Result<()> {

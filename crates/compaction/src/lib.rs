@@ -6,6 +6,7 @@
 //! | `budget` | whoever writes | which tree has grown enough, and is of a kind that gains from runs |
 //! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
 //! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
+//! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
 //!
 //! # Invariants
@@ -18,10 +19,12 @@
 //! 4. **A file is deleted only when it is not listed and never will be.** That its maker has let go of
 //!    it, or has been evicted, is settled before the manifests are read.
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
+//!    While flushes are behind, large commits are slowed, and small ones never.
 
 mod budget;
 mod compact;
 mod flush;
+mod memory;
 mod sweep;
 
 use std::sync::Arc;
@@ -59,6 +62,8 @@ pub struct Settings {
     pub least_pace: u64,
     /// How long a replaced run is kept for those who are still reading it.
     pub delete_delay: Duration,
+    /// What runs may use for filters and blocks, however full the cache is.
+    pub least_memory: u64,
     /// How often it is asked whether anything is due.
     pub tick: Duration,
     /// The pause after a failure.
@@ -77,6 +82,7 @@ impl Default for Settings {
             debt_horizon: Duration::from_secs(10),
             least_pace: 32 << 20,
             delete_delay: Duration::from_secs(1),
+            least_memory: 8 << 20,
             tick: Duration::from_millis(100),
             retry_pause: Duration::from_secs(1),
         }
@@ -90,6 +96,7 @@ impl Settings {
             delta_bytes: 2 << 10,
             promoted_bytes: 2 << 10,
             slice_bytes: 6 << 10,
+            least_memory: 2 << 10,
             trim_delay: Duration::from_millis(2),
             delete_delay: Duration::from_millis(2),
             ..Self::default()
@@ -146,6 +153,7 @@ impl Compactor {
         compactor.runtime().spawn(compactor.clone().keep_flushing());
         compactor.runtime().spawn(compactor.clone().keep_compacting());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
+        compactor.runtime().spawn(compactor.clone().keep_sharing_memory());
         compactor
     }
 

@@ -37,7 +37,7 @@ impl Settings {
         let more_inner_nodes = instance.cache.0 / 64;
         settings.tree.inner_cache_bytes += more_inner_nodes as usize;
         pages.cache_bytes = instance.cache.0 - more_inner_nodes;
-        settings.transaction.runs.memory_bytes = instance.cache.0 / 4;
+        settings.transaction.runs.memory_bytes = instance.cache.0 / 2;
         let delta_bytes = (instance.cache.0 / 8).min(DELTA_BYTES_MAX);
         settings.compaction.delta_bytes = delta_bytes;
         settings.compaction.promoted_bytes = instance.cache.0 / 2;

@@ -159,6 +159,7 @@ impl Store {
     /// Changes the memory for filters, prefix ends and cached blocks. It takes effect within moments.
     pub fn set_memory(&self, bytes: u64) {
         self.residency().memory_bytes.store(bytes, Relaxed);
+        self.cache().set_capacity(bytes.saturating_sub(self.residency().resident_bytes()));
     }
 
     pub(crate) async fn keep_filters_resident(self) {
@@ -166,9 +167,7 @@ impl Store {
             self.runtime().sleep(self.settings().residency_interval).await;
             let mut decisions = self.residency().decide();
             decisions.retain(|(run, allowance)| run.shed(*allowance));
-            let residency = self.residency();
-            let memory = residency.memory_bytes.load(Relaxed);
-            self.cache().set_capacity(memory.saturating_sub(residency.resident_bytes()));
+            self.set_memory(self.residency().memory_bytes.load(Relaxed));
             load_all(decisions).await;
         }
     }

@@ -16,7 +16,7 @@ use crate::transaction::Attempt;
 use crate::turns::Blocker;
 use crate::{Database, Error, FreshTree, KeyBuffer, RESERVED, Result, Transaction};
 
-/// A commit with so many bytes of writes is always measured.
+/// A commit with so many bytes of writes is always measured, and may be slowed.
 const LARGE_COMMIT_BYTES: usize = 16 << 10;
 
 type Wants<'a> = SmallVec<[Want<'a>; 16]>;
@@ -208,12 +208,24 @@ impl Transaction {
             self.places = None;
             return Ok(None);
         }
+        if self.attempt.writes.memory_bytes() > LARGE_COMMIT_BYTES && self.may_be_slowed() {
+            self.let_go();
+            let _waiting = self.stopwatch.wait(Wait::Space);
+            Box::pin(self.database.await_flushes()).await;
+        }
         let validated = self.validate_and_apply(Goal::Apply { note }).await?;
         self.note_rows();
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places = None;
         let Attempt { attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
         Ok(Some(Commit { validated, _attached: attached, dropped_a_tree }))
+    }
+
+    /// One that has met a conflict would only meet more, and an edit of a manifest is what flushes wait for.
+    fn may_be_slowed(&self) -> bool {
+        self.conflicting_since.is_none()
+            && self.database.is_growing_too_fast()
+            && self.attempt.writes.iter().all(|write| write.tree != TreeId::MANIFESTS)
     }
 
     fn note_rows(&self) {

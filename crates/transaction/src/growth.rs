@@ -1,5 +1,6 @@
 //! How the commits of this instance make each tree grow, from which it is decided what to flush.
 
+use conclave_runtime::Watched;
 use conclave_tree::{Leaf, TreeId};
 use conclave_types::HashMap;
 use parking_lot::Mutex;
@@ -23,7 +24,11 @@ pub struct Growth {
 }
 
 #[derive(Default)]
-pub(crate) struct GrowthMeter(Mutex<HashMap<TreeId, Growth>>);
+pub(crate) struct GrowthMeter {
+    trees: Mutex<HashMap<TreeId, Growth>>,
+    /// Whether flushes have fallen behind.
+    is_too_fast: Watched<bool>,
+}
 
 impl std::ops::AddAssign for Growth {
     fn add_assign(&mut self, other: Self) {
@@ -58,7 +63,7 @@ impl Growth {
 impl GrowthMeter {
     pub fn add(&self, growth: &[(TreeId, Growth)]) {
         if !growth.is_empty() {
-            let mut trees = self.0.lock();
+            let mut trees = self.trees.lock();
             growth.iter().for_each(|&(tree, more)| *trees.entry(tree).or_default() += more);
         }
     }
@@ -67,6 +72,24 @@ impl GrowthMeter {
 impl Database {
     /// How trees have grown since the last call, estimated from a sample of the commits.
     pub fn take_growth(&self) -> HashMap<TreeId, Growth> {
-        std::mem::take(&mut self.0.growth.0.lock())
+        std::mem::take(&mut self.0.growth.trees.lock())
+    }
+
+    /// Says whether large commits are to wait a while, so that an upload cannot fill the cache faster
+    /// than it is flushed.
+    pub fn slow_large_commits(&self, is_too_fast: bool) {
+        if self.0.growth.is_too_fast.get() != is_too_fast {
+            self.0.growth.is_too_fast.set(is_too_fast);
+        }
+    }
+
+    pub(crate) async fn await_flushes(&self) {
+        let caught_up = self.0.growth.is_too_fast.wait_until(|&is_too_fast| !is_too_fast);
+        // With a full disk group they never do.
+        let _ = self.0.runtime.timeout(self.0.settings.turn_limit, caught_up).await;
+    }
+
+    pub(crate) fn is_growing_too_fast(&self) -> bool {
+        self.0.growth.is_too_fast.get()
     }
 }

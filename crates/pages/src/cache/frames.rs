@@ -1,7 +1,7 @@
 //! The frames that hold pages, and the way from a page's id to its frame.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use conclave_redo::Lsn;
@@ -11,6 +11,8 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use super::Round;
 use crate::page::{BLANK, Body, Mode, PageId, Version};
 
+/// A millisecond or two of work.
+const STRIPPED_AT_ONCE: usize = 16_384;
 const TABLE_SHARDS: usize = 256;
 /// The credit of a page that the evictor has yet to pass. Its first use earns it none.
 const UNSEEN: u8 = u8::MAX;
@@ -67,7 +69,7 @@ pub(crate) struct Contents {
     pub version: Version,
     /// The end of the page's last change in this instance's log.
     pub logged_at: Lsn,
-    /// Allocated at first use and then kept, so that start-up does not grow with the cache.
+    /// Allocated at first use, so that start-up does not grow with the cache.
     body: Option<Box<Body>>,
 }
 
@@ -248,9 +250,13 @@ pub(crate) struct Frames {
     /// Where a page was last found. Checked before use, so a hit writes no shared memory.
     shortcuts: Box<[AtomicU32]>,
     table: Box<[Mutex<HashMap<PageId, FrameId>>]>,
-    free: Mutex<Vec<FrameId>>,
-    /// The fewest frames that were ever free. The last to be freed is the first to be used again.
-    never_used: AtomicUsize,
+    free: Mutex<Free>,
+}
+
+/// A free frame keeps its body, unless that memory is wanted elsewhere.
+struct Free {
+    with_body: Vec<FrameId>,
+    bare: Vec<FrameId>,
 }
 
 impl Frames {
@@ -260,8 +266,10 @@ impl Frames {
             frames: (0..frame_count).map(|_| Frame::new()).collect(),
             shortcuts: (0..shortcut_count).map(|_| AtomicU32::new(0)).collect(),
             table: (0..TABLE_SHARDS).map(|_| Mutex::default()).collect(),
-            never_used: AtomicUsize::new(frame_count as usize),
-            free: Mutex::new((0..frame_count).rev().map(FrameId).collect()),
+            free: Mutex::new(Free {
+                with_body: Vec::new(),
+                bare: (0..frame_count).rev().map(FrameId).collect(),
+            }),
         }
     }
 
@@ -275,12 +283,22 @@ impl Frames {
     }
 
     pub fn free_count(&self) -> usize {
-        self.free.lock().len()
+        let free = self.free.lock();
+        free.with_body.len() + free.bare.len()
     }
 
-    /// How many frames have no body yet, and so take next to no memory.
-    pub fn never_used_count(&self) -> usize {
-        self.never_used.load(Relaxed)
+    /// How many free frames have no body, and so take next to no memory.
+    pub fn bare_count(&self) -> usize {
+        self.free.lock().bare.len()
+    }
+
+    /// Takes the bodies of a few more free frames, until `count` have none.
+    pub fn strip(&self, count: usize) {
+        for _ in 0..count.saturating_sub(self.bare_count()).min(STRIPPED_AT_ONCE) {
+            let Some(id) = self.free.lock().with_body.pop() else { return };
+            self.get(id).contents.write().body = None;
+            self.free.lock().bare.push(id);
+        }
     }
 
     pub fn all(&self) -> &[Frame] {
@@ -306,11 +324,11 @@ impl Frames {
     pub(super) fn bind(&self, page: PageId) -> Option<(FrameId, usize)> {
         let (id, left) = {
             let mut free = self.free.lock();
-            (free.pop()?, free.len())
+            (
+                free.with_body.pop().or_else(|| free.bare.pop())?,
+                free.with_body.len() + free.bare.len(),
+            )
         };
-        if left < self.never_used_count() {
-            self.never_used.fetch_min(left, Relaxed);
-        }
         self.get(id).page.store(page.0, Release);
         let previous = self.table_of(page).lock().insert(page, id);
         assert_eq!(previous, None, "pages invariant 1: page {page} has two frames");
@@ -331,7 +349,7 @@ impl Frames {
         frame.referenced.store(false, Relaxed);
         frame.credit.store(UNSEEN, Relaxed);
         frame.forget_changes();
-        self.free.lock().push(id);
+        self.free.lock().with_body.push(id);
     }
 
     fn shortcut_of(&self, page: PageId) -> &AtomicU32 {

@@ -12,7 +12,7 @@ pub(crate) mod record;
 mod shortage;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use conclave_redo::{Lsn, Redo};
 use conclave_types::{Epoch, number_type};
@@ -51,6 +51,8 @@ pub(crate) struct BufferCache {
     /// What a page that becomes dirty now is marked with.
     round: AtomicU64,
     arrivals: Arrivals,
+    /// Frames that are to stay free, so that another layer has their memory.
+    lent_frames: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -59,9 +61,19 @@ struct Arrivals(AtomicU64);
 
 impl BufferCache {
     pub fn new(context: &Context, frames: Frames, redo: &Redo, apply: Apply) -> Arc<Self> {
-        let (shortage, holds, round, arrivals) = Default::default();
+        let (shortage, holds, round, arrivals, lent_frames) = Default::default();
         let (context, redo) = (context.clone(), redo.clone());
-        Arc::new(Self { context, frames, shortage, redo, holds, apply, round, arrivals })
+        Arc::new(Self {
+            context,
+            frames,
+            shortage,
+            redo,
+            holds,
+            apply,
+            round,
+            arrivals,
+            lent_frames,
+        })
     }
 
     pub fn frames(&self) -> &Frames {
@@ -90,6 +102,19 @@ impl BufferCache {
         (self.frames.capacity() / 16).clamp(2, RESERVE_FRAMES_MAX)
     }
 
+    /// Has the evictor keep `count` more frames free, as far as it can, and frees their memory.
+    pub fn lend_frames(&self, count: usize) {
+        self.lent_frames.store(count, Ordering::Relaxed);
+        if self.frames.free_count() < self.reserve_frames() + count {
+            self.shortage.wake();
+        }
+        self.frames.strip(count);
+    }
+
+    pub fn lent_frames(&self) -> usize {
+        self.lent_frames.load(Ordering::Relaxed)
+    }
+
     /// Sets a frame aside for `page`. If there is none, the evictor is left to find one.
     pub fn bind_frame(&self, page: PageId) -> Option<FrameId> {
         let Some((frame, left)) = self.frames.bind(page) else {
@@ -97,7 +122,7 @@ impl BufferCache {
             self.shortage.note_starved(page);
             return None;
         };
-        if left < self.reserve_frames() {
+        if left < self.reserve_frames() + self.lent_frames() {
             self.shortage.wake();
         }
         Some(frame)

@@ -80,9 +80,8 @@ impl Evictor {
             }
 
             let cleaning = self.cleaning.load(Ordering::Relaxed);
-            if frames.free_count() + cleaning >= reserve + starved.len().min(reserve)
-                || cleaning >= cleaning_max
-            {
+            let wanted = reserve + self.cache.lent_frames() + starved.len().min(reserve);
+            if frames.free_count() + cleaning >= wanted || cleaning >= cleaning_max {
                 shortage.woken().await;
             } else if self.move_hand(&mut hand, step) {
                 passed_in_vain = 0;
@@ -91,6 +90,8 @@ impl Evictor {
                 passed_in_vain += STEP_FRAMES;
                 self.context.runtime.yield_now().await;
             } else {
+                // Every page is in use, so none can be spared until that is asked again.
+                self.cache.lend_frames(0);
                 self.context.runtime.sleep(FRUITLESS_PAUSE).await;
             }
         }

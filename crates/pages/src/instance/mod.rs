@@ -15,6 +15,7 @@ use conclave_cluster::Membership;
 use conclave_redo::{Lsn, Redo, Reservation};
 use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
+use conclave_types::BLOCK_SIZE;
 use conclave_types::Member;
 
 use self::dispatch::Gate;
@@ -184,6 +185,15 @@ impl Pages {
 
     pub fn runtime(&self) -> &Runtime {
         &self.0.context.runtime
+    }
+
+    /// How many bytes of the cache neither pages nor standby copies take. Pages are evicted, in the
+    /// background, so that it comes to at least `wanted`. A standby gives up no more than it has spare.
+    pub fn spare_memory(&self, wanted: u64) -> u64 {
+        let (cache, copies) = (&self.0.cache, self.0.standby.frames_taken());
+        let most = if copies > 0 { cache.frames().capacity() / 8 } else { usize::MAX };
+        cache.lend_frames((wanted as usize / BLOCK_SIZE).min(most));
+        (cache.frames().bare_count().saturating_sub(copies) * BLOCK_SIZE) as u64
     }
 
     pub fn statistics(&self) -> Statistics {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_redo::{Lsn, Records};
-use conclave_types::{BLOCK_SIZE, Member};
+use conclave_types::Member;
 use futures::future::join_all;
 
 use super::{Replica, Standby, UNSEEDED_PART};
@@ -184,18 +184,12 @@ impl Standby {
         join_all((0..workers).map(start)).await.into_iter().all(|it| it.is_ok()).then_some(())
     }
 
-    /// Standby copies get the memory of frames that have never been used, less some for the cache to grow
-    /// into. Those whose entries have been cut go first. Returns whether the rest fit.
+    /// Standby copies get the memory of frames that have no body, less some for the cache and the runs to
+    /// grow into. Those whose entries have been cut go first. Returns whether the rest fit.
     fn make_room(&self, replica: &Replica, cut: Lsn) -> bool {
-        let room = self
-            .cache
-            .frames()
-            .never_used_count()
-            .saturating_sub(self.cache.frames().capacity() / 8);
-        let used = || {
-            let size = replica.size();
-            size.pages + size.pending_bytes / BLOCK_SIZE
-        };
+        let room =
+            self.cache.frames().bare_count().saturating_sub(self.cache.frames().capacity() / 8);
+        let used = || replica.frames_taken();
         if used() <= room {
             return true;
         }

@@ -134,6 +134,11 @@ impl Replica {
         self.partitions[partition.index()].lock()
     }
 
+    fn frames_taken(&self) -> usize {
+        let size = self.size();
+        size.pages + size.pending_bytes / conclave_types::BLOCK_SIZE
+    }
+
     fn size(&self) -> Size {
         Partition::all().map(|partition| self.partition(partition).size()).sum()
     }
@@ -179,6 +184,11 @@ impl Replica {
 }
 
 impl Standby {
+    /// The memory of the standby copies, in frames.
+    pub fn frames_taken(&self) -> usize {
+        self.replica().map_or(0, |replica| replica.frames_taken())
+    }
+
     fn replica(&self) -> Option<Arc<Replica>> {
         self.replica.get()
     }
