@@ -28,6 +28,10 @@ impl Budget {
         }
     }
 
+    pub fn take_all(&mut self) -> Vec<(TreeId, Growth)> {
+        std::mem::take(&mut self.0).into_iter().collect()
+    }
+
     /// Whether trees have grown by more than their budget since their flushes began.
     pub fn is_overdrawn(&self, settings: &Settings) -> bool {
         let added = self.0.values().filter(|it| !is_queue(it)).map(|growth| growth.added);

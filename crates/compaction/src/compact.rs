@@ -51,7 +51,7 @@ impl Compactor {
     }
 
     fn compacting_members(&self) -> Vec<Member> {
-        let view = self.database().forest().pages().membership().view();
+        let view = self.membership().view();
         let hub = self.router.other_hub().unwrap_or(self.database().me());
         let mut members = Vec::from_iter(view.on_duty());
         if members.len() > 1 {
@@ -67,8 +67,14 @@ impl Compactor {
         debt: u64,
         busy: Arc<Mutex<Busy>>,
     ) {
-        if let Err(error) = self.compact(tree, &compaction, debt).await {
-            self.rest_after(&error, "a compaction", tree).await;
+        let began = self.runtime().now();
+        match self.compact(tree, &compaction, debt).await {
+            Ok(()) => {
+                let (bytes, rank) = (compaction.input_bytes(), compaction.target());
+                let elapsed = self.runtime().now() - began;
+                tracing::info!(%tree, %rank, bytes, debt, ?elapsed, "compacted runs");
+            }
+            Err(error) => self.rest_after(&error, "a compaction", tree).await,
         }
         // The next must not be chosen from the runs as they were.
         let _ = self.database().read_manifest(tree).await;

@@ -1,13 +1,17 @@
 //! Moving a tree's rows into runs, a slice of its leaves at a time.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use conclave_mesh::Channel;
 use conclave_runs::NewRun;
 use conclave_runtime::{Bug, Task};
-use conclave_transaction::{Error, Result, Rows, TreeId, unless_tombstone};
+use conclave_transaction::{Error, Growth, Result, Rows, TreeId, unless_tombstone};
 use conclave_tree::{Generation, Key, Leaf, Step};
+use conclave_types::{Member, codec};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::Compactor;
@@ -33,14 +37,22 @@ struct Slice {
 }
 
 impl Compactor {
+    /// The hub flushes for all, since it has most leaves, and rivals would undo each other's work.
     pub(crate) async fn keep_flushing(self) {
-        let (database, mut budget) = (self.database(), Budget::default());
+        let (database, budget) = (self.database(), Arc::new(Mutex::new(Budget::default())));
+        self.serve_reports(&budget);
         let mut flushing = BTreeMap::<TreeId, Task<()>>::new();
         loop {
             self.runtime().sleep(self.settings.tick).await;
-            budget.add(database.take_growth(), &self.settings);
+            budget.lock().add(database.take_growth(), &self.settings);
             flushing.retain(|_, task| task.now_or_never().is_none());
-            let manifests = database.known_manifests();
+            let is_rival = self.runtime().buggify("flush: a rival");
+            if let Some(hub) = self.router.other_hub().filter(|_| !is_rival) {
+                let growth = budget.lock().take_all();
+                database.slow_large_commits(self.report(hub, growth).await);
+                continue;
+            }
+            let (manifests, mut budget) = (database.known_manifests(), budget.lock());
             let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
             let may = |tree| depth(tree) < self.settings.depth_max && !flushing.contains_key(&tree);
             if flushing.len() < FLUSHES_MAX
@@ -52,9 +64,33 @@ impl Compactor {
         }
     }
 
+    /// Returns whether the hub's flushes are behind. A report that is lost only puts one off.
+    async fn report(&self, hub: Member, growth: Vec<(TreeId, Growth)>) -> bool {
+        if growth.is_empty() && !self.database().is_slowing_large_commits() {
+            return false;
+        }
+        let call = self.membership().mesh().call(hub, Channel::Growth, &codec::encode(&growth));
+        let reply = self.runtime().timeout(self.settings.retry_pause, call).await;
+        matches!(reply, Ok(Ok(reply)) if codec::decode(&reply).is_ok_and(|is_behind| is_behind))
+    }
+
+    fn serve_reports(&self, budget: &Arc<Mutex<Budget>>) {
+        let (budget, settings) = (budget.clone(), self.settings.clone());
+        self.membership().mesh().serve_calls(Channel::Growth, move |_, message| {
+            let growth: Vec<_> = codec::decode(&message).expect("a member sends only reports");
+            let mut budget = budget.lock();
+            budget.add(growth, &settings);
+            std::future::ready(codec::encode(&budget.is_overdrawn(&settings)))
+        });
+    }
+
     async fn flush_or_rest(self, tree: TreeId) {
-        if let Err(error) = self.flush(tree).await {
-            self.rest_after(&error, "a flush", tree).await;
+        let began = self.runtime().now();
+        match self.flush(tree).await {
+            Ok(()) => {
+                tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")
+            }
+            Err(error) => self.rest_after(&error, "a flush", tree).await,
         }
     }
 

@@ -3,7 +3,7 @@
 //!
 //! | module | runs on | idea |
 //! |---|---|---|
-//! | `budget` | whoever writes | which tree has grown enough, and is of a kind that gains from runs |
+//! | `budget` | the hub | which tree has grown enough, and is of a kind that gains from runs |
 //! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
 //! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
@@ -31,6 +31,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use conclave_cluster::Membership;
 use conclave_routing::Router;
 use conclave_runs::Prefixer;
 use conclave_runtime::Runtime;
@@ -176,6 +177,10 @@ impl Compactor {
 
     fn database(&self) -> &Database {
         self.router.database()
+    }
+
+    fn membership(&self) -> &Membership {
+        self.database().forest().pages().membership()
     }
 
     fn runtime(&self) -> &Runtime {

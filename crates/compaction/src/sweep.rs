@@ -22,7 +22,7 @@ impl Compactor {
 
     pub async fn sweep(&self) -> Result<()> {
         let (database, store) = (self.database(), self.database().runs());
-        let is_control = database.forest().pages().membership().view().control == database.me();
+        let is_control = self.membership().view().control == database.me();
         let is_beyond_listing = |run: &RunId| match run.maker == database.me() {
             true => !store.may_yet_list(*run) || self.runtime().planted(Bug::SweepUnpublishedRuns),
             false => is_control && database.has_evicted(run.maker),

@@ -63,6 +63,7 @@ pub enum Channel {
     Backup,
     RedoCheck,
     Runs,
+    Growth,
     Sessions,
 }
 

@@ -224,7 +224,7 @@ impl Transaction {
     /// One that has met a conflict would only meet more, and an edit of a manifest is what flushes wait for.
     fn may_be_slowed(&self) -> bool {
         self.conflicting_since.is_none()
-            && self.database.is_growing_too_fast()
+            && self.database.is_slowing_large_commits()
             && self.attempt.writes.iter().all(|write| write.tree != TreeId::MANIFESTS)
     }
 

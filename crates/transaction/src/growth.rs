@@ -13,7 +13,7 @@ use crate::writes::Pending;
 const ENTRY_OVERHEAD: usize = 6;
 
 /// Bytes of leaves, by what became of them.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Growth {
     /// New rows and tombstones.
     pub added: u64,
@@ -89,7 +89,7 @@ impl Database {
         let _ = self.0.runtime.timeout(self.0.settings.turn_limit, caught_up).await;
     }
 
-    pub(crate) fn is_growing_too_fast(&self) -> bool {
+    pub fn is_slowing_large_commits(&self) -> bool {
         self.0.growth.is_too_fast.get()
     }
 }
