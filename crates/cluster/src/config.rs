@@ -60,6 +60,13 @@ pub struct Settings {
     pub contact_timeout: Duration,
     /// A node resigns when none of its ordinary tasks has run for this long.
     pub hang_timeout: Duration,
+    /// A node whose heartbeats take this long, and far longer than the others', is slow. Without it,
+    /// nobody is evicted for any kind of slowness.
+    pub slow_limit: Option<Duration>,
+    /// A member that has been slow for this long is evicted.
+    pub slow_patience: Duration,
+    /// How long it then stays out at least. It doubles if such evictions go on.
+    pub slow_node_rest: Duration,
     /// A ballot is given up, and a connection made anew, after this long without an answer.
     pub request_timeout: Duration,
     /// How long the other nodes leave a decision or a fence to the one whose turn it is.
@@ -88,6 +95,9 @@ impl Default for Settings {
             cut_timeout: Duration::from_secs(7),
             contact_timeout: Duration::from_secs(3),
             hang_timeout: Duration::from_secs(10),
+            slow_limit: Some(Duration::from_millis(20)),
+            slow_patience: Duration::from_secs(1),
+            slow_node_rest: Duration::from_secs(4),
             request_timeout: Duration::from_secs(6),
             stagger: Duration::from_millis(250),
             founding_wait: Duration::from_millis(500),

@@ -9,7 +9,7 @@ use conclave_types::{DiskId, Epoch};
 
 use crate::record::{Seat, Token};
 use crate::report::{Contact, Report};
-use crate::{Disk, Settings};
+use crate::{Disk, Settings, Slowness};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Evidence {
@@ -32,6 +32,14 @@ pub(crate) struct NodeEvidence {
     pub vote_silence: Duration,
     /// A majority of the vote disks have lost their connection to it.
     pub closed_on_disks: bool,
+    /// For a member, since when it has been slow. For a newcomer, why it must wait.
+    pub limp: Option<Limp>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limp {
+    pub slowness: Slowness,
+    pub lasted: Duration,
 }
 
 impl NodeEvidence {

@@ -15,8 +15,9 @@ use crate::{Disk, DiskState};
 /// Longer than any timeout.
 pub const AGES: Duration = Duration::from_secs(100);
 
-pub const PROMPT: Contact = Contact { silence: Duration::ZERO, closed: false, prompt: true };
-pub const SILENT: Contact = Contact { silence: AGES, closed: false, prompt: false };
+pub const PROMPT: Contact =
+    Contact { silence: Duration::ZERO, closed: false, prompt: true, delay: Duration::ZERO };
+pub const SILENT: Contact = Contact { silence: AGES, prompt: false, ..PROMPT };
 
 pub fn hindsight(recorded: Stamp) -> Hindsight {
     Hindsight { recorded, timings: BTreeMap::new(), wall_clock: SystemTime::UNIX_EPOCH }
@@ -69,6 +70,8 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         overloaded: false,
         vote_silence: Duration::ZERO,
         vote_latency: Duration::ZERO,
+        vigour: Default::default(),
+        slow_nodes: BTreeMap::new(),
         peers,
         disks: disks.sightings.iter().map(|(&id, sighting)| (id, sighting.contact)).collect(),
         timings: BTreeMap::new(),
@@ -80,9 +83,17 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         contact: PROMPT,
         vote_silence: Duration::ZERO,
         closed_on_disks: false,
+        limp: None,
     }
 }
 
 pub fn unheard(seat: Seat) -> NodeEvidence {
-    NodeEvidence { seat, report: None, contact: SILENT, vote_silence: AGES, closed_on_disks: false }
+    NodeEvidence {
+        seat,
+        report: None,
+        contact: SILENT,
+        vote_silence: AGES,
+        closed_on_disks: false,
+        limp: None,
+    }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use conclave_types::{DiskId, Epoch, Member};
+use conclave_types::{DiskId, Epoch, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::FORMATTER;
@@ -23,6 +23,13 @@ pub struct EpochSummary {
 impl EpochSummary {
     pub fn proposed_at(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.proposed_at_millis)
+    }
+
+    pub(crate) fn slow_evictions(&self) -> impl Iterator<Item = (NodeId, Slowness)> {
+        self.events.iter().filter_map(|event| match *event {
+            Event::Evicted { member, reason: Reason::Slow(how), .. } => Some((member.node, how)),
+            _ => None,
+        })
     }
 
     /// The longest that a member which this epoch put out had been unheard, or cut off. Leaving on
@@ -83,6 +90,19 @@ pub enum Reason {
     Partitioned,
     CutFromVoteDisks,
     CutFromDisk(DiskId),
+    Slow(Slowness),
+}
+
+/// How a node falls behind the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Slowness {
+    /// Its heartbeats are: its link is slow or lossy, or its process is stopped again and again.
+    Late,
+    /// Its threads get far less of the processors than they ask for.
+    Starved,
+    /// One of its threads is blocked for good, as in a deadlock.
+    Stuck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,7 +148,18 @@ impl fmt::Display for Reason {
             Self::Partitioned => write!(formatter, "was evicted: cut from other instances"),
             Self::CutFromVoteDisks => write!(formatter, "was evicted: cut from the vote disks"),
             Self::CutFromDisk(disk) => write!(formatter, "was evicted: cut from disk {disk}"),
+            Self::Slow(slowness) => write!(formatter, "was evicted: {slowness}"),
         }
+    }
+}
+
+impl fmt::Display for Slowness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Late => "slow to answer the others",
+            Self::Starved => "slow for want of processors",
+            Self::Stuck => "stuck, as in a deadlock",
+        })
     }
 }
 

@@ -72,7 +72,7 @@ pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
 pub use conclave_disk::{BootId, Stamp};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
 pub use format::{format, resume_format};
-pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Timing};
+pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use membership::{Membership, Published, join};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use conclave_disk::{ControlClient, Endpoint, Header, Slot, Survey};
 use conclave_runtime::Runtime;
-use conclave_types::{DiskId, Incarnation, NodeId, codec};
+use conclave_types::{DiskId, Incarnation, Member, NodeId, codec};
 use futures::future::join_all;
 
 use crate::record::{FORMATTER, Record};
 use crate::report::Report;
-use crate::{Config, EpochSummary, Error, Settings, View};
+use crate::{Config, EpochSummary, Error, Event, Reason, Settings, Slowness, View};
 
 /// What the disks say of the cluster.
 #[derive(Clone, Debug)]
@@ -36,6 +36,8 @@ pub struct NodeStatus {
     pub incarnation: Incarnation,
     /// How long a majority of the vote disks took to answer its last heartbeat.
     pub heartbeat_latency: Option<Duration>,
+    /// How some member finds it slow, or how it was when it was last evicted.
+    pub slowness: Option<Slowness>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +74,7 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
     }
     let members = record.iter().flat_map(|record| &record.view.members).map(|member| &member.node);
     let nodes = config.nodes.keys().chain(members).filter(|&&node| node != FORMATTER);
-    let status = |node| node_status(node, record.as_ref(), beats.get(&node), &config.settings);
+    let status = |node| node_status(node, record.as_ref(), &beats, &config.settings);
     let recorded = |disk| answered(disk).map(|it| it.header.recorded).unwrap_or_default();
     let has_majority = |it: &Record| it.holds_on_vote_majority(|disk| answered(disk).is_some());
     Ok(Observation {
@@ -121,14 +123,26 @@ fn freshest_beats<'a>(
     slots.into_iter().filter_map(decoded).collect()
 }
 
+fn slowness_at_eviction(record: &Record, life: Member) -> Option<Slowness> {
+    record.history.iter().flat_map(|summary| &summary.events).find_map(|event| match *event {
+        Event::Evicted { member, reason: Reason::Slow(how), .. } if member == life => Some(how),
+        _ => None,
+    })
+}
+
 fn node_status(
     node: NodeId,
     record: Option<&Record>,
-    beat: Option<&(&Slot, Report)>,
+    beats: &BTreeMap<NodeId, (&Slot, Report)>,
     settings: &Settings,
 ) -> NodeStatus {
     let seat = record.and_then(|record| record.seats.get(&node));
-    let beat = beat.filter(|(slot, _)| slot.connected);
+    let beat = beats.get(&node).filter(|(slot, _)| slot.connected);
+    let mut judges = beats.values().filter(|(slot, report)| {
+        let is_member = record.is_some_and(|it| it.member_with(report.seat.token).is_some());
+        is_member && slot.age < settings.node_timeout
+    });
+    let suspected = judges.find_map(|(_, report)| report.slow_nodes.get(&node).copied());
     let state = beat.map_or(NodeState::Down, |(slot, report)| {
         let is_seated = seat.is_some_and(|seat| seat.token == report.seat.token);
         if record.is_some_and(|record| record.member_with(report.seat.token).is_some()) {
@@ -144,6 +158,7 @@ fn node_status(
     NodeStatus {
         state,
         incarnation: seat.map(|seat| seat.member.incarnation).unwrap_or_default(),
+        slowness: suspected.or_else(|| slowness_at_eviction(record?, seat?.member)),
         heartbeat_latency: beat.map(|(_, report)| report.vote_latency),
     }
 }

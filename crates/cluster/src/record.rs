@@ -14,7 +14,7 @@ use crate::history::HISTORY_LENGTH;
 use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
 use crate::{Timing, View};
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 /// Keeps the record of a cluster with very many disks within what a disk will store.
 const HISTORY_EVENTS: usize = 1024;

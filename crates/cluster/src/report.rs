@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use conclave_types::{DiskId, Epoch, Member};
+use conclave_types::{DiskId, Epoch, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Seat, Token};
-use crate::{Settings, Timing};
+use crate::{Settings, Slowness, Timing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -26,6 +26,9 @@ pub(crate) struct Report {
     pub vote_silence: Duration,
     /// How long a majority of the vote disks took to answer the last heartbeat.
     pub vote_latency: Duration,
+    pub vigour: Vigour,
+    /// The nodes that it finds slow, or keeps out for having been. For operators.
+    pub slow_nodes: BTreeMap<NodeId, Slowness>,
     pub peers: BTreeMap<Token, Contact>,
     pub disks: BTreeMap<DiskId, Contact>,
     /// Those that the record does not hold yet.
@@ -41,6 +44,31 @@ pub(crate) struct Contact {
     pub closed: bool,
     /// The last answer is recent, and came quickly.
     pub prompt: bool,
+    /// How long its answers have lately taken.
+    pub delay: Duration,
+}
+
+/// How many of a node's heartbeats seem to have lost a packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Losses {
+    /// In the last second or two, unless that has stopped.
+    pub now: u32,
+    /// In four times as long.
+    pub lately: u32,
+}
+
+/// What a node can tell of its own pace, without asking a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vigour {
+    /// How late its timers have lately been, or the vote disks' answers if those were later.
+    pub delay: Duration,
+    pub losses: Losses,
+    /// For how long its ordinary threads together have run in each second.
+    pub running: Duration,
+    /// And for how long they have waited for a processor.
+    pub waiting: Duration,
+    /// One of them is asleep in the middle of a task, and does not wake.
+    pub is_stuck: bool,
 }
 
 impl Contact {

@@ -50,6 +50,10 @@ impl Settings {
         if let Some(hours) = tuning.scrub_interval_hours {
             settings.scrub.interval = (hours > 0).then(|| Duration::from_hours(hours.into()));
         }
+        if let Some(millis) = tuning.slow_instance_ms {
+            settings.cluster.slow_limit =
+                (millis > 0).then(|| Duration::from_millis(millis.into()));
+        }
         if let Some(rate) = tuning.scrub_rate {
             settings.scrub.bytes_per_second = rate.0;
         }

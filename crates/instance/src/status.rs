@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use conclave_cluster::{EpochSummary, Event, NodeState, Observation};
+use conclave_cluster::{EpochSummary, Event, NodeState, Observation, Slowness};
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
@@ -62,6 +62,8 @@ pub struct InstanceStatus {
     pub sql: Address,
     /// How long a majority of the vote disks took to answer its last heartbeat.
     pub heartbeat_ms: Option<f64>,
+    /// How it is slower than the others. If it is no member, that is why it is kept out.
+    pub slow: Option<Slowness>,
     pub progress: Option<Progress>,
     pub activity: Option<Activity>,
 }
@@ -286,6 +288,7 @@ fn instance_status(
             .heartbeat_latency
             .filter(|_| state != InstanceState::Evicted)
             .map(milliseconds),
+        slow: node.slowness.filter(|_| state != InstanceState::Down),
         progress: report.and_then(|report| report.as_ref()?.progress),
         activity: report.and_then(|report| report.as_ref()?.activity.clone()),
     }

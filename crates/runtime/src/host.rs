@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 
-use crate::{Bug, Device, Instant, Listener, Sleep, Stream};
+use crate::{Bug, Device, Instant, Listener, Sleep, Stream, ThreadUsage};
 
 /// One process's world. Each method is described on [`crate::Runtime`].
 pub trait Host: Send + Sync {
@@ -19,6 +19,7 @@ pub trait Host: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn dedicated(self: Arc<Self>, name: &str) -> Arc<dyn Host>;
     fn parallelism(&self) -> usize;
+    fn thread_usage(&self) -> ThreadUsage;
     fn random(&self) -> u64;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
     fn listen(&self, address: &str) -> io::Result<Listener>;

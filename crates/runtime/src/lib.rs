@@ -34,7 +34,7 @@ use host::Host;
 pub use network::{Listener, ReadHalf, Stream, WriteHalf};
 use scope::TaskSet;
 pub use scope::{Cancelled, Scope, Task};
-pub use time::{Elapsed, Instant, Sleep};
+pub use time::{Elapsed, Instant, Sleep, ThreadUsage};
 pub use watched::Watched;
 
 /// In a build with the `planted-bugs` feature, this variable may name a directory of traps. If a
@@ -161,6 +161,11 @@ impl Runtime {
     /// How many of this handle's tasks can run at the same time.
     pub fn parallelism(&self) -> usize {
         self.host.parallelism()
+    }
+
+    /// It asks the kernel about each thread, so it is for a few times a second.
+    pub fn thread_usage(&self) -> ThreadUsage {
+        self.host.thread_usage()
     }
 
     /// A random number. On the real machine it is fit for secrets.

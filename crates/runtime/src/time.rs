@@ -80,3 +80,13 @@ pub(crate) async fn race<F: Future>(
     })
     .await
 }
+
+/// How the threads that run a process's ordinary tasks have fared, all together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadUsage {
+    pub running: Duration,
+    /// Ready to run, and without a processor.
+    pub waiting: Duration,
+    /// Whether one has slept in the middle of a task ever since this was last asked.
+    pub is_blocked: bool,
+}

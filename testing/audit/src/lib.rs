@@ -130,7 +130,9 @@ impl Round {
             },
             threads: Some(3),
             cuttable: true,
-            traps: has(Fault::KillWhileSealing) || has(Fault::FullLog),
+            traps: [Fault::KillWhileSealing, Fault::FullLog, Fault::DeadlockedHub]
+                .into_iter()
+                .any(has),
             false_clocks: has(Fault::ClockJumps),
             bugs: self.bugs.clone(),
             ..Options::default()

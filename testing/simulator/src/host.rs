@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Wake};
 use std::time::{Duration, SystemTime};
 
 use conclave_runtime::host::Host;
-use conclave_runtime::{Bug, Device, Instant, Listener, Sleep, Stream};
+use conclave_runtime::{Bug, Device, Instant, Listener, Sleep, Stream, ThreadUsage};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -90,6 +90,12 @@ impl Host for SimulatedHost {
 
     fn parallelism(&self) -> usize {
         if self.dedicated { 1 } else { self.world.lock().settings.parallelism }
+    }
+
+    fn thread_usage(&self) -> ThreadUsage {
+        let mut state = self.world.lock();
+        let now = state.now;
+        state.processes[self.life.process].thread_usage(now)
     }
 
     fn random(&self) -> u64 {

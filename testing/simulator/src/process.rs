@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Wake;
 use std::time::Duration;
 
-use conclave_runtime::{Instant, Runtime};
+use conclave_runtime::{Instant, Runtime, ThreadUsage};
 use futures::future::BoxFuture;
 use slab::Slab;
 
@@ -46,6 +46,9 @@ pub(crate) struct ProcessState {
     pub(crate) held_back: Vec<Arc<Task>>,
     /// The longest that an ordinary task waits for a thread.
     pub(crate) lag: Duration,
+    /// Whether that is because others have the processors.
+    is_starved: bool,
+    usage: (Instant, ThreadUsage),
     /// How far its monotonic clock is ahead of the world's.
     pub(crate) clock_lead: Duration,
     pub(crate) wall_clock_error_seconds: i64,
@@ -61,6 +64,8 @@ impl ProcessState {
             tasks: Slab::new(),
             held_back: Vec::new(),
             lag: Duration::ZERO,
+            is_starved: false,
+            usage: Default::default(),
             clock_lead,
             wall_clock_error_seconds: 0,
         }
@@ -68,6 +73,18 @@ impl ProcessState {
 
     fn is_alive(&self) -> bool {
         matches!(self.status, Status::Running | Status::Hung | Status::Paused)
+    }
+
+    /// As if it had two threads, which need next to no processor unless its tasks lag.
+    pub(crate) fn thread_usage(&mut self, now: Instant) -> ThreadUsage {
+        let (asked_at, usage) = &mut self.usage;
+        let threads_time = 2 * (now - std::mem::replace(asked_at, now));
+        if !self.lag.is_zero() {
+            let running = if self.is_starved { threads_time / 20 } else { threads_time };
+            usage.running += running;
+            usage.waiting += threads_time - running;
+        }
+        ThreadUsage { is_blocked: self.status == Status::Hung, ..*usage }
     }
 
     pub(crate) fn holds_back(&self, task: &Task) -> bool {
@@ -204,7 +221,15 @@ impl Process {
     /// is far more work than processors. This outlasts a restart, until it is called with zero.
     pub fn overload(&self, lag: Duration) {
         self.announce(if lag.is_zero() { "is relieved" } else { "is overloaded" });
-        self.world.lock().processes[self.index].lag = lag;
+        let process = &mut self.world.lock().processes[self.index];
+        (process.lag, process.is_starved) = (lag, false);
+    }
+
+    /// The same delays, but because its machine gives it few processors. Only its kernel can tell.
+    pub fn starve(&self, lag: Duration) {
+        self.announce("is starved");
+        let process = &mut self.world.lock().processes[self.index];
+        (process.lag, process.is_starved) = (lag, true);
     }
 
     /// Ends a pause or a hang.

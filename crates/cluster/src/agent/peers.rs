@@ -64,11 +64,13 @@ impl Agent {
             let report = answer.map_err(|_| Error::TimedOut)??;
             let exchange = Exchange { asked, ended: self.runtime.now() };
             self.know(|knowledge| knowledge.peer_answered(node, report, exchange));
+            // At uneven times, or calls could keep step with a peer that runs in fits and starts.
+            let pause = self.settings().beat_period * self.runtime.random_in(40..100) as u32 / 100;
             tokio::select! {
                 biased;
                 // A peer never speaks unasked, so this is its socket closing.
                 ended = reader.next() => return Err(ended.err().unwrap_or(Error::Closed)),
-                () = self.rest(alarm) => {}
+                _ = self.runtime.timeout(pause, self.rest(alarm)) => {}
             }
         }
     }

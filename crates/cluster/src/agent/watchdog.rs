@@ -24,7 +24,11 @@ impl EndOnDrop {
         let mut last_progress = *agent.progress_at.lock();
         loop {
             agent.runtime.sleep(settings.beat_period).await;
-            agent.know(|knowledge| knowledge.forget());
+            let usage = agent.runtime.thread_usage();
+            agent.know(|knowledge| {
+                knowledge.note_threads(usage);
+                knowledge.forget();
+            });
             let progress = *agent.progress_at.lock();
             let is_idle = progress == std::mem::replace(&mut last_progress, progress);
             idle_for = if is_idle { idle_for + settings.beat_period } else { Duration::ZERO };

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use conclave_runtime::Instant;
 
+use super::pace::Delays;
 use crate::Settings;
 use crate::report::Contact;
 
@@ -14,24 +15,32 @@ pub(crate) struct Exchange {
     pub ended: Instant,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Link {
     /// Nothing is held against the other end for the time before this.
     pub watched_since: Instant,
     pub last_answer: Option<Exchange>,
     reached_since: Instant,
     closed: bool,
+    pub delays: Delays,
 }
 
 impl Link {
     pub fn new(now: Instant) -> Self {
-        Self { watched_since: now, last_answer: None, reached_since: now, closed: false }
+        Self {
+            watched_since: now,
+            last_answer: None,
+            reached_since: now,
+            closed: false,
+            delays: Delays::default(),
+        }
     }
 
     pub fn answered(&mut self, exchange: Exchange, settings: &Settings) {
         if !self.is_heard(exchange.ended, settings) {
             self.reached_since = exchange.ended;
         }
+        self.delays.add(exchange.ended, exchange.ended - exchange.asked);
         (self.last_answer, self.closed) = (Some(exchange), false);
     }
 
@@ -58,8 +67,10 @@ impl Link {
 
     pub fn contact(&self, now: Instant, awake_since: Instant, settings: &Settings) -> Contact {
         let heard = self.last_answer.map_or(self.watched_since, |exchange| exchange.ended);
+        let silence = now - heard.max(awake_since);
         Contact {
-            silence: now - heard.max(awake_since),
+            silence,
+            delay: self.delays.typical(now, silence.saturating_sub(settings.beat_period)),
             closed: self.closed,
             prompt: !self.closed && self.is_heard(now, settings),
         }

@@ -2,22 +2,26 @@
 //! Nothing here does I/O.
 
 mod link;
+mod pace;
+mod probation;
 mod summary;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_disk::{Header, Slot, Stamp};
-use conclave_runtime::Instant;
+use conclave_runtime::{Instant, ThreadUsage};
 use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
 
 use crate::evidence::Shown;
 use crate::record::{Record, Seat, Token};
 use crate::report::Report;
 use crate::view::majority;
-use crate::{Config, NodeAddresses, Settings, Timing};
+use crate::{Config, NodeAddresses, Settings, Slowness, Timing};
 pub(crate) use link::Exchange;
 use link::Link;
+use pace::Threads;
+use probation::Probation;
 
 pub(crate) struct Knowledge {
     settings: Settings,
@@ -39,6 +43,10 @@ pub(crate) struct Knowledge {
     /// Peers with which the mesh cannot go on.
     pub broken_links: Vec<Member>,
     overloaded_until: Instant,
+    threads: Threads,
+    probation: Probation,
+    /// As of the last [`Knowledge::evidence`].
+    slow_nodes: BTreeMap<NodeId, Slowness>,
     /// Set by anything after which an epoch is likely to follow soon.
     pub alarmed: bool,
     /// The highest epoch that a peer claims to have published.
@@ -88,6 +96,9 @@ impl Knowledge {
             leaving: false,
             broken_links: Vec::new(),
             overloaded_until: now,
+            threads: Threads::default(),
+            probation: Probation::default(),
+            slow_nodes: BTreeMap::new(),
             alarmed: false,
             rumoured: Epoch(0),
             mostly_fenced_since: None,
@@ -120,6 +131,7 @@ impl Knowledge {
             return assert!(!is_rival, "invariant 1: epoch {} has two records", record.epoch());
         }
         let known = self.record.take();
+        self.probation.learn(&record, self.now, &self.settings);
         for (&id, disk) in &record.view.disks {
             let since = known.as_ref().and_then(|it| it.view.disks.get(&id)).map(|it| it.since);
             if since != Some(disk.since) {
@@ -208,6 +220,11 @@ impl Knowledge {
 
     pub fn peer_refused(&mut self, node: NodeId, asked: Instant) {
         self.close_lives(node, asked, None);
+    }
+
+    /// To be called once in each beat period.
+    pub fn note_threads(&mut self, usage: ThreadUsage) {
+        self.threads.note(self.now, usage, self.settings.beat_period);
     }
 
     /// The mark outlasts the load by long enough for the mesh to connect again.

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use conclave_disk::Stamp;
 use conclave_types::{DiskId, NodeId};
 
+use super::pace::count_losses;
 use super::{DiskWatch, Knowledge, Life};
 use crate::EpochSummary;
 use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
@@ -21,6 +22,10 @@ impl Knowledge {
         let view = self.settled.as_ref().map(|settled| &settled.view);
         let peers = self.lives.iter().filter(|(token, _)| **token != self.token);
         let latency = |watch: &DiskWatch| watch.link.latency().unwrap_or_default();
+        let delay = |watch: &DiskWatch| self.disk_contact(watch).delay;
+        let links = record.seated().filter_map(|it| self.lives.get(&it.token)).map(|it| &it.link);
+        let links = links.chain(self.disks.values().map(|it| &it.link));
+        let losses = count_losses(links.map(|link| &link.delays), self.now);
         Some(Report {
             seat: self.seat(record),
             sequence: self.reports_made,
@@ -30,6 +35,8 @@ impl Knowledge {
             overloaded: self.is_overloaded(),
             vote_silence: self.vote_silence(),
             vote_latency: self.by_vote_majority(latency),
+            vigour: self.threads.vigour(self.now, self.by_vote_majority(delay), losses),
+            slow_nodes: self.slow_nodes.clone(),
             peers: peers
                 .map(|(&token, life)| (token, self.peer_contact(record, token, life)))
                 .collect(),
@@ -51,8 +58,12 @@ impl Knowledge {
             vote_silence: own.vote_silence,
             closed_on_disks: false,
             report: Some(own),
+            limp: None,
         });
         nodes.sort_by_key(|node| node.seat.member);
+        self.probation.review(&record, &mut nodes, self.now, &self.settings);
+        let slowness = |node: &NodeEvidence| Some((node.seat.member.node, node.limp?.slowness));
+        self.slow_nodes = nodes.iter().filter_map(slowness).collect();
         let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
         let disks = self.disk_evidence(&record);
         Some((record, Evidence { me: self.token, nodes, disks, expected_nodes }))
@@ -157,6 +168,7 @@ impl Knowledge {
             contact,
             vote_silence: own_word.max(self.now - life.beat_at),
             closed_on_disks: record.holds_on_vote_majority(has_closed),
+            limp: None,
         })
     }
 

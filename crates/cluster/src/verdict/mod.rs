@@ -5,6 +5,7 @@
 
 mod disks;
 mod nodes;
+mod slow;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use crate::evidence::{Evidence, NodeEvidence};
 use crate::record::{Hindsight, Record};
 use crate::{Event, Settings};
 use nodes::Roll;
+pub(crate) use slow::diagnose;
 
 /// A record to propose.
 #[derive(Debug)]

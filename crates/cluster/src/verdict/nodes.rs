@@ -6,7 +6,7 @@ use std::time::Duration;
 use conclave_types::Member;
 
 use super::disks::awaits_cold_start;
-use crate::evidence::{Evidence, NodeEvidence};
+use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
 use crate::{Reason, Settings};
 
@@ -35,6 +35,7 @@ pub(super) fn call_roll<'a>(
     roll.evict_where(|node| court.plain_case(node));
     court.settle_split(&mut roll);
     roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
+    court.evict_the_slow(&mut roll);
     roll.admitted = court.admit(&roll.staying, newcomers);
     roll
 }
@@ -146,6 +147,18 @@ impl Court<'_> {
         })
     }
 
+    /// Only while most of the members that stay are well.
+    fn evict_the_slow(&self, roll: &mut Roll<'_>) {
+        let limping = roll.staying.iter().filter(|node| node.limp.is_some()).count();
+        if 2 * limping <= roll.staying.len() {
+            roll.evict_where(|node| {
+                let Limp { slowness, lasted } = node.limp?;
+                let is_lasting = self.believed(lasted) >= self.settings.slow_patience;
+                is_lasting.then_some((Reason::Slow(slowness), lasted))
+            });
+        }
+    }
+
     fn admit<'n>(
         &self,
         members: &[&NodeEvidence],
@@ -154,7 +167,11 @@ impl Court<'_> {
         let in_touch = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).prompt && b.peer(a).prompt;
         newcomers.retain(|node| {
             let is_other = |member: &NodeEvidence| member.seat.member.node != node.seat.member.node;
-            self.is_fit(node) && members.iter().all(|it| is_other(it) && in_touch(node, it))
+            // A slow cluster is better than none.
+            let is_quick_enough = node.limp.is_none() || members.is_empty();
+            self.is_fit(node)
+                && is_quick_enough
+                && members.iter().all(|it| is_other(it) && in_touch(node, it))
         });
         let go_together = |a: &NodeEvidence, b: &NodeEvidence| {
             a.seat.member.node != b.seat.member.node && in_touch(a, b)

@@ -6,3 +6,4 @@ mod lasting;
 mod nodes;
 mod operations;
 mod random;
+mod slow;

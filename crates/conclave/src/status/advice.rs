@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use conclave_cluster::Slowness;
 use conclave_instance::monitor::Progress;
 use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
 use conclave_types::DiskId;
@@ -33,6 +34,7 @@ pub fn headline(status: &Status) -> String {
         _ if status.stalled => "Stalled",
         _ if status.scrub.as_ref().is_some_and(|scrub| scrub.unrepairable() > 0) => "Damaged",
         _ if serving < instances || online < disks => "Degraded",
+        _ if status.instances.iter().any(|it| it.slow.is_some()) => "Degraded",
         _ if lasting_troubles(status).is_empty() => "All is well",
         _ => "Needs attention",
     };
@@ -106,6 +108,9 @@ fn about_stall(status: &Status) -> Option<String> {
 fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> {
     let (id, pages) = (instance.id, instance.activity.as_ref().map(|activity| activity.pages));
     let heartbeat = instance.heartbeat_ms.unwrap_or_default();
+    if let Some(slowness) = instance.slow {
+        return Some(about_slow_instance(instance, slowness));
+    }
     let trouble = match (instance.state, pages) {
         (InstanceState::Down, _) => {
             format!("is down: {}.", how_to_start(status, "instance", id.0, &instance.sql.host))
@@ -135,6 +140,19 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
         _ => return None,
     };
     Some(format!("Instance {id} {trouble}"))
+}
+
+fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String {
+    let fate = match instance.member {
+        true => "If that lasts it will be evicted.",
+        false => "It is kept out until it has been well for a while.",
+    };
+    let remedy = match slowness {
+        Slowness::Late => "Look at its network, and at whatever stops its process.",
+        Slowness::Starved => "Look at what else runs on its machine.",
+        Slowness::Stuck => "Restart it.",
+    };
+    format!("Instance {} is {slowness}. {fate} {remedy}", instance.id)
 }
 
 fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {

@@ -31,7 +31,7 @@ const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
 # A [tuning] table may set redo_target, checkpoint_interval_seconds,
-# standby, snapshot_memory, scrub_interval_hours and scrub_rate.
+# standby, slow_instance_ms, snapshot_memory, scrub_interval_hours and scrub_rate.
 
 ";
 
@@ -66,6 +66,9 @@ pub struct Tuning {
     pub always_spread: Option<bool>,
     /// Whether another instance keeps copies of the hub's pages, to take over at once.
     pub standby: Option<bool>,
+    /// An instance whose heartbeats take this long, and five times the others', is evicted. With zero,
+    /// nobody is evicted for any kind of slowness.
+    pub slow_instance_ms: Option<u32>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.

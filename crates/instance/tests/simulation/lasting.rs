@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use conclave_instance::testing::SimulatedCluster;
-use conclave_simulator::{Process, simulate};
+use conclave_simulator::{LinkQuality, Process, simulate};
 use futures::future::select_all;
 
-use crate::drains::{Clients, code, connect, start};
+use crate::drains::{Clients, ask, code, connect, increment, start};
 use crate::run::{MILLISECOND, SECOND};
 
 /// From the last fault until every row can be read and written again.
@@ -66,5 +66,46 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
         world.within(BOUND, write_everywhere(&cluster)).await;
         world.sleep(BOUND).await;
         world.within(SECOND, write_everywhere(&cluster)).await;
+    });
+}
+
+#[test]
+fn the_work_leaves_a_slow_hub_within_three_seconds() {
+    simulate(0..12, |world| async move {
+        let cluster = start(&world, 3).await;
+        let _load = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let (victim, other) = (cluster.node(hub), hub % 3 + 1);
+        let limp = async {
+            match world.seed() % 4 {
+                0 => victim.starve(20 * MILLISECOND),
+                1 => victim.hang(),
+                2 => {
+                    let late = LinkQuality { delay: 30 * MILLISECOND..31 * MILLISECOND, loss: 0.0 };
+                    let others = [cluster.nodes(), cluster.disks()].concat();
+                    others.iter().for_each(|to| world.set_link_quality(&victim, to, late.clone()));
+                }
+                _ => {
+                    for _ in 0..10 {
+                        victim.pause();
+                        world.sleep(900 * MILLISECOND).await;
+                        victim.resume();
+                        world.sleep(20 * MILLISECOND).await;
+                    }
+                }
+            }
+        };
+        let watch = async {
+            world.sleep(3 * SECOND).await;
+            let mut connection = connect(&cluster, other).await.unwrap();
+            assert_eq!(cluster.stack(other).unwrap().membership.view().members.len(), 2);
+            for row in 1..=20 {
+                let paid = world.within(SECOND / 4, ask(&mut connection, &increment(row))).await;
+                assert_eq!(code(&paid), None);
+            }
+            assert!(cluster.status().await.instances[usize::from(hub) - 1].slow.is_some());
+        };
+        tokio::join!(biased; limp, watch);
     });
 }

@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where real clocks and threads come from")]
 
 mod device;
+mod threads;
 mod trail;
 
 use std::future::poll_fn;
@@ -25,7 +26,7 @@ use tokio::sync::oneshot;
 use self::trail::Trail;
 use crate::host::{Acceptor, Host};
 use crate::network::Socket;
-use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream};
+use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream, ThreadUsage};
 
 /// Room for thousands of clients that reconnect at once. The kernel may lower it.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -122,9 +123,13 @@ impl Host for RealHost {
         })
     }
 
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
+    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
         let lease = self.thread_lease.clone();
         self.handle.spawn(async move {
+            let task = poll_fn(|context| match lease {
+                None => threads::polling(|| task.poll_unpin(context)),
+                Some(_) => task.poll_unpin(context),
+            });
             // Release builds abort on any panic. This makes the other builds agree.
             if AssertUnwindSafe(task).catch_unwind().await.is_err() {
                 std::process::abort();
@@ -161,6 +166,10 @@ impl Host for RealHost {
 
     fn parallelism(&self) -> usize {
         self.threads
+    }
+
+    fn thread_usage(&self) -> ThreadUsage {
+        threads::usage()
     }
 
     fn random(&self) -> u64 {

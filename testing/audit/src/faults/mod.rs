@@ -8,6 +8,7 @@ mod instances;
 mod limits;
 mod logs;
 mod reshaping;
+mod slow;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -69,6 +70,12 @@ pub enum Fault {
     PauseAllInstances,
     /// Pauses of about the time that it takes to be evicted
     PauseBriefly,
+    /// The hub runs for 20 ms in every 920
+    LimpingHub,
+    /// All that the hub sends or is sent is 30 ms late
+    SlowLinkOfHub,
+    /// One thread of the hub stops in the middle of a task
+    DeadlockedHub,
     /// The hub dies, and others at random moments of its recovery
     KillDuringRecovery,
     /// The hub dies, and the control node while it seals the hub's log
@@ -217,6 +224,9 @@ impl Fault {
             Self::PauseSeveral => instances::pause(stage, &several),
             Self::PauseAllInstances => instances::pause(stage, &all),
             Self::PauseBriefly => instances::pause_briefly(stage),
+            Self::LimpingHub => slow::limp(stage, hub),
+            Self::SlowLinkOfHub => slow::slow_link(stage, hub),
+            Self::DeadlockedHub => slow::deadlock(stage, hub),
             Self::KillDuringRecovery => instances::kill_during_recovery(stage, hub),
             Self::KillWhileSealing => instances::kill_while_sealing(stage, control, hub),
             Self::KillDiskDuringRecovery => disks::kill_during_recovery(stage, hub, vote_disk),

@@ -1,0 +1,120 @@
+//! How quick a link is, and how a node's own threads fare.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use conclave_runtime::{Instant, ThreadUsage};
+
+use crate::report::{Losses, Vigour};
+
+/// How far back a measure of pace looks.
+const WINDOW: Duration = Duration::from_millis(1500);
+
+/// Samples that are kept however old, so that a very slow link has some.
+const SAMPLES_MIN: usize = 3;
+
+/// Samples that come closer than this, as they do while an epoch is expected, count as one.
+const SAMPLE_SPACING: Duration = Duration::from_millis(30);
+
+/// A link that has been quick for this long is quick, whatever came before.
+const RECENT: Duration = Duration::from_millis(600);
+
+/// What an exchange takes when a packet of it has to be sent again.
+const RETRANSMISSION: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(1);
+
+const LOSS_MEMORY: Duration = Duration::from_secs(6);
+
+/// A thread that has slept in the middle of a task for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Delays {
+    /// The latest round trips of one link, each with the time of its end.
+    samples: VecDeque<(Instant, Duration)>,
+    /// When those ended that look like losses: very slow, on a link that is otherwise quick.
+    losses: VecDeque<Instant>,
+}
+
+impl Delays {
+    pub fn add(&mut self, now: Instant, delay: Duration) {
+        let is_quick = || self.samples.iter().any(|&(_, it)| it < RETRANSMISSION.start / 5);
+        self.losses.extend((RETRANSMISSION.contains(&delay) && is_quick()).then_some(now));
+        self.losses.retain(|&ended| now - ended < LOSS_MEMORY);
+        match self.samples.back_mut() {
+            Some((ended, last)) if now - *ended < SAMPLE_SPACING => *last = delay.max(*last),
+            _ => self.samples.push_back((now, delay)),
+        }
+        while self.samples.len() > SAMPLES_MIN && now - self.samples[0].0 > WINDOW {
+            self.samples.pop_front();
+        }
+    }
+
+    /// The mean of all but the worst, so that one pause of any length shows nothing. A request that has
+    /// been `unanswered` for a while counts as well.
+    pub fn typical(&self, now: Instant, unanswered: Duration) -> Duration {
+        let open = (!unanswered.is_zero()).then_some((now, unanswered));
+        let outdated = self.samples.iter().take_while(|&&(ended, _)| now - ended > WINDOW).count();
+        let first = outdated.min(self.samples.len().saturating_sub(SAMPLES_MIN));
+        let samples = || self.samples.range(first..).copied().chain(open);
+        let delays = || samples().map(|(_, delay)| delay);
+        let rest = delays().sum::<Duration>() - delays().max().unwrap_or_default();
+        let mean = rest / (delays().count().max(2) - 1) as u32;
+        let recent = samples().filter(|&(ended, _)| now - ended < RECENT).map(|(_, delay)| delay);
+        mean.min(recent.max().unwrap_or_default())
+    }
+}
+
+/// How many packets a node seems to have lost. One link shows too few, so all are taken together. The
+/// worst counts for no more than the next, as its far end may be at fault; and exchanges that ended
+/// together count once, as this node may have been paused.
+pub(super) fn count_losses<'a>(links: impl Iterator<Item = &'a Delays>, now: Instant) -> Losses {
+    let mut by_link = Vec::from_iter(links.map(|delays| &delays.losses));
+    by_link.sort_by_key(|losses| losses.len());
+    let most = by_link.iter().nth_back(1).map_or(0, |losses| losses.len());
+    let moments = by_link.into_iter().flat_map(|losses| losses.iter().rev().take(most));
+    let mut ages = Vec::from_iter(moments.map(|&ended| now - ended));
+    ages.sort_unstable();
+    ages.dedup_by(|older, newer| *older - *newer < SAMPLE_SPACING);
+    let within = |window| ages.iter().filter(|&&age| age < window).count() as u32;
+    Losses { now: if within(RECENT) > 0 { within(WINDOW) } else { 0 }, lately: within(LOSS_MEMORY) }
+}
+
+/// What a node's watchdog has lately seen of its own process.
+#[derive(Default)]
+pub(super) struct Threads {
+    /// By how much the watchdog overslept.
+    lateness: Delays,
+    readings: VecDeque<(Instant, ThreadUsage)>,
+    /// Counted in the watchdog's own steps, so that a pause of the whole process is no deadlock.
+    blocked_for: Duration,
+}
+
+impl Threads {
+    pub fn note(&mut self, now: Instant, usage: ThreadUsage, step: Duration) {
+        if let Some(&(last, _)) = self.readings.back() {
+            self.lateness.add(now, (now - last).saturating_sub(step));
+        }
+        self.readings.push_back((now, usage));
+        while self.readings.len() > 2 && now - self.readings[0].0 > WINDOW / 2 {
+            self.readings.pop_front();
+        }
+        self.blocked_for = if usage.is_blocked { self.blocked_for + step } else { Duration::ZERO };
+    }
+
+    pub fn vigour(&self, now: Instant, vote_delay: Duration, losses: Losses) -> Vigour {
+        let mut vigour = Vigour {
+            delay: self.lateness.typical(now, Duration::ZERO).max(vote_delay),
+            losses,
+            is_stuck: self.blocked_for >= STUCK_AFTER,
+            ..Vigour::default()
+        };
+        if let (Some((from, old)), Some((to, new))) = (self.readings.front(), self.readings.back())
+        {
+            let each_second = |time: Duration| time.div_f64((*to - *from).as_secs_f64().max(0.1));
+            vigour.running = each_second(new.running - old.running);
+            vigour.waiting = each_second(new.waiting - old.waiting);
+        }
+        vigour
+    }
+}

@@ -1,0 +1,113 @@
+//! For how long nodes have been slow, and when one that was evicted for it may return.
+//!
+//! If the load was at fault after all, the next hub would be slow in its turn. So each such eviction
+//! is followed by a rest, and repeated ones by ever longer rests. Meanwhile that node stays out, and nobody else
+//! is evicted for slowness unless it has stayed slow without any work.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use conclave_types::NodeId;
+
+use crate::evidence::{Limp, NodeEvidence};
+use crate::record::{Record, Token};
+use crate::{EpochSummary, Settings, Slowness, verdict};
+
+/// The rest begins to double after this many evictions, which may well have had causes of their own.
+const PLAIN_RESTS: u32 = 3;
+const REST_DOUBLINGS: u32 = 6;
+
+/// For how long such an eviction lengthens the rests after later ones.
+const MEMORY: Duration = Duration::from_secs(600);
+
+/// Loss comes by chance, and so a lossy link is quick now and then.
+const LULL: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Probation {
+    spells: BTreeMap<Token, Spell>,
+    /// That after the latest eviction for slowness.
+    rest: Option<Rest>,
+}
+
+/// A time of being slow without a break of more than [`LULL`].
+#[derive(Clone, Copy)]
+struct Spell {
+    slowness: Slowness,
+    first: Instant,
+    last: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Rest {
+    node: NodeId,
+    slowness: Slowness,
+    until: Instant,
+}
+
+impl Probation {
+    /// Takes a record that has just been decided. Its history is the only memory that all share.
+    pub fn learn(&mut self, record: &Record, now: Instant, settings: &Settings) {
+        let Some(latest) = record.history.last().map(EpochSummary::proposed_at) else { return };
+        let age = |summary: &EpochSummary| latest.duration_since(summary.proposed_at());
+        let recent =
+            record.history.iter().map(|summary| (age(summary).unwrap_or_default(), summary));
+        let evictions = recent.filter(|&(age, _)| age < MEMORY).flat_map(|(age, summary)| {
+            // No load blocks a thread.
+            let doubtful = summary.slow_evictions().filter(|&(_, how)| how != Slowness::Stuck);
+            doubtful.map(move |(node, slowness)| (age, node, slowness))
+        });
+        self.rest = evictions.zip(1_u32..).last().map(|((age, node, slowness), count)| {
+            let repeats = count.saturating_sub(PLAIN_RESTS);
+            let length = settings.slow_node_rest * (1 << REST_DOUBLINGS.min(repeats));
+            Rest { node, slowness, until: now + length.saturating_sub(age) }
+        });
+    }
+
+    /// Looks at every node, and fills in how it has been limping.
+    pub fn review(
+        &mut self,
+        record: &Record,
+        nodes: &mut [NodeEvidence],
+        now: Instant,
+        settings: &Settings,
+    ) {
+        let is_member = |node: &NodeEvidence| record.member_with(node.seat.token).is_some();
+        let is_alive_member = |node: &&NodeEvidence| is_member(node) && !node.contact.closed;
+        let members = Vec::from_iter(nodes.iter().filter(is_alive_member));
+        for node in &*nodes {
+            let token = node.seat.token;
+            let spell = self.spells.get(&token).copied();
+            // One that is slow must get well below the limit to be quick again.
+            let limit =
+                settings.slow_limit.map(|limit| if spell.is_some() { limit / 2 } else { limit });
+            if let Some(slowness) = limit.and_then(|limit| verdict::diagnose(node, &members, limit))
+            {
+                let first = spell.map_or(now, |spell| spell.first);
+                self.spells.insert(token, Spell { slowness, first, last: now });
+            } else if is_member(node) && spell.is_some_and(|spell| now - spell.last > LULL) {
+                self.spells.remove(&token);
+            }
+        }
+        // A newcomer must be quick for longer than a member may be slow.
+        self.spells.retain(|_, spell| now - spell.last < 2 * settings.slow_patience);
+
+        let rest = self.rest.filter(|rest| now < rest.until);
+        let has_recovered = |rest: Rest| {
+            let mut its_lives = nodes.iter().filter(|it| it.seat.member.node == rest.node);
+            its_lives.any(|it| !it.contact.closed && !self.spells.contains_key(&it.seat.token))
+        };
+        let may_be_the_load = rest.is_some_and(has_recovered);
+        for node in nodes {
+            let spell = self.spells.get(&node.seat.token);
+            let limp = spell.map(|it| Limp { slowness: it.slowness, lasted: it.last - it.first });
+            node.limp = if is_member(node) {
+                limp.filter(|limp| limp.slowness == Slowness::Stuck || !may_be_the_load)
+            } else {
+                let rest = rest.filter(|rest| rest.node == node.seat.member.node);
+                limp.or(rest.map(|rest| Limp { slowness: rest.slowness, lasted: Duration::ZERO }))
+            };
+        }
+    }
+}

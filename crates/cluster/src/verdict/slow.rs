@@ -1,0 +1,84 @@
+//! Nodes that are slow rather than dead. Every member masters locks and owns pages, so one that limps
+//! sets the pace of all, whatever its role.
+//!
+//! A node is slow only beside the others. When all are equally slow nobody is, and a node that is
+//! merely busy is not: its heartbeats have a thread of their own, and it gets the processors it asks for.
+
+use std::time::Duration;
+
+use crate::Slowness;
+use crate::evidence::NodeEvidence;
+use crate::report::Vigour;
+
+/// How many times worse than the others a node must fare.
+const MARGIN: u32 = 5;
+
+/// A starved node's threads wait for this many times as long as they run, and for half of each second.
+const STARVED_RATIO: f64 = 3.0;
+const STARVED_WAITING: Duration = Duration::from_millis(500);
+
+/// Fewer may be bad luck.
+const LOSSES_MIN: u32 = 3;
+
+/// How `node` is slow at this moment, if it is, beside those of `members` that are not itself.
+pub(crate) fn diagnose(
+    node: &NodeEvidence,
+    members: &[&NodeEvidence],
+    limit: Duration,
+) -> Option<Slowness> {
+    let is_other = |other: &&NodeEvidence| other.seat.member.node != node.seat.member.node;
+    let others = Vec::from_iter(members.iter().copied().filter(is_other));
+    let own = vigour(node);
+    if own.is_stuck && others.iter().any(|other| !vigour(other).is_stuck) {
+        return Some(Slowness::Stuck);
+    }
+
+    let usual_ratio = median(others.iter().map(|other| starvation(vigour(other))))?;
+    let is_starved = starvation(own) >= STARVED_RATIO.max(usual_ratio * f64::from(MARGIN));
+    if is_starved && own.waiting >= STARVED_WAITING {
+        return Some(Slowness::Starved);
+    }
+
+    // Where packets are lost for all, chance alone makes one node the worst for a while.
+    let usual_losses = median(others.iter().map(|other| vigour(other).losses.lately))?;
+    let limit = limit * (1 + usual_losses);
+    if own.losses.now >= LOSSES_MIN * (1 + usual_losses) {
+        return Some(Slowness::Late);
+    }
+
+    let between = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).delay.max(b.peer(a).delay);
+    let delay = median(others.iter().map(|other| between(node, other)))?;
+    let pairs =
+        others.iter().enumerate().flat_map(|(i, a)| others[..i].iter().map(move |b| (a, b)));
+    let usual_link = median(pairs.map(|(a, b)| between(a, b))).unwrap_or_default();
+    let usual = median(others.iter().map(|other| vigour(other).delay))?.max(usual_link);
+    let is_at_fault = match others[..] {
+        [other] => is_the_slow_end(node, other, delay),
+        _ => true,
+    };
+    (delay >= limit.max(usual * MARGIN) && is_at_fault).then_some(Slowness::Late)
+}
+
+/// Of two nodes, each has the same link. But the one at fault is late in other ways too, or finds the
+/// link quick whenever it runs; and the other finds every disk quick.
+fn is_the_slow_end(node: &NodeEvidence, other: &NodeEvidence, delay: Duration) -> bool {
+    let is_small = |measure: Duration| measure * MARGIN <= delay;
+    let mut its_disks = other.report.iter().flat_map(|report| report.disks.values());
+    (!is_small(vigour(node).delay) || is_small(node.peer(other).delay))
+        && its_disks.all(|disk| !disk.prompt || is_small(disk.delay))
+}
+
+fn vigour(node: &NodeEvidence) -> Vigour {
+    node.report.as_ref().map(|report| report.vigour).unwrap_or_default()
+}
+
+fn starvation(Vigour { running, waiting, .. }: Vigour) -> f64 {
+    waiting.as_secs_f64() / running.as_secs_f64().max(0.001)
+}
+
+/// The lower of two in the middle.
+fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(|a, b| a.partial_cmp(b).expect("no measure is NaN"));
+    values.get(values.len().checked_sub(1)? / 2).copied()
+}

@@ -1,0 +1,150 @@
+//! Nodes that are slow rather than dead.
+
+use std::future::pending;
+use std::time::Duration;
+
+use conclave_cluster::testing::Shape;
+use conclave_cluster::{Reason, Slowness, observe};
+use conclave_simulator::{LinkQuality, Process, simulate};
+use conclave_types::NodeId;
+use futures::future::join_all;
+
+use crate::harness::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Limp {
+    Delay(u64),
+    Loss(f64),
+    /// Milliseconds of running, and of being stopped.
+    Fits(u64, u64),
+    Starvation,
+    Deadlock,
+}
+
+const LIMPS: [Limp; 8] = [
+    Limp::Delay(30),
+    Limp::Delay(400),
+    Limp::Loss(0.2),
+    Limp::Fits(20, 900),
+    Limp::Fits(10, 90),
+    Limp::Fits(100, 400),
+    Limp::Starvation,
+    Limp::Deadlock,
+];
+
+impl Limp {
+    fn slowness(self) -> Slowness {
+        match self {
+            Self::Starvation => Slowness::Starved,
+            Self::Deadlock => Slowness::Stuck,
+            _ => Slowness::Late,
+        }
+    }
+
+    /// It never ends. Once it is dropped, healing the world undoes the rest.
+    async fn afflict(self, cluster: &Cluster, victim: Process) {
+        let world = &cluster.world;
+        let degrade = |delay: u64, loss| {
+            let quality = LinkQuality { delay: millis(delay)..millis(delay + 1), loss };
+            for other in [cluster.nodes(), cluster.disks()].concat() {
+                world.set_link_quality(&victim, &other, quality.clone());
+            }
+        };
+        match self {
+            Self::Delay(delay) => degrade(delay, 0.0),
+            Self::Loss(loss) => degrade(0, loss),
+            Self::Starvation => victim.starve(millis(20)),
+            Self::Deadlock => victim.hang(),
+            Self::Fits(running, stopped) => loop {
+                victim.pause();
+                world.sleep(millis(stopped)).await;
+                victim.resume();
+                world.sleep(millis(running)).await;
+            },
+        }
+        pending().await
+    }
+}
+
+async fn during<T>(fault: impl Future, course: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        _ = fault => unreachable!("it never ends"),
+        outcome = course => outcome,
+    }
+}
+
+#[test]
+fn a_slow_node_is_out_within_three_seconds_and_named_and_stays_out_until_it_is_well() {
+    simulate(0..24, |world| async move {
+        let limp = LIMPS[world.seed() as usize % LIMPS.len()];
+        let count = [2, 3, 8][world.seed() as usize % 3];
+        let cluster = start(&world, Shape::new(count, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        let victim = 1 + world.random_in(0..count.into()) as u16;
+        let course = async {
+            world.within(seconds(3), cluster.members((1..=count).filter(|&it| it != victim))).await;
+            world.sleep(seconds(30)).await;
+            let seen = observe(&world.runtime(), &cluster.shape.config()).await.unwrap();
+            let slow = seen.nodes.iter().filter_map(|(&id, it)| Some((id, it.slowness?)));
+            assert_eq!(Vec::from_iter(slow), [(NodeId(victim), limp.slowness())], "{limp:?}");
+            assert_eq!(events_after(&cluster, epoch).len(), 1, "{limp:?}");
+        };
+        during(limp.afflict(&cluster, cluster.node(victim)), course).await;
+        world.heal_and_demand(seconds(5), cluster.whole()).await;
+        assert_eq!(evictions_after(&cluster, epoch), [(victim, Reason::Slow(limp.slowness()))]);
+    });
+}
+
+#[test]
+fn when_all_are_equally_slow_nothing_moves() {
+    simulate(0..21, |world| async move {
+        let limp = LIMPS[world.seed() as usize % (LIMPS.len() - 1)];
+        let cluster = start(&world, Shape::new([2, 3, 8][world.seed() as usize % 3], 4)).await;
+        let epoch = settle_in(&cluster).await;
+        let all = join_all(cluster.nodes().into_iter().map(|node| limp.afflict(&cluster, node)));
+        during(all, world.sleep(seconds(20))).await;
+        world.heal();
+        settle_in(&cluster).await;
+        let mut evictions = evictions_after(&cluster, epoch);
+        // Much loss may silence a link for as long as a cut does.
+        evictions
+            .retain(|(_, why)| matches!(why, Reason::Slow(_)) || !matches!(limp, Limp::Loss(_)));
+        assert_eq!(evictions, [], "{limp:?}");
+    });
+}
+
+#[test]
+fn hiccups_are_no_limp() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        for _ in 0..20 {
+            cluster.node(1).pause();
+            world.sleep(world.random_duration(Duration::ZERO..millis(1700))).await;
+            cluster.node(1).resume();
+            world.sleep(world.random_duration(seconds(1)..seconds(3))).await;
+        }
+        assert_eq!(events_after(&cluster, epoch), []);
+    });
+}
+
+/// Whoever has the work is slow, and is well as soon as it has lost it.
+#[test]
+fn slowness_that_follows_the_work_does_not_chase_it_around() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, Shape::new(4, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        while world.elapsed() < seconds(300) {
+            let view = (1..=4).find_map(|it| cluster.life(it)).unwrap().membership.view();
+            assert!(view.members.len() >= 2, "{:?}", view.members);
+            let busy = view.control.node.0;
+            let evicted = async { membership(&cluster, busy).evicted().await };
+            during(Limp::Starvation.afflict(&cluster, cluster.node(busy)), evicted).await;
+            world.heal();
+            world.sleep(millis(200)).await;
+        }
+        let evictions = evictions_after(&cluster, epoch);
+        assert!(evictions.len() <= 10, "{evictions:?}");
+    });
+}

@@ -1,0 +1,122 @@
+//! What the kernel says of the threads that run ordinary tasks.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::ThreadUsage;
+
+static LEDGER: Mutex<Ledger> =
+    Mutex::new(Ledger { threads: Vec::new(), running: Duration::ZERO, waiting: Duration::ZERO });
+
+thread_local! {
+    static OWN: Arc<Thread> = Thread::enrol();
+}
+
+/// On a cache line of its own, as it is written at every poll.
+#[repr(align(128))]
+struct Thread {
+    /// Rises as each poll begins and ends, so it is odd during one.
+    polls: AtomicU64,
+    statistics: Option<File>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    polls: u64,
+    running: Duration,
+    waiting: Duration,
+}
+
+struct Ledger {
+    threads: Vec<(Weak<Thread>, Reading)>,
+    running: Duration,
+    waiting: Duration,
+}
+
+impl Thread {
+    fn enrol() -> Arc<Self> {
+        let statistics = File::open("/proc/thread-self/schedstat").ok();
+        let thread = Arc::new(Self { polls: AtomicU64::new(0), statistics });
+        let reading = thread.read().unwrap_or_default();
+        let threads = &mut LEDGER.lock().threads;
+        threads.retain(|(other, _)| other.strong_count() > 0);
+        threads.push((Arc::downgrade(&thread), reading));
+        thread
+    }
+
+    fn step(&self) {
+        self.polls.store(self.polls.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
+    }
+
+    /// Nothing, if the kernel keeps no such statistics.
+    fn read(&self) -> Option<Reading> {
+        let mut text = [0; 80];
+        let length = self.statistics.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut numbers = str::from_utf8(&text[..length]).ok()?.split(' ');
+        let mut next = || numbers.next()?.parse().ok().map(Duration::from_nanos);
+        let (running, waiting) = (next()?, next()?);
+        let polls = self.polls.load(Ordering::Relaxed);
+        (!running.is_zero()).then_some(Reading { polls, running, waiting })
+    }
+}
+
+/// Runs one poll of an ordinary task.
+pub(super) fn polling<R>(poll: impl FnOnce() -> R) -> R {
+    OWN.with(|thread| {
+        thread.step();
+        let outcome = poll();
+        thread.step();
+        outcome
+    })
+}
+
+pub(super) fn usage() -> ThreadUsage {
+    let Ledger { threads, running, waiting } = &mut *LEDGER.lock();
+    let (mut is_one_asleep, mut is_one_at_work) = (false, false);
+    for (thread, last) in threads {
+        let Some(now) = thread.upgrade().and_then(|thread| thread.read()) else { continue };
+        *running += now.running.saturating_sub(last.running);
+        *waiting += now.waiting.saturating_sub(last.waiting);
+        if now.polls == last.polls && now.polls % 2 == 1 {
+            *if now.running == last.running { &mut is_one_asleep } else { &mut is_one_at_work } =
+                true;
+        }
+        *last = now;
+    }
+    // A thread that is at work on one long poll may have the lock that the other waits for.
+    ThreadUsage {
+        running: *running,
+        waiting: *waiting,
+        is_blocked: is_one_asleep && !is_one_at_work,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Runtime;
+
+    use super::*;
+
+    #[test]
+    fn a_task_that_blocks_its_thread_is_seen() {
+        Runtime::run(2, |runtime| async move {
+            let (release, blocked) = std::sync::mpsc::channel::<()>();
+            let task = runtime.spawn_owned(async move { blocked.recv() });
+            let until = async |is_blocked| {
+                while runtime.thread_usage().is_blocked != is_blocked {
+                    runtime.sleep(Duration::from_millis(5)).await;
+                }
+            };
+            runtime.timeout(Duration::from_secs(30), until(true)).await.unwrap();
+            drop(release);
+            assert!(task.await.is_ok());
+            runtime.timeout(Duration::from_secs(30), until(false)).await.unwrap();
+        })
+        .unwrap();
+    }
+}
