@@ -57,4 +57,4 @@ where t.payee in (select id from accounts where balance > 10000000) group by 1 o
 
 -- idle-accounts
 select id from accounts a where id not in (select payee from transfers)
-    or (select max(amount) from transfers t where t.payer = a.id) < 80000 order by 1;
+    or id % 10000 = 1 and (select max(amount) from transfers t where t.payer = a.id) < 98000 order by 1;

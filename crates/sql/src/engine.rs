@@ -7,12 +7,14 @@ use conclave_routing::Router;
 use conclave_runtime::Runtime;
 use conclave_transaction::{Database, Prefixer, Transaction, TreeId};
 use conclave_value::SqlError;
+use tokio::sync::Semaphore;
 
 use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::Stocks;
 use crate::memory::Budget;
+use crate::plan::Samples;
 use crate::session::HostedSessions;
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
@@ -21,8 +23,10 @@ use crate::stop::{Flow, Stop, not_serving};
 pub struct Settings {
     /// The user named in the cluster's secrets, who owns everything.
     pub administrator: String,
-    /// What one sort, hash table or stored result may hold.
+    /// What one sort or hash table may hold before it spills, and a stored result before it fails.
     pub operator_memory_bytes: usize,
+    /// A scan of so many rows of a snapshot is divided among workers.
+    pub parallel_rows: usize,
     /// What they may hold together with all else that clients make an instance keep.
     pub client_memory_bytes: usize,
     /// An insert whose rows take more memory than this becomes a bulk load.
@@ -59,6 +63,7 @@ impl Default for Settings {
         Self {
             administrator: "conclave".to_owned(),
             operator_memory_bytes: 160 << 20,
+            parallel_rows: 30_000,
             client_memory_bytes: 384 << 20,
             load_threshold_bytes: 24 << 20,
             small_table_rows: 2000,
@@ -101,6 +106,9 @@ struct Shared {
     hosted_sessions: HostedSessions,
     pulse: Pulse,
     budget: Arc<Budget>,
+    samples: Samples,
+    /// The threads on which the workers of long queries may compute: half of all.
+    worker_threads: Semaphore,
 }
 
 impl Engine {
@@ -109,6 +117,8 @@ impl Engine {
         let (catalogs, statements, stocks, hosted_sessions) = Default::default();
         let engine = Self(
             Arc::new(Shared {
+                samples: Samples::default(),
+                worker_threads: Semaphore::new((runtime.parallelism() / 2).max(1)),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
                 runtime,
                 router,
@@ -204,6 +214,19 @@ impl Engine {
 
     pub(crate) fn hosted_sessions(&self) -> &HostedSessions {
         &self.0.hosted_sessions
+    }
+
+    pub(crate) fn samples(&self) -> &Samples {
+        &self.0.samples
+    }
+
+    pub(crate) fn worker_threads(&self) -> &Semaphore {
+        &self.0.worker_threads
+    }
+
+    /// For one query. Two are of use even on one thread, since each waits for pages.
+    pub(crate) fn worker_count(&self) -> usize {
+        (self.runtime().parallelism() / 2).clamp(2, 8)
     }
 
     pub(crate) fn stocks(&self) -> &Stocks {

@@ -52,6 +52,7 @@ mod protocol;
 mod respond;
 mod routine;
 mod session;
+mod spill;
 mod statement;
 mod stop;
 mod system;

@@ -36,6 +36,8 @@ pub(crate) struct Reservation {
     budget: Arc<Budget>,
     owner: Owner,
     bytes: usize,
+    /// How much more it could have taken when it last asked.
+    room: usize,
 }
 
 /// The memory that one thing holds, of which the first `GRAIN` bytes are free.
@@ -53,7 +55,12 @@ impl Budget {
 
 impl Reservation {
     pub fn new(engine: &Engine) -> Self {
-        Self { budget: engine.budget().clone(), owner: engine.role().cloned(), bytes: 0 }
+        Self {
+            budget: engine.budget().clone(),
+            owner: engine.role().cloned(),
+            bytes: 0,
+            room: usize::MAX,
+        }
     }
 
     /// Always takes effect. It fails if it has grown beyond the budget: the caller must then let go.
@@ -64,6 +71,7 @@ impl Reservation {
         taken.by_owner.extend((own > 0).then(|| (self.owner.clone(), own)));
         taken.total = taken.total + bytes - before;
         let needed = taken.total + if self.owner.is_some() { own } else { 0 };
+        self.room = self.budget.limit.saturating_sub(needed) >> u32::from(self.owner.is_some());
         if bytes <= before || needed <= self.budget.limit {
             return Ok(());
         }
@@ -87,6 +95,11 @@ fn out_of_memory(detail: String) -> SqlError {
 impl Charge {
     pub(crate) fn used(&self) -> usize {
         self.used
+    }
+
+    /// About how much more the budget would give it.
+    pub(crate) fn room(&self) -> usize {
+        self.reservation.as_ref().map_or(usize::MAX, |reservation| reservation.room)
     }
 
     /// Makes it `bytes` in all, for the role that `engine` serves. After an error, which is 53200,
@@ -127,7 +140,7 @@ impl Charge {
             }
             false => self.resize(self.used, engine),
         };
-        let hint = "Select fewer rows, or sort, group and join by the columns of a key.";
+        let hint = "Select fewer rows at a time.";
         outcome.map_err(|error| error.with_hint(hint))
     }
 }

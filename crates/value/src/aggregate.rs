@@ -3,7 +3,7 @@
 use crate::functions::{checked_float, checked_size, mismatch};
 use crate::{
     Context, Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
-    json,
+    json, row,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +108,17 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
     Ok(Resolved { function: Aggregate { kind, result }, arguments: parameters.to_vec(), result })
 }
 
+impl Aggregate {
+    /// Whether accumulators of parts of a group, in any order, add up to that of the whole.
+    pub fn is_divisible(self) -> bool {
+        match self.kind {
+            Kind::Count | Kind::Minimum | Kind::Maximum | Kind::Spread { .. } => true,
+            Kind::Sum | Kind::Average => !matches!(self.result, Type::Float4 | Type::Float8),
+            Kind::Concatenation | Kind::Collection | Kind::Pairs => false,
+        }
+    }
+}
+
 /// The state of one aggregate over one group.
 #[derive(Clone, Debug)]
 pub struct Accumulator {
@@ -194,6 +205,53 @@ impl Accumulator {
             json::array(lines, ", ")
         };
         json::parse(self.aggregate.result, &text)
+    }
+
+    /// Writes its state for [`Self::absorb`]. The aggregate must be divisible.
+    #[inline]
+    pub fn save(&self, output: &mut Vec<u8>) {
+        row::encode(&Value::Int(self.count), output);
+        match (self.aggregate.kind, &self.running) {
+            (Kind::Count, _) => {}
+            _ if self.count == 0 => {}
+            (Kind::Sum | Kind::Average, Value::Null) => match i64::try_from(self.integer_sum) {
+                Ok(sum) => row::encode(&Value::Int(sum), output),
+                Err(_) => row::encode(&Value::Uuid(self.integer_sum.to_le_bytes()), output),
+            },
+            (_, running) => row::encode(running, output),
+        }
+        if matches!(self.aggregate.kind, Kind::Spread { .. }) && self.count > 0 {
+            row::encode(&Value::Numeric(self.sum_of_squares.clone()), output);
+        }
+    }
+
+    /// Adds all that another accumulator had when it was saved.
+    #[inline]
+    pub fn absorb(&mut self, input: &mut &[u8]) -> Result<()> {
+        let count = row::decode(input)?.as_int().ok_or_else(mismatch)?;
+        let total = self.count + count;
+        match self.aggregate.kind {
+            Kind::Count => {}
+            _ if count == 0 => {}
+            Kind::Spread { .. } => {
+                let (Value::Numeric(sum), Value::Numeric(squares)) =
+                    (row::decode(input)?, row::decode(input)?)
+                else {
+                    return Err(mismatch());
+                };
+                self.running = Value::Numeric(self.exact_sum().add(&sum)?);
+                self.sum_of_squares = self.sum_of_squares.add(&squares)?;
+            }
+            _ => match row::decode(input)? {
+                // Sixteen bytes, which are no argument of a sum, hold one of integers that is too large.
+                Value::Uuid(bytes) if matches!(self.aggregate.kind, Kind::Sum | Kind::Average) => {
+                    self.integer_sum += i128::from_le_bytes(bytes)
+                }
+                value => self.add(&[value])?,
+            },
+        }
+        self.count = total;
+        Ok(())
     }
 
     fn add_with_square(&mut self, value: &Value) -> Result<()> {

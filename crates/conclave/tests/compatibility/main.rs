@@ -11,6 +11,7 @@ mod peer;
 mod protocol;
 mod queries;
 mod random;
+mod reports;
 mod security;
 mod written;
 

@@ -71,11 +71,21 @@ impl Generator {
             "window" => self.expand(0, "rank() over (order by {column}{direction})|dense_rank() over (partition by {column} order by {t})|\
                 sum({column}) over (order by {column}{direction})|count(*) over (partition by {t})|max({n}) over ()|\
                 round(avg({n}) over (partition by {column} order by {column} range between current row and unbounded following), 9)"),
-            "scalar" => self.within(0, |it, from| format!("(select {}({}.j) from {from} where {})", it.random.pick("max|min|count"), it.scope.last().unwrap().clone(), it.slot("condition", depth))),
-            "exists" => self.within(0, |it, from| format!("exists (select from {from} where {})", it.slot("condition", depth))),
-            "set" => self.within(0, |it, from| format!("(select {} from {from} where {})", it.slot("integer", 0), it.slot("condition", depth))),
+            "scalar" => self.within(0, |it, from| format!("(select {}({}.j) from {from} where {})", it.random.pick("max|min|count"), it.scope.last().unwrap().clone(), it.tied(depth))),
+            "exists" => self.within(0, |it, from| format!("exists (select from {from} where {})", it.tied(depth))),
+            "set" => self.within(0, |it, from| format!("(select {} from {from} where {})", it.slot("integer", 0), it.tied(depth))),
             _ => unreachable!("{slot}"),
         }
+    }
+
+    /// A subquery's condition, which often ties its table to another by an equality.
+    fn tied(&mut self, depth: usize) -> String {
+        let condition = self.slot("condition", depth);
+        if self.random.one_in(2) {
+            return condition;
+        }
+        let (own, other) = (self.random.pick("k|i|j|n"), self.column("k|i|j"));
+        format!("{}.{own} = {other} and {condition}", self.scope.last().unwrap())
     }
 
     fn alias(&mut self) -> String {
@@ -190,4 +200,28 @@ fn generated_queries_and_changes() {
     }
     comparison.statement("rollback; select * from a; select * from b; select * from c");
     comparison.cluster.succeed(["check"]);
+}
+
+/// On a snapshot, queries are planned by cost.
+#[test]
+fn generated_queries_on_a_snapshot() {
+    let mut comparison = Comparison::start();
+    let mut generator = Generator { random: Random::seeded(), scope: Vec::new(), aliases: 0 };
+    comparison.statement(SCHEMA);
+    for _ in 0..8 * rounds() {
+        comparison.statement("truncate c; delete from b where k > 2");
+        for _ in 0..60 {
+            let sql = generator.change();
+            comparison.unless_refused(&sql, |peer| peer.query(&sql));
+        }
+        comparison.statement("begin read only");
+        for _ in 0..250 {
+            generator.aliases = 0;
+            let sql = generator.query();
+            if comparison.unless_refused(&sql, |peer| peer.query(&sql)).is_error() {
+                comparison.statement("rollback; begin read only");
+            }
+        }
+        comparison.statement("commit");
+    }
 }

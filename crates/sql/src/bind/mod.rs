@@ -20,7 +20,7 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 use self::scope::{CommonTable, Names, Scope};
 use crate::Field;
 use crate::catalog::{Catalog, Object, RoutineId, Table, View};
-use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize};
+use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize, prune};
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
 
@@ -153,6 +153,9 @@ impl<'a> Binder<'a> {
     }
 
     pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
+        if let Statement::Explain { analyze: true, statement, .. } = statement {
+            return self.plan(statement).and_then(analyzed);
+        }
         let (body, mut fields) = self.body(statement)?;
         let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
@@ -170,8 +173,8 @@ impl<'a> Binder<'a> {
             let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
             uses.count() > 1 || !self.uses.routines.is_empty()
         });
-        // Lists grow by doubling.
-        plan.memory_bytes = 2 * (self.part_count + self.slot_count) * size_of::<Expression>();
+        // Lists grow by doubling, and a query may be kept as it was bound too.
+        plan.memory_bytes = 4 * (self.part_count + self.slot_count) * size_of::<Expression>();
         plan.parameters = self.parameters;
         (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
         Ok(plan)
@@ -232,12 +235,10 @@ impl<'a> Binder<'a> {
                     (Body::CopyOut(query, copy.options.clone()), Some(fields))
                 }
             },
-            Statement::Explain { analyze: true, .. } => unsupported!("EXPLAIN ANALYZE"),
             Statement::Explain { statement, .. } => {
                 let mut explained = Plan::new(self.body(statement)?.0, None);
                 explained.preludes = std::mem::take(&mut self.preludes);
-                let field = Field { name: "QUERY PLAN".to_owned(), declared: Type::Text.into() };
-                (Body::Explain(explained.explain()), Some(vec![field]))
+                (Body::Explain(explained.explain(None)), Some(plan_fields()))
             }
             definition => (Body::Define(Box::new(definition.clone())), None),
         })
@@ -245,16 +246,57 @@ impl<'a> Binder<'a> {
 
     /// Binds a query whose rows leave the statement.
     fn result(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
+        let (Query { node, outputs }, fields) = self.logical(query)?;
+        Ok((Query { node: self.optimize(node, Some(&outputs), false)?, outputs }, fields))
+    }
+
+    fn logical(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
         let (query, names) = self.query(query)?;
-        let outputs = self.settle_all(query.outputs)?;
+        let mut outputs = self.settle_all(query.outputs)?;
+        let mut node = self.compute_subqueries(query.node, &mut outputs);
+        self.prune(&mut node);
         let fields = fields_of(names, &outputs);
-        Ok((Query { node: self.optimize(query.node)?, outputs }, fields))
+        Ok((Query { node, outputs }, fields))
+    }
+
+    /// Has the node compute the values that have correlated subqueries, which a join may then take over.
+    fn compute_subqueries<'e>(
+        &mut self,
+        node: Node,
+        values: impl IntoIterator<Item = &'e mut Expression>,
+    ) -> Node {
+        let is_correlated =
+            |part: &Expression| part.as_subquery().is_some_and(|it| it.is_correlated);
+        let (row, mut assignments) = (node.slots(), Vec::new());
+        for value in values {
+            if value.any(&is_correlated) && value.reads_any(&row) && value.is_portable() {
+                let slot = self.allocate(1).start;
+                assignments
+                    .push((slot, std::mem::replace(value, Expression::slot(slot, value.declared))));
+            }
+        }
+        node.projected(assignments, false)
     }
 
     /// Must come after everything that may read the node's slots has been bound.
-    fn optimize(&mut self, node: Node) -> Result<Node> {
+    fn prune(&self, node: &mut Node) {
         let used: HashSet<Slot> = self.references.iter().copied().collect();
-        let node = optimize(node, &|slot| used.contains(&slot));
+        prune(node, &|slot| used.contains(&slot));
+    }
+
+    /// Unless `outputs` are given, any of its slots may be read. `is_correlated` if it is run often.
+    fn optimize(
+        &mut self,
+        node: Node,
+        outputs: Option<&[Expression]>,
+        is_correlated: bool,
+    ) -> Result<Node> {
+        let needed = outputs.map(|outputs| {
+            let mut slots = Vec::new();
+            outputs.iter().for_each(|output| output.add_reads(&mut slots));
+            slots
+        });
+        let node = optimize(node, needed, is_correlated || self.variables.is_some());
         if node.takes_rows_too_early(false, false) {
             unsupported!("NOWAIT or SKIP LOCKED with a limit, in an order that no index has,");
         }
@@ -296,6 +338,24 @@ impl<'a> Binder<'a> {
             self.uses.needs.push((object, privilege));
         }
     }
+}
+
+fn plan_fields() -> Vec<Field> {
+    vec![Field { name: "QUERY PLAN".to_owned(), declared: Type::Text.into() }]
+}
+
+/// The plan that runs this one, and says what it did.
+fn analyzed(inner: Plan) -> Result<Plan> {
+    if !matches!(inner.body, Body::Query(_) | Body::Modify(_)) {
+        unsupported!("EXPLAIN ANALYZE of this statement");
+    }
+    let (parameters, slot_count, memory_bytes) =
+        (inner.parameters.clone(), inner.slot_count, inner.memory_bytes);
+    let uses = inner.uses.clone();
+    let mut plan = Plan::new(Body::Analyze(Box::new(inner)), Some(plan_fields()));
+    (plan.parameters, plan.slot_count, plan.memory_bytes, plan.uses) =
+        (parameters, slot_count, memory_bytes, uses);
+    Ok(plan)
 }
 
 fn fields_of(names: Vec<String>, outputs: &[Expression]) -> Vec<Field> {

@@ -29,7 +29,19 @@ impl Binder<'_> {
             Statement::Delete(delete) => self.with(delete.with.as_ref(), |b| b.delete(delete))?,
             _ => unsupported!("this statement in WITH"),
         };
-        modify.source = self.optimize(modify.source)?;
+        let values: Vec<_> = match &mut modify.action {
+            Action::Insert { values, .. } => values.iter_mut().collect(),
+            Action::Update { assignments, is_joined: false } => {
+                assignments.iter_mut().map(|(_, value)| value).collect()
+            }
+            Action::Update { .. } | Action::Delete { .. } => Vec::new(),
+        };
+        let is_plain = matches!(modify.source, Node::Values { .. } | Node::CopyIn(_));
+        if !is_plain {
+            modify.source = self.compute_subqueries(modify.source, values);
+        }
+        self.prune(&mut modify.source);
+        modify.source = self.optimize(modify.source, None, false)?;
         if !matches!(modify.action, Action::Insert { .. }) {
             modify.carried.extend(modify.source.slots());
         }

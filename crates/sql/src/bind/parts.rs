@@ -8,7 +8,7 @@ use conclave_value::{
 
 use super::Binder;
 use super::call::Called;
-use super::scalar::{fold, subquery_task, types_of};
+use super::scalar::{Bound, fold, subquery_task, types_of};
 use crate::plan::*;
 use crate::stop::{error, fail, unsupported};
 use crate::system;
@@ -94,7 +94,8 @@ impl Binder<'_> {
 
     /// Collects the rows in the order in which the query gives them.
     pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Expression> {
-        let (Query { node, outputs }, outside, _) = self.subquery(query)?;
+        let (Bound { query: Query { node, outputs }, logical }, outside, _) =
+            self.subquery(query)?;
         if outputs.len() != 1 {
             fail!(SYNTAX_ERROR, "subquery must return only one column");
         }
@@ -108,13 +109,17 @@ impl Binder<'_> {
             order: Vec::new(),
             filter: None,
         };
-        let (keys, carried) = Default::default();
-        let grouping =
-            Grouping { input: node, keys, calls: vec![call], is_streamed: true, carried };
+        let collected = |input| {
+            let ((keys, carried), calls) = (Default::default(), vec![call.clone()]);
+            Node::Aggregate(Box::new(Grouping { input, keys, calls, is_streamed: true, carried }))
+        };
         let choices =
             vec![Expression::slot(slot, declared), Expression::constant(Value::list([]), declared)];
         let outputs = vec![Expression::new(Operation::Coalesce, choices, declared)];
-        let query = Query { node: Node::Aggregate(Box::new(grouping)), outputs };
+        let query = Bound {
+            query: Query { node: collected(node), outputs },
+            logical: (collected(logical.0), logical.1),
+        };
         Ok(subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared))
     }
 
@@ -180,6 +185,7 @@ impl Binder<'_> {
         let subquery = Subquery {
             kind: SubqueryKind::Quantified { tests, all: false },
             query: Query { node: Node::Once, outputs: vec![array] },
+            logical: None,
             is_correlated: false,
             is_array: true,
         };

@@ -439,10 +439,51 @@ impl Binder<'_> {
                 keys: columns.iter().map(Name::expression).collect(),
             },
             SetOperator::Intersect | SetOperator::Except => {
-                let keeps_matches = operator == SetOperator::Intersect;
-                Node::Match { sides: Box::new(sides), slots, keeps_matches, all }
+                self.count_sides(sides, &columns, operator == SetOperator::Intersect, all)?
             }
         };
         Ok((node, columns))
+    }
+
+    /// Groups the rows of both sides, and counts how often each side has each.
+    fn count_sides(
+        &mut self,
+        sides: [Node; 2],
+        columns: &[Name],
+        keeps_matches: bool,
+        all: bool,
+    ) -> Result<Node> {
+        let [marks, counts] =
+            [(); 2].map(|()| self.allocate(2).start).map(|first| [first, first + 1]);
+        let marked = sides.into_iter().enumerate().map(|(own, side)| {
+            let mark = |at: usize| if at == own { Value::Bool(true) } else { Value::Null };
+            side.projected(
+                (0..2).map(|at| (marks[at], Expression::constant(mark(at), Type::Bool))).collect(),
+                false,
+            )
+        });
+        let function = conclave_value::resolve_aggregate("count", &[Type::Bool])?.function;
+        let count = |at: usize| AggregateCall {
+            slot: counts[at],
+            name: "count".to_owned(),
+            function,
+            arguments: vec![Expression::slot(marks[at], Type::Bool)],
+            is_distinct: false,
+            order: Vec::new(),
+            filter: None,
+        };
+        let grouping = Grouping {
+            input: Node::Append(marked.collect()),
+            keys: columns.iter().map(|column| (column.slot, column.expression())).collect(),
+            calls: (0..2).map(count).collect(),
+            is_streamed: false,
+            carried: columns.iter().map(|column| column.slot).collect(),
+        };
+        Ok(Node::SetOperation {
+            input: Box::new(Node::Aggregate(Box::new(grouping))),
+            counts,
+            keeps_matches,
+            all,
+        })
     }
 }

@@ -9,7 +9,7 @@ use conclave_value::{
 use super::Binder;
 use super::parts::{field, row};
 use crate::Field;
-use crate::plan::{Expression, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
+use crate::plan::{Expression, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
 use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
@@ -339,14 +339,17 @@ impl Binder<'_> {
     pub(super) fn subquery(
         &mut self,
         query: &ast::Query,
-    ) -> Result<(Query, Vec<Expression>, Vec<Field>)> {
+    ) -> Result<(Bound, Vec<Expression>, Vec<Field>)> {
         let (first_slot, first_reference) = (self.slot_count, self.references.len());
-        let (query, fields) = self.result(query)?;
+        let (Query { node: logical, outputs }, fields) = self.logical(query)?;
         self.uses.has_subqueries = true;
         let mut outside: Vec<Slot> = self.references[first_reference..].to_vec();
         outside.retain(|&slot| slot < first_slot);
         outside.sort_unstable();
         outside.dedup();
+        let node = self.optimize(logical.clone(), Some(&outputs), !outside.is_empty())?;
+        let logical = (logical, self.allocate(outputs.len().max(2)).start);
+        let query = Bound { query: Query { node, outputs }, logical };
         let outside = outside.into_iter().map(|slot| Expression::slot(slot, Type::Void));
         Ok((query, outside.collect(), fields))
     }
@@ -377,7 +380,8 @@ impl Binder<'_> {
             ExprKind::Row(items) => self.expressions(items)?,
             _ => vec![self.expression(left)?],
         };
-        let (mut query, outside, _) = self.subquery(query)?;
+        let (mut bound, outside, _) = self.subquery(query)?;
+        let query = &mut bound.query;
         if left.len() != query.outputs.len() {
             let amount = if left.len() < query.outputs.len() { "many" } else { "few" };
             fail!(SYNTAX_ERROR, "subquery has too {amount} columns");
@@ -397,10 +401,10 @@ impl Binder<'_> {
             let base = query.outputs[0].base();
             let tests = vec![resolve_operator("=", Some(base), base)?.function];
             let kind = SubqueryKind::Quantified { tests, all: false };
-            return Ok(subquery_task(kind, query, operands, outside, Type::Bool.into()).negated());
+            return Ok(subquery_task(kind, bound, operands, outside, Type::Bool.into()).negated());
         }
         let kind = SubqueryKind::Quantified { tests, all };
-        Ok(subquery_task(kind, query, operands, outside, Type::Bool.into()))
+        Ok(subquery_task(kind, bound, operands, outside, Type::Bool.into()))
     }
 }
 
@@ -411,14 +415,26 @@ fn size_of(expression: &Expression) -> usize {
     1 + expression.operands.iter().map(size_of).sum::<usize>()
 }
 
+/// A subquery, and what [`Subquery::logical`] keeps of it.
+pub(super) struct Bound {
+    pub query: Query,
+    pub logical: (Node, Slot),
+}
+
 pub(super) fn subquery_task(
     kind: SubqueryKind,
-    query: Query,
+    Bound { query, logical }: Bound,
     mut operands: Vec<Expression>,
     outside: Vec<Expression>,
     declared: DeclaredType,
 ) -> Expression {
-    let subquery = Subquery { kind, query, is_correlated: !outside.is_empty(), is_array: false };
+    let subquery = Subquery {
+        kind,
+        query,
+        logical: Some(logical),
+        is_correlated: !outside.is_empty(),
+        is_array: false,
+    };
     operands.extend(outside);
     Expression::task(Task::Subquery(subquery), operands, declared)
 }

@@ -4,8 +4,10 @@
 //! module, in that order. It knows none of them: an expression reaches a routine through [`Caller`].
 
 mod access;
+mod analysis;
 mod builtin;
 mod hold;
+mod pack;
 mod query;
 mod sequence;
 mod store;
@@ -25,8 +27,10 @@ use conclave_transaction::{Allowance, Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
-use self::query::Memo;
+pub(crate) use self::analysis::Analysis;
+use self::analysis::Counts;
 pub(crate) use self::query::{Cursor, TableReader};
+use self::query::{Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
@@ -94,6 +98,9 @@ pub(crate) struct Executor<'a> {
     is_loading: bool,
     /// The sessions of the cluster, with the statement that asked and when.
     pub survey: Option<(u32, Instant, Arc<[Report]>)>,
+    /// It runs a part of another's query, which notices cancellation for it.
+    is_worker: bool,
+    counts: Option<Box<Counts>>,
     ticks: u32,
     effort_since_tick: usize,
     made_since_tick: usize,
@@ -109,6 +116,9 @@ pub(crate) struct Frame {
     pub slots: Vec<Value>,
     /// The results of uncorrelated subqueries, by the address of their task.
     memos: Vec<(usize, Memo)>,
+    shared: Option<Arc<Shared>>,
+    /// What joins have found for the subqueries that they are running, by the slots of the results.
+    matches: Vec<(Slot, Box<Matches>)>,
     pub preludes: Vec<RowStore>,
     /// Of the statement that is running in it.
     pub nesting: usize,
@@ -148,6 +158,19 @@ impl Frame {
         Self { slots, ..Self::default() }
     }
 
+    fn shared(&mut self) -> Arc<Shared> {
+        self.shared.get_or_insert_default().clone()
+    }
+
+    /// For a worker.
+    fn fork(&mut self) -> Self {
+        Self {
+            shared: Some(self.shared()),
+            memos: self.memos.clone(),
+            ..Self::new(&self.slots, self.slots.len())
+        }
+    }
+
     pub fn save(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
         slots.iter().map(|&slot| self.slots[slot].clone())
     }
@@ -177,6 +200,8 @@ impl<'a> Executor<'a> {
             as_of: None,
             is_loading: false,
             survey: None,
+            is_worker: false,
+            counts: None,
             ticks: 0,
             effort_since_tick: 0,
             made_since_tick: 0,
@@ -193,6 +218,10 @@ impl<'a> Executor<'a> {
 
     fn origin(&mut self) -> Flow<&mut Origin<'a>> {
         self.origin.as_mut().ok_or(Stop::Declined)
+    }
+
+    fn is_forwarded(&self) -> bool {
+        self.origin.is_none() && !self.is_worker
     }
 
     pub fn identity(&self) -> Flow<&'a Identity> {
@@ -260,6 +289,7 @@ impl<'a> Executor<'a> {
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.memos.clear();
+        frame.shared = None;
         frame.preludes.clear();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
         let readers = uses.routines.len() + usize::from(frame.reads_tables);
@@ -325,7 +355,7 @@ impl<'a> Executor<'a> {
         frame: &Frame,
         performed: &[(&Task, Value)],
     ) -> std::result::Result<Value, Halt<'e>> {
-        let (context, is_forwarded) = (&self.work.context, self.origin.is_none());
+        let (context, is_forwarded) = (&self.work.context, self.is_forwarded());
         let effort = Effort::starting_at(self.effort_since_tick, is_forwarded);
         let evaluator = Evaluator { slots: &frame.slots, context, performed, effort };
         let outcome = evaluator.evaluate(expression);
@@ -341,7 +371,9 @@ impl<'a> Executor<'a> {
     #[cold]
     fn stop_for(&self, error: SqlError) -> Stop {
         match self.origin {
-            None if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => Stop::Declined,
+            None if !self.is_worker && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+                Stop::Declined
+            }
             _ => Stop::Error(error),
         }
     }
@@ -422,6 +454,10 @@ impl<'a> Executor<'a> {
 
     async fn pause(&mut self) -> Flow<()> {
         self.effort_since_pause = 0;
+        if self.is_worker {
+            self.engine.runtime().yield_now().await;
+            return Ok(());
+        }
         // Only the origin can notice a cancellation.
         self.identity()?.deadline.lift();
         self.work.weigh(self.engine, self.depth + self.work.nesting)?;
@@ -461,6 +497,27 @@ impl<'a> Executor<'a> {
             self.pause().await?;
         }
         Ok(())
+    }
+
+    /// Waits for workers, but not past an interruption or an eviction. What they have read then
+    /// counts as this transaction's.
+    async fn await_workers<F: Future>(&mut self, future: F) -> Flow<F::Output> {
+        let mut future = pin!(future);
+        let output = loop {
+            if self.is_worker {
+                break future.await;
+            }
+            let identity = self.identity()?;
+            identity.deadline.lift();
+            match interruptible(self.engine, identity, Some(self.next_look()), &mut future).await {
+                Some(output) => break output,
+                None => self.pause().await?,
+            }
+        };
+        if self.work.transaction.is_on_snapshot() {
+            self.work.transaction.adopt_reads();
+        }
+        Ok(output)
     }
 
     /// When a wait must next be broken off, to see whether it still makes sense.

@@ -39,6 +39,8 @@ pub(crate) struct Work {
     // What earlier runs have taught.
     pub expects_writes: bool,
     pub wants_snapshot: bool,
+    /// The statements from this one on are planned by cost, if they are on a snapshot.
+    pub first_planned_by_cost: Option<u32>,
     /// It was too large, so big changes become bulk loads, and the large tables that it reads are held.
     pub prefers_loads: bool,
 
@@ -105,6 +107,7 @@ impl Work {
             charge: Charge::default(),
             expects_writes: false,
             wants_snapshot: false,
+            first_planned_by_cost: None,
             prefers_loads: false,
             catalog,
             is_catalog_read: false,

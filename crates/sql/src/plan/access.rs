@@ -3,6 +3,7 @@
 use conclave_transaction::Direction;
 use conclave_value::Comparison;
 
+use super::estimate::{Sizes, cost};
 use super::{Access, Choices, Expression, Operation, Scan, Slot, SortKey, SubqueryKind, Task};
 use crate::catalog::Path;
 
@@ -14,7 +15,7 @@ pub(super) struct Order<'a> {
     pub is_grouping: bool,
 }
 
-/// How well a path suits a scan: the greater the better. There are no statistics, so a whole key
+/// How well a path suits a scan: the greater the better. By the rules, a whole key
 /// beats a longer prefix, which beats a range, which beats the right order, which beats not having
 /// to look each row up.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,8 +47,16 @@ struct Candidate {
 impl Scan {
     /// Takes the best access that the conditions allow, and filters by the rest of them. Returns
     /// whether the rows will come in `order`.
-    pub(super) fn restrict(&mut self, conditions: Vec<Expression>, order: Order) -> bool {
-        let best = self.best_candidate(&conditions, order);
+    pub(super) fn restrict(
+        &mut self,
+        conditions: Vec<Expression>,
+        order: Order,
+        sizes: Option<&Sizes>,
+    ) -> bool {
+        let best = match sizes {
+            None => self.best_candidate(&conditions, order),
+            Some(sizes) => self.cheapest_candidate(&conditions, order, sizes),
+        };
         let rest = conditions.into_iter().enumerate();
         self.filter = rest.filter(|(at, _)| !best.implied.contains(at)).map(|(_, c)| c).collect();
         self.access = best.access;
@@ -61,6 +70,23 @@ impl Scan {
     fn best_candidate(&self, conditions: &[Expression], order: Order) -> Candidate {
         let candidates = self.table.paths().map(|path| self.candidate(path, conditions, order));
         candidates.max_by_key(|candidate| candidate.merit).expect("every table has its own tree")
+    }
+
+    fn cheapest_candidate(
+        &mut self,
+        conditions: &[Expression],
+        order: Order,
+        sizes: &Sizes,
+    ) -> Candidate {
+        let priced = self.table.paths().map(|path| {
+            let candidate = self.candidate(path, conditions, order);
+            let estimate = sizes.scan(self, &candidate.access, conditions);
+            let sorting = if candidate.merit.is_ordered { 0.0 } else { cost::SORT * estimate.rows };
+            (estimate.cost + sorting, estimate, candidate)
+        });
+        let (_, estimate, best) = priced.min_by(|a, b| a.0.total_cmp(&b.0)).expect("it has a path");
+        self.estimate = Some(estimate);
+        best
     }
 
     fn candidate(&self, path: Path, conditions: &[Expression], order: Order) -> Candidate {

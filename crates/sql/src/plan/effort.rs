@@ -73,7 +73,7 @@ pub(crate) fn is_costly<'a>(
 }
 
 #[inline]
-fn is_long(value: &Value) -> bool {
+pub(super) fn is_long(value: &Value) -> bool {
     length(value) >= LONG_BYTES
 }
 

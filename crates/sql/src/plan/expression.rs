@@ -11,7 +11,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::effort::Effort;
-use super::{Query, Slot};
+use super::{Node, Query, Slot};
 use crate::catalog::RoutineId;
 use crate::system::SystemFunction;
 
@@ -94,13 +94,16 @@ pub(crate) enum Builtin {
 pub(crate) struct Subquery {
     pub kind: SubqueryKind,
     pub query: Query,
+    /// Its rows as the binder made them, for a join to take over, and slots for that join to use:
+    /// two at least, and one for each output.
+    pub logical: Option<(Node, Slot)>,
     /// If not, it is run once for the whole statement.
     pub is_correlated: bool,
     /// The query gives one array, whose elements are the rows.
     pub is_array: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub(crate) enum SubqueryKind {
     Scalar,
     Exists,
@@ -203,6 +206,11 @@ impl Expression {
 
     pub fn as_slot(&self) -> Option<Slot> {
         if let Operation::Slot(slot) = self.operation { Some(slot) } else { None }
+    }
+
+    pub fn as_subquery(&self) -> Option<&Subquery> {
+        let Operation::Task(task) = &self.operation else { return None };
+        if let Task::Subquery(subquery) = &**task { Some(subquery) } else { None }
     }
 
     pub fn as_constant(&self) -> Option<&Value> {

@@ -6,12 +6,18 @@
 //! routine's variable needs no mechanism of its own.
 
 mod access;
+mod decorrelate;
 pub(crate) mod effort;
+mod estimate;
 mod explain;
 mod expression;
+mod join;
 mod node;
 mod optimize;
 mod prediction;
+mod sample;
+mod trim;
+mod walk;
 
 use std::sync::Arc;
 
@@ -21,10 +27,13 @@ use conclave_value::Type;
 use conclave_value::copy::CopyOptions;
 use serde::Serialize;
 
+pub(crate) use estimate::Sizes;
+pub(crate) use explain::{Actuals, address};
 pub(crate) use expression::*;
 pub(crate) use node::*;
-pub(crate) use optimize::optimize;
+pub(crate) use optimize::{optimize, plan_by_cost, prune};
 pub(crate) use prediction::Touch;
+pub(crate) use sample::{Sample, Samples};
 
 use crate::Field;
 use crate::catalog::{Basis, Catalog, Object, Path, RoutineId, SchemaVersion, Table};
@@ -70,7 +79,7 @@ pub(crate) struct Plan {
 }
 
 /// What a statement uses of the catalog.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Uses {
     /// What a role must have been granted.
     pub needs: Vec<(Object, Privilege)>,
@@ -119,6 +128,8 @@ pub(crate) enum Body {
     Block(Arc<Source>),
     CopyOut(Query, CopyOptions),
     Explain(Vec<String>),
+    /// `EXPLAIN ANALYZE`.
+    Analyze(Box<Plan>),
     /// A change of the catalog, which is interpreted from its syntax.
     Define(Box<ast::Statement>),
 }
@@ -207,7 +218,8 @@ impl Plan {
         match &self.body {
             Body::Query(_) | Body::Call(_) => true,
             Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
-            Body::Block(..) | Body::CopyOut(..) | Body::Explain(_) | Body::Define(_) => false,
+            Body::Block(..) | Body::CopyOut(..) | Body::Define(_) => false,
+            Body::Explain(_) | Body::Analyze(_) => false,
         }
     }
 

@@ -51,7 +51,7 @@ pub(crate) enum Node {
     Aggregate(Box<Grouping>),
     Window(Box<Window>),
     Sort(Box<Sort>),
-    /// The first row for each value of the keys.
+    /// The first row for each value of the keys, which are slots. It is planned as a grouping.
     Distinct {
         input: Box<Node>,
         keys: Vec<Expression>,
@@ -63,13 +63,29 @@ pub(crate) enum Node {
     /// The rows of each branch in turn. They all write the same slots.
     Append(Vec<Node>),
     Recursion(Box<Recursion>),
-    /// `INTERSECT` or `EXCEPT`. Both sides write the same slots.
-    Match {
-        sides: Box<[Node; 2]>,
-        slots: Range<Slot>,
+    /// `INTERSECT` or `EXCEPT`, over groups that say how often each side has them.
+    SetOperation {
+        input: Box<Node>,
+        counts: [Slot; 2],
         keeps_matches: bool,
         all: bool,
     },
+    /// The right rows that the [`Apply`] with this result has found for its current left row.
+    Matches {
+        result: Slot,
+        slots: Vec<Slot>,
+    },
+    Adaptive(Box<Adaptive>),
+}
+
+/// A query that is planned again, by cost, if it turns out long enough to need a snapshot.
+#[derive(Clone, Serialize)]
+pub(crate) struct Adaptive {
+    pub by_rules: Node,
+    /// As the binder made it.
+    pub logical: Node,
+    /// The slots of its rows that anything reads.
+    pub needed: Vec<Slot>,
 }
 
 #[derive(Clone, Serialize)]
@@ -90,6 +106,16 @@ pub(crate) struct Scan {
     pub wait: LockWait,
     /// How many rows are likely to be enough.
     pub enough: Option<Limit>,
+    /// Ascending keys at which it may be divided among workers.
+    pub cuts: Vec<Vec<u8>>,
+    pub estimate: Option<Estimate>,
+}
+
+/// What the planner expects of a node. Scanning one row costs 1.
+#[derive(Clone, Copy, Default, Serialize)]
+pub(crate) struct Estimate {
+    pub rows: f64,
+    pub cost: f64,
 }
 
 /// Which keys of which tree to read.
@@ -170,14 +196,56 @@ pub(crate) struct Join {
     pub left: Node,
     pub right: Node,
     pub conditions: Vec<Expression>,
-    /// A left row without a partner is kept, with nulls for the right side.
-    pub is_outer: bool,
+    pub kind: JoinKind,
     /// The right side reads the left one's slots.
     pub is_lateral: bool,
-    /// If given, the right side is read once, into a hash table: pairs of a left and a right key.
-    /// Otherwise it is read again for each left row.
-    pub hash_keys: Option<Vec<(Expression, Expression)>>,
-    pub right_slots: Vec<Slot>,
+    pub method: Method,
+    /// Unless it is a loop: the expressions that must be equal, of the left side and of the right.
+    pub keys: [Vec<Expression>; 2],
+    /// The slots of each side that must be kept with its rows.
+    pub carried: [Vec<Slot>; 2],
+    /// Its rows must come in the order of the left side's, even if it spills.
+    pub keeps_order: bool,
+    pub estimate: Option<Estimate>,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) enum JoinKind {
+    Inner,
+    /// A left row without a partner is kept, with nulls for the right side.
+    Left,
+    /// Each left row that has a partner, once.
+    Semi,
+    /// Each left row that has none.
+    Anti,
+    /// Each left row once, with the value of a subquery over its partners.
+    Apply(Box<Apply>),
+}
+
+/// A subquery that is computed ahead of need, so its error must wait until its value is asked for.
+#[derive(Clone, Serialize)]
+pub(crate) struct Apply {
+    /// It reads [`Node::Matches`] where it used to read its tables.
+    pub subquery: Expression,
+    /// Where its value goes. The next slot says whether there is one; if not, whoever needs it
+    /// runs the subquery as it was written.
+    pub result: Slot,
+    /// Rows with the same partners get the same value.
+    pub depends_only_on_matches: bool,
+    /// What it costs to run the subquery as it was written.
+    pub plain_cost: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+pub(crate) enum Method {
+    /// The right side is read again for each left row.
+    Loop,
+    /// It is read once, into a hash table.
+    Hash,
+    /// The same, but the left side is read first, and only right rows with its keys are kept.
+    ReducedHash,
+    /// It is a scan by key. The keys of a batch of left rows are read together, into a hash table.
+    Lookup,
 }
 
 /// For each group it gives the keys, the aggregates, and the input's slots as of its first row.
@@ -255,6 +323,8 @@ pub(crate) struct Sort {
     pub keys: Vec<SortKey>,
     /// Rows beyond it need not be kept.
     pub limit: Option<Limit>,
+    /// Rows with equal keys must keep their order, even if workers make them.
+    pub is_stable: bool,
     pub carried: Vec<Slot>,
 }
 
@@ -298,6 +368,8 @@ impl Scan {
             queues: false,
             wait: LockWait::Wait,
             enough: None,
+            cuts: Vec::new(),
+            estimate: None,
         }
     }
 
@@ -322,7 +394,62 @@ impl Scan {
     }
 }
 
+impl Grouping {
+    /// Whether parts of a group can be aggregated apart.
+    pub fn is_divisible(&self) -> bool {
+        let is_plain = |call: &AggregateCall| !call.is_distinct && call.order.is_empty();
+        self.calls.iter().all(|call| is_plain(call) && call.function.is_divisible())
+    }
+
+    /// The slots that a group takes from its first row, once the keys have been computed.
+    pub fn kept_slots(&self) -> Vec<Slot> {
+        let computed = self.keys.iter().filter(|(_, key)| key.as_slot().is_none());
+        self.carried.iter().copied().chain(computed.map(|(slot, _)| *slot)).collect()
+    }
+}
+
+impl Join {
+    pub fn new(left: Node, right: Node, conditions: Vec<Expression>, kind: JoinKind) -> Self {
+        let (keys, carried, is_lateral, keeps_order, estimate) = Default::default();
+        let method = Method::Loop;
+        Self {
+            left,
+            right,
+            conditions,
+            kind,
+            is_lateral,
+            method,
+            keys,
+            carried,
+            keeps_order,
+            estimate,
+        }
+    }
+
+    /// The slots that it adds to those of a left row.
+    pub fn added_slots(&self) -> Vec<Slot> {
+        match &self.kind {
+            JoinKind::Inner | JoinKind::Left => self.right.slots(),
+            JoinKind::Semi | JoinKind::Anti => Vec::new(),
+            JoinKind::Apply(apply) => vec![apply.result, apply.result + 1],
+        }
+    }
+}
+
 impl Access {
+    /// The values of its equalities, which must have one each.
+    pub fn values(&self) -> Vec<Expression> {
+        self.expressions().take(self.equal.len()).cloned().collect()
+    }
+
+    pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
+        let equal = self.equal.iter().flat_map(|choices| match choices {
+            Choices::One(value) | Choices::Subquery(value) => std::slice::from_ref(value),
+            Choices::List(values) => values,
+        });
+        equal.chain(self.lower.iter().chain(&self.upper).map(|(bound, _)| bound))
+    }
+
     pub fn whole(path: Path) -> Self {
         Self { path, equal: Vec::new(), lower: None, upper: None, direction: Direction::Forward }
     }
@@ -359,7 +486,13 @@ impl Node {
         if keys.is_empty() {
             return self;
         }
-        Self::Sort(Box::new(Sort { input: self, keys, limit: None, carried: Vec::new() }))
+        Self::Sort(Box::new(Sort {
+            input: self,
+            keys,
+            limit: None,
+            is_stable: false,
+            carried: Vec::new(),
+        }))
     }
 
     pub fn limited(self, limit: Limit) -> Self {
@@ -367,15 +500,9 @@ impl Node {
     }
 
     pub fn joined(self, right: Self, conditions: Vec<Expression>, kind: JoinShape) -> Self {
-        Self::Join(Box::new(Join {
-            left: self,
-            right,
-            conditions,
-            is_outer: kind.is_outer,
-            is_lateral: kind.is_lateral,
-            hash_keys: None,
-            right_slots: Vec::new(),
-        }))
+        let JoinShape { is_outer, is_lateral } = kind;
+        let kind = if is_outer { JoinKind::Left } else { JoinKind::Inner };
+        Self::Join(Box::new(Join { is_lateral, ..Join::new(self, right, conditions, kind) }))
     }
 
     /// Whether it gives one row at most.
@@ -401,15 +528,14 @@ impl Node {
             Self::Sort(sort) => vec![&sort.input],
             Self::Append(branches) => branches.iter().collect(),
             Self::Recursion(recursion) => recursion.terms.iter().collect(),
-            Self::Match { sides, .. } => sides.iter().collect(),
+            Self::SetOperation { input, .. } => vec![input],
+            Self::Matches { .. } => Vec::new(),
+            Self::Adaptive(adaptive) => vec![&adaptive.by_rules],
         }
     }
 
     pub fn has_range_scan(&self) -> bool {
-        match self {
-            Self::Scan(scan) => !scan.is_single(),
-            _ => self.inputs().into_iter().any(Self::has_range_scan),
-        }
+        self.any_scan(&|scan| !scan.is_single())
     }
 
     /// The slots that make up one of its rows.
@@ -418,7 +544,9 @@ impl Node {
         match self {
             Self::Scan(scan) => scan.row().filter(|slot| scan.wanted[slot - scan.base]).collect(),
             Self::Values { slots, .. } | Self::Routine { slots, .. } => slots.clone().collect(),
-            Self::Prelude { slots, .. } | Self::Match { slots, .. } => slots.clone().collect(),
+            Self::Prelude { slots, .. } => slots.clone().collect(),
+            Self::Matches { slots, .. } => slots.clone(),
+            Self::Join(join) => [join.left.slots(), join.added_slots()].concat(),
             Self::CopyIn(copy) => copy.slots.clone().collect(),
             Self::Series(series) => vec![series.slot],
             Self::Unnest(unnest) => unnest

@@ -1,12 +1,14 @@
 //! Hands a statement, a client's or a routine's, to what runs its kind.
 
+use std::sync::Arc;
+
 use conclave_value::{SqlError, Value};
 use futures::future::BoxFuture;
 
 use super::run::{call, run_block};
 use crate::change::Changer;
 use crate::define::Definer;
-use crate::execute::{Executor, Frame, Outcome, RowStore};
+use crate::execute::{Analysis, Cursor, Executor, Frame, Outcome, RowStore};
 use crate::plan::{Body, Plan};
 use crate::stop::Flow;
 
@@ -56,9 +58,42 @@ fn run_other<'s>(
             }
             Ok(Outcome::of("EXPLAIN"))
         }),
+        Body::Analyze(inner) => Box::pin(analyze(executor, inner, frame, rows)),
         Body::Call(_) | Body::CopyOut(..) => Box::pin(async {
             Err(SqlError::unsupported("COPY TO in a routine, or with a data-modifying WITH,")
                 .into())
         }),
     }
+}
+
+async fn analyze(
+    executor: &mut Executor<'_>,
+    plan: &Plan,
+    frame: &mut Frame,
+    rows: &mut RowStore,
+) -> Flow<Outcome> {
+    let (analysis, outer, runtime) =
+        (Arc::new(Analysis::default()), executor.analysis(), executor.engine.runtime());
+    let began = runtime.now();
+    executor.analyze(Some(analysis.clone()));
+    let running = async {
+        let (Body::Query(query), []) = (&plan.body, &plan.preludes[..]) else {
+            return run(executor, plan, frame, &mut RowStore::default(), usize::MAX)
+                .await
+                .map(drop);
+        };
+        let mut cursor = Cursor::Fresh;
+        while cursor.next(&query.node, executor, frame).await? {
+            executor.values(&query.outputs, frame).await?;
+        }
+        Ok(())
+    };
+    let outcome = running.await;
+    executor.analyze(outer);
+    outcome?;
+    let time = format!("Execution Time: {:.3} ms", (runtime.now() - began).as_secs_f64() * 1e3);
+    for line in analysis.explain(plan).into_iter().chain([time]) {
+        rows.push([Value::text(line)], executor.engine)?;
+    }
+    Ok(Outcome::of("EXPLAIN"))
 }

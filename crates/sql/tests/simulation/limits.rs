@@ -47,10 +47,11 @@ fn memory_and_nesting_are_bounded() {
         let cluster = start(&world, 1).await;
         let mut connection = connect(&cluster, 1).await;
         let many = "generate_series(1, 100000) g";
+        // What cannot spill.
         for text in [
-            "SELECT g FROM {} ORDER BY -g",
-            "SELECT DISTINCT g FROM {}",
-            "SELECT g % 99999 FROM {} GROUP BY 1",
+            "SELECT array_agg(g) FROM {}",
+            "SELECT 0 = ANY (SELECT g FROM {})",
+            "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) SELECT count(*) FROM r",
         ] {
             assert_eq!(connection.refusal(&text.replace("{}", many)).await, "53200");
         }

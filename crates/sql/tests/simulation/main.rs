@@ -12,6 +12,7 @@ mod plans;
 mod privileges;
 mod remote_sessions;
 mod replays;
+mod reports;
 mod schema;
 mod transactions;
 

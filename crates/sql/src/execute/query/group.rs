@@ -1,193 +1,260 @@
-//! Aggregates: one group at a time if the input arrives so, and otherwise all in a hash table.
+//! Aggregates over an input whose groups arrive one after another.
 
-use conclave_types::{HashMap, HashSet};
-use conclave_value::{Accumulator, Value};
+use conclave_value::{Accumulator, Value, key, row};
 use smallvec::SmallVec;
 
-use super::Cursor;
-use super::rows::sort_rows;
-use super::rows::{compare, state};
+use super::parallel::{self, may_divide, narrow};
+use super::{Cursor, hash_group};
 use crate::execute::{Executor, Frame};
 use crate::memory::Charge;
-use crate::plan::{AggregateCall, Grouping, Slot};
+use crate::plan::{AggregateCall, Grouping, Node, Slot};
+use crate::spill::{Pool, Record, Sorter, take_value};
 use crate::stop::Flow;
 
 #[derive(Default)]
 pub(crate) struct Groups {
     input: Cursor,
-    /// The groups that are complete.
-    ready: std::vec::IntoIter<Group>,
     is_exhausted: bool,
-    /// The input's slots, and the row in them that begins the next group. Giving out a group
-    /// overwrites them.
-    input_slots: Vec<Slot>,
-    next_row: Option<(Vec<Value>, Vec<Value>)>,
+    /// The slots that giving out a group overwrites.
+    kept_slots: Vec<Slot>,
+    /// What the current group has in them, and what the first row of the next has.
+    kept: Vec<Value>,
+    next_row: Option<Vec<Value>>,
+    key: Vec<u8>,
+    next_key: Vec<u8>,
+    calls: Vec<CallState>,
+    pool: Option<Pool>,
     charge: Charge,
-}
-
-struct Group {
-    key: Vec<Value>,
-    carried: Vec<Value>,
-    states: Vec<CallState>,
 }
 
 struct CallState {
     accumulator: Accumulator,
-    extra: Option<Box<Extra>>,
+    /// For `DISTINCT` and `ORDER BY`, the arguments, which are put off until all are known.
+    sorter: Option<Box<Sorter>>,
 }
 
-#[derive(Default)]
-struct Extra {
-    /// For `DISTINCT`, the arguments met.
-    seen: HashSet<Vec<Value>>,
-    /// For `ORDER BY`, the keys and the arguments, which are put off until all are known.
-    rows: Vec<Vec<Value>>,
+fn over(grouping: &Grouping, input: Cursor) -> Cursor {
+    Cursor::Groups(Box::new(Groups {
+        input,
+        kept_slots: grouping.kept_slots(),
+        ..Groups::default()
+    }))
 }
 
-impl Group {
-    fn new(grouping: &Grouping, key: Vec<Value>, frame: &Frame) -> Self {
-        let state = |call: &AggregateCall| CallState {
-            accumulator: Accumulator::new(call.function),
-            extra: None,
-        };
-        let states = grouping.calls.iter().map(state).collect();
-        Self { key, carried: frame.save(&grouping.carried).collect(), states }
+pub(super) async fn divide(
+    executor: &mut Executor<'_>,
+    grouping: &Grouping,
+    together: Option<Vec<Slot>>,
+    frame: &mut Frame,
+) -> Flow<Vec<Cursor>> {
+    if !grouping.is_streamed {
+        let parts = hash_group::aggregate(executor, grouping, frame).await?;
+        return Ok(if together.is_some() { vec![Cursor::chain(parts)] } else { parts });
     }
+    let together = narrow(together, grouping.keys.iter().filter_map(|(_, key)| key.as_slot()));
+    let parts = parallel::divide(executor, &grouping.input, together, frame).await?;
+    Ok(parts.into_iter().map(|part| over(grouping, part)).collect())
 }
 
 pub(super) async fn next_group(
     executor: &mut Executor<'_>,
-    grouping: &Grouping,
+    (node, grouping): (&Node, &Grouping),
     cursor: &mut Cursor,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let groups =
-        state!(cursor, Groups, Groups { input_slots: grouping.input.slots(), ..Groups::default() });
-    let group = match groups.is_exhausted {
-        true => groups.ready.next(),
-        false if grouping.is_streamed => stream_group(executor, grouping, groups, frame).await?,
-        false => {
-            Box::pin(hash_groups(executor, grouping, groups, frame)).await?;
-            groups.ready.next()
-        }
-    };
-    let Some(group) = group else { return Ok(false) };
-    frame.restore(grouping.carried.iter().copied(), &group.carried);
-    frame.restore(grouping.keys.iter().map(|(slot, _)| *slot), &group.key);
-    for (call, mut state) in grouping.calls.iter().zip(group.states) {
-        if let Some(mut extra) = state.extra {
-            // PostgreSQL finds distinct values by sorting them, which shows in `string_agg`.
-            let order = |a: &Vec<_>, b: &Vec<_>| {
-                if call.order.is_empty() { a.cmp(b) } else { compare(&call.order, a, b) }
-            };
-            Box::pin(sort_rows(executor, &mut extra.rows, order)).await?;
-            extra
-                .rows
-                .iter()
-                .try_for_each(|row| state.accumulator.add(&row[call.order.len()..]))?;
-        }
-        frame.slots[call.slot] = state.accumulator.result(&executor.work.context)?;
-    }
-    Ok(true)
-}
-
-async fn group_key(
-    executor: &mut Executor<'_>,
-    grouping: &Grouping,
-    key: &mut Vec<Value>,
-    frame: &mut Frame,
-) -> Flow<()> {
-    key.clear();
-    for (_, expression) in &grouping.keys {
-        key.push(executor.value(expression, frame).await?);
-    }
-    Ok(())
-}
-
-async fn stream_group(
-    executor: &mut Executor<'_>,
-    grouping: &Grouping,
-    groups: &mut Groups,
-    frame: &mut Frame,
-) -> Flow<Option<Group>> {
-    groups.charge = Charge::default();
-    let mut current = grouping.keys.is_empty().then(|| Group::new(grouping, Vec::new(), frame));
-    if let Some((key, row)) = groups.next_row.take() {
-        frame.restore(groups.input_slots.iter().copied(), &row);
-        let group = current.insert(Group::new(grouping, key, frame));
-        accumulate(executor, grouping, group, &mut groups.charge, frame).await?;
-    }
-    let mut key = Vec::new();
-    while groups.input.next(&grouping.input, executor, frame).await? {
-        group_key(executor, grouping, &mut key, frame).await?;
-        let group = current.get_or_insert_with(|| Group::new(grouping, key.clone(), frame));
-        if group.key != key {
-            groups.next_row = Some((key, frame.save(&groups.input_slots).collect()));
-            return Ok(current);
-        }
-        accumulate(executor, grouping, group, &mut groups.charge, frame).await?;
-    }
-    groups.is_exhausted = true;
-    Ok(current)
-}
-
-async fn hash_groups(
-    executor: &mut Executor<'_>,
-    grouping: &Grouping,
-    groups: &mut Groups,
-    frame: &mut Frame,
-) -> Flow<()> {
-    let (mut all, mut positions, mut key) = (Vec::new(), HashMap::default(), Vec::new());
-    while groups.input.next(&grouping.input, executor, frame).await? {
-        group_key(executor, grouping, &mut key, frame).await?;
-        let position = positions.get(&key).copied().unwrap_or(all.len());
-        if position == all.len() {
-            let group = Group::new(grouping, key.clone(), frame);
-            for row in [&key, &group.key, &group.carried] {
-                groups.charge.add_row(row, executor.engine)?;
+    if let Cursor::Fresh = cursor {
+        let is_shared = grouping.keys.is_empty()
+            && grouping.is_divisible()
+            && may_divide(executor, &grouping.input);
+        *cursor = match grouping.is_streamed && !is_shared {
+            true => over(grouping, Cursor::Fresh),
+            false => {
+                Cursor::chain(Box::pin(hash_group::aggregate(executor, grouping, frame)).await?)
             }
-            groups.charge.add(size_of_val(&group.states[..]), executor.engine)?;
-            positions.insert(key.clone(), position);
-            all.push(group);
-        }
-        accumulate(executor, grouping, &mut all[position], &mut groups.charge, frame).await?;
+        };
     }
-    (groups.ready, groups.is_exhausted) = (all.into_iter(), true);
+    match cursor {
+        Cursor::Groups(groups) => groups.next(executor, grouping, frame).await,
+        Cursor::Hashed(_) | Cursor::Partial(_) => {
+            hash_group::next_hashed(executor, (node, grouping), cursor, frame).await
+        }
+        _ => cursor.pull(node, executor, frame).await,
+    }
+}
+
+/// Also leaves the keys that are computed in their slots.
+#[inline]
+pub(super) async fn group_key(
+    executor: &mut Executor<'_>,
+    grouping: &Grouping,
+    frame: &mut Frame,
+    output: &mut Vec<u8>,
+) -> Flow<()> {
+    output.clear();
+    for (own, expression) in &grouping.keys {
+        let slot = expression.as_slot();
+        if slot.is_none() {
+            frame.slots[*own] = executor.value(expression, frame).await?;
+        }
+        key::encode(&frame.slots[slot.unwrap_or(*own)], output);
+    }
+    executor.note_copied(output.len());
     Ok(())
 }
 
-async fn accumulate(
+/// Adds the current row to an aggregate that has neither `DISTINCT` nor `ORDER BY`.
+#[inline]
+pub(super) async fn accumulate(
     executor: &mut Executor<'_>,
-    grouping: &Grouping,
-    group: &mut Group,
-    charge: &mut Charge,
+    call: &AggregateCall,
+    accumulator: &mut Accumulator,
     frame: &mut Frame,
 ) -> Flow<()> {
-    for (call, state) in grouping.calls.iter().zip(&mut group.states) {
-        if !executor.all_hold(call.filter.as_slice(), frame).await? {
+    if call.filter.is_some() && !executor.all_hold(call.filter.as_slice(), frame).await? {
+        return Ok(());
+    }
+    Ok(match &call.arguments[..] {
+        [] => accumulator.add(&[]),
+        [only] if let Some(slot) = only.as_slot() => accumulator.add(&frame.slots[slot..=slot]),
+        [only] => accumulator.add(&[executor.value(only, frame).await?]),
+        several => accumulator.add(&Box::pin(executor.values(several, frame)).await?),
+    }?)
+}
+
+impl Groups {
+    async fn next(
+        &mut self,
+        executor: &mut Executor<'_>,
+        grouping: &Grouping,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        if self.is_exhausted {
+            return Ok(false);
+        }
+        let new = |call: &AggregateCall| CallState {
+            accumulator: Accumulator::new(call.function),
+            sorter: None,
+        };
+        self.calls.clear();
+        self.calls.extend(grouping.calls.iter().map(new));
+        self.charge = Charge::default();
+        // The input goes on from the row that it gave last, so that must be in its slots.
+        let mut has_row = self
+            .next_row
+            .take()
+            .map(|row| frame.restore(self.kept_slots.iter().copied(), &row))
+            .is_some();
+        if !has_row && self.input.next(&grouping.input, executor, frame).await? {
+            group_key(executor, grouping, frame, &mut self.next_key).await?;
+            has_row = true;
+        }
+        if !has_row && !grouping.keys.is_empty() {
+            return Ok(false);
+        }
+        std::mem::swap(&mut self.key, &mut self.next_key);
+        self.kept.clear();
+        self.kept.extend(frame.save(&self.kept_slots));
+        while has_row && self.next_row.is_none() {
+            self.add_row(executor, grouping, frame).await?;
+            has_row = self.input.next(&grouping.input, executor, frame).await?;
+            if has_row && !grouping.keys.is_empty() {
+                group_key(executor, grouping, frame, &mut self.next_key).await?;
+                self.next_row =
+                    (self.next_key != self.key).then(|| frame.save(&self.kept_slots).collect());
+            }
+        }
+        self.is_exhausted = !has_row;
+        frame.restore(self.kept_slots.iter().copied(), &self.kept);
+        for (call, state) in grouping.calls.iter().zip(&mut self.calls) {
+            if let Some(sorter) = state.sorter.take() {
+                Box::pin(add_sorted(
+                    executor,
+                    call,
+                    *sorter,
+                    &mut state.accumulator,
+                    &mut self.charge,
+                ))
+                .await?;
+            }
+            frame.slots[call.slot] = state.accumulator.result(&executor.work.context)?;
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    async fn add_row(
+        &mut self,
+        executor: &mut Executor<'_>,
+        grouping: &Grouping,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        for (call, state) in grouping.calls.iter().zip(&mut self.calls) {
+            if call.is_distinct || !call.order.is_empty() {
+                let pool = self.pool.get_or_insert_with(|| executor.pool());
+                let sorter =
+                    state.sorter.get_or_insert_with(|| Box::new(Sorter::new(pool, usize::MAX)));
+                Box::pin(put_off(executor, call, sorter, frame)).await?;
+            } else if call.function.is_divisible() {
+                accumulate(executor, call, &mut state.accumulator, frame).await?;
+            } else {
+                let before = state.accumulator.memory_size();
+                Box::pin(accumulate(executor, call, &mut state.accumulator, frame)).await?;
+                self.charge
+                    .add(state.accumulator.memory_size().saturating_sub(before), executor.engine)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Distinct values are found by sorting them, as in PostgreSQL, where it shows in `string_agg`.
+async fn put_off(
+    executor: &mut Executor<'_>,
+    call: &AggregateCall,
+    sorter: &mut Sorter,
+    frame: &mut Frame,
+) -> Flow<()> {
+    if !executor.all_hold(call.filter.as_slice(), frame).await? {
+        return Ok(());
+    }
+    let (mut key, mut payload) =
+        (std::mem::take(&mut executor.work.key), std::mem::take(&mut executor.work.value));
+    executor.encode_order(&call.order, frame, &mut key).await?;
+    payload.clear();
+    for argument in &call.arguments {
+        let value = executor.value(argument, frame).await?;
+        row::encode(&value, &mut payload);
+        if call.is_distinct {
+            key::encode(&value, &mut key);
+        }
+    }
+    if sorter.push(Record { key: &key, payload: &payload })? {
+        Box::pin(sorter.relieve()).await?;
+    }
+    (executor.work.key, executor.work.value) = (key, payload);
+    Ok(())
+}
+
+async fn add_sorted(
+    executor: &mut Executor<'_>,
+    call: &AggregateCall,
+    sorter: Sorter,
+    accumulator: &mut Accumulator,
+    charge: &mut Charge,
+) -> Flow<()> {
+    let (mut rows, mut last) = (Sorter::finish(vec![sorter]).await?, Vec::new());
+    while rows.advance().await? {
+        executor.tick().await?;
+        let Record { key, mut payload } = rows.record();
+        if call.is_distinct && key == last {
             continue;
         }
-        let mut row = SmallVec::<[Value; 2]>::new();
-        for key in &call.order {
-            row.push(executor.value(&key.expression, frame).await?);
-        }
-        for argument in &call.arguments {
-            row.push(executor.value(argument, frame).await?);
-        }
-        if call.is_distinct || !call.order.is_empty() {
-            let Extra { seen, rows } = &mut **state.extra.get_or_insert_default();
-            if call.is_distinct && !seen.insert(row[call.order.len()..].to_vec()) {
-                continue;
-            }
-            charge.add_row(&row, executor.engine)?;
-            if !call.order.is_empty() || call.arguments.len() > 1 {
-                rows.push(row.into_vec());
-                continue;
-            }
-        }
-        let before = state.accumulator.memory_size();
-        state.accumulator.add(&row)?;
-        charge.add(state.accumulator.memory_size().saturating_sub(before), executor.engine)?;
+        key.clone_into(&mut last);
+        let arguments: SmallVec<[Value; 2]> =
+            call.arguments.iter().map(|_| take_value(&mut payload)).collect();
+        let before = accumulator.memory_size();
+        accumulator.add(&arguments)?;
+        charge.add(accumulator.memory_size().saturating_sub(before), executor.engine)?;
     }
     Ok(())
 }

@@ -1,121 +1,69 @@
-//! Joins, by reading the right side again for each left row, or once into a hash table.
-
-use conclave_types::HashMap;
-use conclave_value::Value;
+//! Joins that read their right side again for each left row.
 
 use super::Cursor;
 use super::rows::state;
-use crate::execute::{Executor, Frame, RowStore};
-use crate::memory::Charge;
-use crate::plan::{Expression, Join};
+use crate::execute::{Executor, Frame};
+use crate::plan::{Join, JoinKind};
 use crate::stop::Flow;
 
 #[derive(Default)]
-pub(crate) struct JoinState {
+pub(crate) struct LoopState {
     left: Cursor,
     right: Cursor,
     /// Whether there is a current left row, and if so whether it has found a partner.
     is_matched: Option<bool>,
-    table: Option<HashTable>,
-    /// The next row of the hash table that has the current left row's key.
-    candidate: Option<usize>,
 }
 
-#[derive(Default)]
-struct HashTable {
-    rows: RowStore,
-    /// The first and the last row with each key, and after each row the next with its key.
-    chains: HashMap<Vec<Value>, (usize, usize)>,
-    next: Vec<Option<usize>>,
-    charge: Charge,
+/// A cursor for the join of these left rows.
+pub(super) fn over(left: Cursor) -> Cursor {
+    Cursor::Loop(Box::new(LoopState { left, ..LoopState::default() }))
 }
 
-pub(super) async fn next_of_join(
+pub(super) async fn next_of_loop(
     executor: &mut Executor<'_>,
     join: &Join,
     cursor: &mut Cursor,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let state = state!(cursor, Join, JoinState::default());
+    let state = state!(cursor, Loop, LoopState::default());
     loop {
         executor.tick().await?;
-        let Some(is_matched) = state.is_matched else {
+        if state.is_matched.is_none() {
             if !state.left.next(&join.left, executor, frame).await? {
                 return Ok(false);
             }
             (state.right, state.is_matched) = (Cursor::Fresh, Some(false));
-            if let Some(keys) = &join.hash_keys {
-                probe(executor, join, keys, state, frame).await?;
-            }
-            continue;
-        };
-        let has_right = match (&state.table, state.candidate) {
-            (None, _) => state.right.next(&join.right, executor, frame).await?,
-            (Some(table), Some(position)) => {
-                let row = table.rows.get(position).expect("the chain is of its rows");
-                frame.restore(join.right_slots.iter().copied(), row);
-                state.candidate = table.next[position];
-                true
-            }
-            (Some(_), None) => false,
-        };
-        if !has_right {
-            state.is_matched = None;
-            if join.is_outer && !is_matched {
-                join.right_slots.iter().for_each(|&slot| frame.slots[slot] = Value::Null);
-                return Ok(true);
-            }
-        } else if executor.all_hold(&join.conditions, frame).await? {
-            state.is_matched = Some(true);
+        }
+        let has_right = state.right.next(&join.right, executor, frame).await?;
+        if (!has_right || executor.all_hold(&join.conditions, frame).await?)
+            && gives_row(join, has_right, &mut state.is_matched, frame)
+        {
             return Ok(true);
         }
     }
 }
 
-async fn probe(
-    executor: &mut Executor<'_>,
+/// Takes note that the current left row has found a partner, or that there are no more to find.
+#[inline]
+pub(super) fn gives_row(
     join: &Join,
-    keys: &[(Expression, Expression)],
-    state: &mut JoinState,
+    is_partner: bool,
+    is_matched: &mut Option<bool>,
     frame: &mut Frame,
-) -> Flow<()> {
-    let table = match &mut state.table {
-        Some(table) => table,
-        empty => empty.insert(Box::pin(build(executor, join, keys, frame)).await?),
-    };
-    let mut key = Vec::with_capacity(keys.len());
-    for (left, _) in keys {
-        key.push(executor.value(left, frame).await?);
+) -> bool {
+    let is_lonely = is_matched.take() == Some(false) && !is_partner;
+    match join.kind {
+        JoinKind::Inner | JoinKind::Left if is_partner => {
+            *is_matched = Some(true);
+            true
+        }
+        JoinKind::Left if is_lonely => {
+            join.carried[1].iter().for_each(|&slot| frame.slots[slot] = Default::default());
+            true
+        }
+        JoinKind::Inner | JoinKind::Left => false,
+        JoinKind::Semi => is_partner,
+        JoinKind::Anti => is_lonely,
+        JoinKind::Apply(_) => unreachable!("its subquery reads the partners"),
     }
-    state.candidate = table.chains.get(&key).map(|&(first, _)| first);
-    Ok(())
-}
-
-async fn build(
-    executor: &mut Executor<'_>,
-    join: &Join,
-    keys: &[(Expression, Expression)],
-    frame: &mut Frame,
-) -> Flow<HashTable> {
-    let (mut table, mut cursor) = (HashTable::default(), Cursor::Fresh);
-    while cursor.next(&join.right, executor, frame).await? {
-        let mut key = Vec::with_capacity(keys.len());
-        for (_, right) in keys {
-            key.push(executor.value(right, frame).await?);
-        }
-        if key.iter().any(Value::is_null) {
-            continue;
-        }
-        let position = table.rows.len();
-        table.rows.push(frame.save(&join.right_slots), executor.engine)?;
-        table.charge.add(size_of::<Option<usize>>(), executor.engine)?;
-        table.next.push(None);
-        if let Some((_, last)) = table.chains.get_mut(&key) {
-            table.next[std::mem::replace(last, position)] = Some(position);
-        } else {
-            table.charge.add_row(&key, executor.engine)?;
-            table.chains.insert(key, (position, position));
-        }
-    }
-    Ok(table)
 }

@@ -1,15 +1,23 @@
 //! Queries. A [`Cursor`] pulls rows from a plan, and each operator keeps its state to itself.
 
+mod adaptive;
 mod copy;
 mod group;
+mod hash_group;
+mod hash_join;
 mod join;
+mod parallel;
+mod partition;
 mod recursion;
 mod rows;
 mod scan;
+mod sort;
 mod subquery;
+mod sweep;
 mod unnest;
 mod window;
 
+pub(super) use self::hash_join::Matches;
 pub(crate) use self::rows::Cursor;
 pub(crate) use self::scan::TableReader;
-pub(super) use self::subquery::{Memo, subquery};
+pub(super) use self::subquery::{Memo, Shared, subquery};

@@ -1,27 +1,27 @@
 //! Pulls rows from a plan's nodes.
 
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
-use conclave_types::{HashMap, HashSet};
 use conclave_value::{Interval, Type, Value};
 use futures::future::BoxFuture;
 
-use super::copy::CopyState;
-use super::copy::next_of_copy;
-use super::group::Groups;
-use super::group::next_group;
-use super::join::JoinState;
-use super::join::next_of_join;
-use super::recursion::RecursionState;
-use super::recursion::next_of_recursion;
-use super::scan::ScanState;
-use super::scan::next_of_scan;
-use super::window::WindowState;
-use super::window::next_of_window;
+use super::adaptive::{AdaptiveState, next_of_adaptive};
+use super::copy::{CopyState, next_of_copy};
+use super::group::{Groups, next_group};
+use super::hash_group::{GroupTable, Partial};
+use super::hash_join::{HashState, next_match, next_of_hash};
+use super::join::{LoopState, next_of_loop};
+use super::parallel::Gather;
+use super::recursion::{RecursionState, next_of_recursion};
+use super::scan::{ScanState, next_of_scan};
+use super::sort::{Sorted, next_sorted};
+use super::window::{WindowState, next_of_window};
 use crate::execute::{Executor, Frame, RowStore};
-use crate::memory::Charge;
-use crate::plan::{Call, Expression, Limit, Node, Series, Slot, Sort, SortKey};
+use crate::plan::{Call, Expression, Limit, Method, Node, Series, Slot, address};
+use crate::spill::{self, Pool, Reader, Record, Spool};
 use crate::stop::{Flow, fail};
 
 /// How far a node has got. It is kept apart from the plan, which is shared and never changes.
@@ -37,15 +37,65 @@ pub(crate) enum Cursor {
     Unnest(Box<(Vec<Value>, usize)>),
     Stored(Box<(RowStore, usize)>),
     Copy(Box<CopyState>),
-    Join(Box<JoinState>),
+    Loop(Box<LoopState>),
+    Hash(Box<HashState>),
     Groups(Box<Groups>),
+    Hashed(Box<GroupTable>),
+    Partial(Box<Partial>),
     Window(Box<WindowState>),
     Recursion(Box<RecursionState>),
-    Sorted(Box<(std::vec::IntoIter<Vec<Value>>, Charge)>),
-    Distinct(Box<(Cursor, HashSet<Vec<Value>>, Charge)>),
+    Sorted(Box<Sorted>),
+    Adaptive(Box<AdaptiveState>),
     /// The input's cursor, and how many rows are left or which branch it is in.
     Counted(Box<(Cursor, u64)>),
-    Match(Box<(Cursor, HashMap<Vec<Value>, usize>, Charge)>),
+    /// In one branch only.
+    Branch(Box<(Cursor, usize)>),
+    Chain(Box<Chain>),
+
+    // Rows that the node has already made. A filter shares its cursor with its input, so these are
+    // never a node's own state: only its consumer's.
+    Replay(Box<Replay>),
+    Gather(Box<Gather>),
+    Merged(Box<Sorted>),
+}
+
+/// The rows of each of these in turn, all of the same node.
+pub(crate) struct Chain(VecDeque<Cursor>);
+
+pub(crate) struct Replay {
+    reader: Reader,
+    slots: Arc<[Slot]>,
+}
+
+impl Replay {
+    pub fn new(rows: Spool, slots: Arc<[Slot]>) -> Self {
+        Self { reader: rows.into_reader(), slots }
+    }
+
+    pub fn with_rows(&self, rows: Spool) -> Self {
+        Self::new(rows, self.slots.clone())
+    }
+
+    /// A cursor for the one row that is in the slots now.
+    pub fn of_current(slots: &[Slot], frame: &Frame, pool: &Pool) -> Flow<Cursor> {
+        let (mut rows, mut payload) = (Spool::default(), Vec::new());
+        spill::pack(slots, &frame.slots, &mut payload);
+        rows.push(Record { key: &[], payload: &payload }, pool)?;
+        Ok(Self::new(rows, slots.into()).into_cursor())
+    }
+
+    pub fn into_cursor(self) -> Cursor {
+        Cursor::Replay(Box::new(self))
+    }
+
+    #[inline]
+    pub async fn next(&mut self, frame: &mut Frame) -> Flow<bool> {
+        let has_row = self.reader.advance().await?;
+        if has_row {
+            spill::unpack(&self.slots, self.reader.record().payload, &mut frame.slots);
+        }
+        Ok(has_row)
+    }
 }
 
 /// The state in `cursor`, which is made by `open` if the cursor is fresh.
@@ -66,6 +116,13 @@ fn next_of_other<'s>(
     cursor: &'s mut Cursor,
     frame: &'s mut Frame,
 ) -> BoxFuture<'s, Flow<bool>> {
+    match cursor {
+        Cursor::Chain(_) => return Box::pin(next_of_chain(executor, node, cursor, frame)),
+        Cursor::Replay(rows) => return Box::pin(rows.next(frame)),
+        Cursor::Gather(rows) => return Box::pin(rows.next(executor, frame)),
+        Cursor::Merged(rows) => return Box::pin(rows.next(frame)),
+        _ => {}
+    }
     match node {
         Node::Once | Node::Scan(_) => unreachable!("they need no box"),
         Node::Values { rows, slots } => {
@@ -96,33 +153,90 @@ fn next_of_other<'s>(
             }
             Ok(has_row)
         }),
-        Node::Join(join) => Box::pin(next_of_join(executor, join, cursor, frame)),
-        Node::Aggregate(grouping) => Box::pin(next_group(executor, grouping, cursor, frame)),
+        Node::Join(join) if join.method == Method::Loop => {
+            Box::pin(next_of_loop(executor, join, cursor, frame))
+        }
+        Node::Join(join) => Box::pin(next_of_hash(executor, (node, join), cursor, frame)),
+        Node::Matches { result, .. } => Box::pin(next_match(executor, *result, frame)),
+        Node::Adaptive(query) => Box::pin(next_of_adaptive(executor, (node, query), cursor, frame)),
+        Node::Aggregate(grouping) => {
+            Box::pin(next_group(executor, (node, grouping), cursor, frame))
+        }
         Node::Window(window) => Box::pin(next_of_window(executor, window, cursor, frame)),
         Node::Recursion(recursion) => {
             Box::pin(next_of_recursion(executor, recursion, cursor, frame))
         }
         Node::Sort(sort) => Box::pin(next_sorted(executor, sort, cursor, frame)),
-        Node::Distinct { input, keys } => {
-            Box::pin(next_distinct(executor, input, keys, cursor, frame))
-        }
+        Node::Distinct { .. } => unreachable!("it is planned as a grouping"),
         Node::Limit { input, limit } => {
             Box::pin(next_limited(executor, input, limit, cursor, frame))
         }
-        Node::Append(branches) => Box::pin(async move {
-            let (inner, position) = state!(cursor, Counted, Default::default());
-            while let Some(branch) = branches.get(*position as usize) {
-                if inner.next(branch, executor, frame).await? {
-                    return Ok(true);
-                }
-                (*inner, *position) = (Cursor::Fresh, *position + 1);
-            }
-            Ok(false)
-        }),
-        Node::Match { sides, slots, keeps_matches, all } => {
-            Box::pin(next_matched(executor, sides, slots, (*keeps_matches, *all), cursor, frame))
+        Node::Append(branches) => Box::pin(next_appended(executor, branches, cursor, frame)),
+        Node::SetOperation { input, counts, keeps_matches, all } => {
+            Box::pin(next_of_set(executor, input, *counts, (*keeps_matches, *all), cursor, frame))
         }
     }
+}
+
+async fn next_of_chain(
+    executor: &mut Executor<'_>,
+    node: &Node,
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let Cursor::Chain(chain) = cursor else { unreachable!("it is a chain") };
+    let parts = &mut chain.0;
+    while let Some(part) = parts.front_mut() {
+        if part.pull(node, executor, frame).await? {
+            if parts.len() == 1 {
+                *cursor = parts.pop_front().expect("there is one");
+            }
+            return Ok(true);
+        }
+        parts.pop_front();
+    }
+    Ok(false)
+}
+
+async fn next_appended(
+    executor: &mut Executor<'_>,
+    branches: &[Node],
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    if let Cursor::Branch(branch) = cursor {
+        return branch.0.next(&branches[branch.1], executor, frame).await;
+    }
+    let (inner, position) = state!(cursor, Counted, Default::default());
+    while let Some(branch) = branches.get(*position as usize) {
+        if inner.next(branch, executor, frame).await? {
+            return Ok(true);
+        }
+        (*inner, *position) = (Cursor::Fresh, *position + 1);
+    }
+    Ok(false)
+}
+
+async fn next_of_set(
+    executor: &mut Executor<'_>,
+    input: &Node,
+    counts: [Slot; 2],
+    (keeps_matches, all): (bool, bool),
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let (inner, copies) = state!(cursor, Counted, Default::default());
+    while *copies == 0 {
+        if !inner.next(input, executor, frame).await? {
+            return Ok(false);
+        }
+        let most = if all { i64::MAX } else { 1 };
+        let [left, right] =
+            counts.map(|slot| frame.slots[slot].as_int().unwrap_or(0).min(most) as u64);
+        *copies = if keeps_matches { left.min(right) } else { left.saturating_sub(right) };
+    }
+    *copies -= 1;
+    Ok(true)
 }
 
 async fn next_of_values(
@@ -232,156 +346,59 @@ async fn next_limited(
     inner.next(input, executor, frame).await
 }
 
-async fn next_sorted(
-    executor: &mut Executor<'_>,
-    sort: &Sort,
-    cursor: &mut Cursor,
-    frame: &mut Frame,
-) -> Flow<bool> {
-    let (rows, _) = state!(cursor, Sorted, Box::pin(sort_input(executor, sort, frame)).await?);
-    let restore =
-        |row: Vec<_>| frame.restore(sort.carried.iter().copied(), &row[sort.keys.len()..]);
-    Ok(rows.next().map(restore).is_some())
-}
-
-/// Each row is its keys, and then the slots that are carried.
-async fn sort_input(
-    executor: &mut Executor<'_>,
-    sort: &Sort,
-    frame: &mut Frame,
-) -> Flow<(std::vec::IntoIter<Vec<Value>>, Charge)> {
-    let needed = rows_needed(executor, sort.limit.as_ref(), frame).await?.unwrap_or(usize::MAX);
-    let (mut rows, mut charge, mut input) = (Vec::new(), Charge::default(), Cursor::Fresh);
-    while input.next(&sort.input, executor, frame).await? {
-        let mut row = Vec::with_capacity(sort.keys.len() + sort.carried.len());
-        for key in &sort.keys {
-            row.push(executor.value(&key.expression, frame).await?);
-        }
-        row.extend(frame.save(&sort.carried));
-        charge.add_row(&row, executor.engine)?;
-        rows.push(row);
-        if rows.len() / 2 > needed.max(512) {
-            sort_rows(executor, &mut rows, |a, b| compare(&sort.keys, a, b)).await?;
-            rows.truncate(needed);
-            charge = Charge::default();
-            rows.iter().try_for_each(|row| charge.add_row(row, executor.engine))?;
-        }
-    }
-    sort_rows(executor, &mut rows, |a, b| compare(&sort.keys, a, b)).await?;
-    Ok((rows.into_iter(), charge))
-}
-
-/// A stable merge sort, which unlike the library's can pause.
-pub(super) async fn sort_rows(
-    executor: &mut Executor<'_>,
-    rows: &mut Vec<Vec<Value>>,
-    order: impl Fn(&Vec<Value>, &Vec<Value>) -> Ordering,
-) -> Flow<()> {
-    let mut run = 4096;
-    for slice in rows.chunks_mut(run) {
-        slice.sort_by(&order);
-        if slice.len() == run {
-            executor.pause().await?;
-        }
-    }
-    while run < rows.len() {
-        let mut merged = Vec::with_capacity(rows.len());
-        for pair in rows.chunks_mut(2 * run) {
-            let (mut left, mut right) = pair.split_at_mut(run.min(pair.len()));
-            while let Some(next) = match (left.first(), right.first()) {
-                (Some(a), Some(b)) if order(a, b).is_gt() => right.split_off_first_mut(),
-                (Some(_), _) => left.split_off_first_mut(),
-                (None, _) => right.split_off_first_mut(),
-            } {
-                merged.push(std::mem::take(next));
-                executor.tick().await?;
-            }
-        }
-        (*rows, run) = (merged, 2 * run);
-    }
-    Ok(())
-}
-
-async fn next_distinct(
-    executor: &mut Executor<'_>,
-    input: &Node,
-    keys: &[Expression],
-    cursor: &mut Cursor,
-    frame: &mut Frame,
-) -> Flow<bool> {
-    let (inner, seen, charge) = state!(cursor, Distinct, Default::default());
-    while inner.next(input, executor, frame).await? {
-        let key = executor.values(keys, frame).await?;
-        if !seen.contains(&key) {
-            charge.add_row(&key, executor.engine)?;
-            return Ok(seen.insert(key));
-        }
-    }
-    Ok(false)
-}
-
-async fn next_matched(
-    executor: &mut Executor<'_>,
-    [left, right]: &[Node; 2],
-    slots: &Range<Slot>,
-    (keeps_matches, all): (bool, bool),
-    cursor: &mut Cursor,
-    frame: &mut Frame,
-) -> Flow<bool> {
-    let is_fresh = matches!(cursor, Cursor::Fresh);
-    let (inner, counts, charge) = state!(cursor, Match, Default::default());
-    let mut right_cursor = if is_fresh { Cursor::Fresh } else { Cursor::Done };
-    while right_cursor.next(right, executor, frame).await? {
-        let row = &frame.slots[slots.clone()];
-        if !counts.contains_key(row) {
-            charge.add_row(row, executor.engine)?;
-        }
-        *counts.entry(row.to_vec()).or_default() += 1;
-    }
-    while inner.next(left, executor, frame).await? {
-        let row = &frame.slots[slots.clone()];
-        let count = counts.get_mut(row).filter(|count| **count > 0);
-        let is_kept = count.is_some() == keeps_matches;
-        // Without ALL, the count is set so that no later copy of the row is kept.
-        match count {
-            Some(count) if all => *count -= 1,
-            Some(count) if keeps_matches => *count = 0,
-            None if !all && !keeps_matches => {
-                charge.add_row(row, executor.engine)?;
-                counts.insert(row.to_vec(), 1);
-            }
-            _ => {}
-        }
-        if is_kept {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 impl Cursor {
+    pub fn chain(mut parts: Vec<Self>) -> Self {
+        if parts.len() == 1 { parts.remove(0) } else { Self::Chain(Box::new(Chain(parts.into()))) }
+    }
+
     /// Writes the node's next row to its slots, or returns false if there is none.
+    #[inline]
     pub async fn next(
         &mut self,
         node: &Node,
         executor: &mut Executor<'_>,
         frame: &mut Frame,
     ) -> Flow<bool> {
+        let has_row = self.pull(node, executor, frame).await?;
+        if let Some(counts) = executor.counts.as_mut().filter(|_| has_row && !self.is_second_hand())
+        {
+            *counts.rows.entry(address(node)).or_default() += 1;
+        }
+        Ok(has_row)
+    }
+
+    /// The same, for a node whose rows are counted by another of its cursors.
+    #[inline]
+    pub(super) async fn pull(
+        &mut self,
+        node: &Node,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
         match (node, &*self) {
-            (_, Cursor::Done) => Ok(false),
-            (Node::Once, _) => {
-                *self = Cursor::Done;
+            (_, Self::Done) => Ok(false),
+            (Node::Once, Self::Fresh) => {
+                *self = Self::Done;
                 Ok(true)
             }
-            (Node::Scan(scan), _) => next_of_scan(executor, scan, self, frame).await,
+            (Node::Scan(scan), Self::Fresh | Self::Scan(_)) => {
+                next_of_scan(executor, scan, self, frame).await
+            }
             _ => {
                 executor.tick().await?;
                 let has_row = next_of_other(executor, node, self, frame).await?;
                 if !has_row {
-                    *self = Cursor::Done;
+                    *self = Self::Done;
                 }
                 Ok(has_row)
             }
+        }
+    }
+
+    fn is_second_hand(&self) -> bool {
+        match self {
+            Self::Chain(chain) => chain.0.front().is_some_and(Self::is_second_hand),
+            other => matches!(other, Self::Replay(_) | Self::Gather(_) | Self::Merged(_)),
         }
     }
 
@@ -391,13 +408,4 @@ impl Cursor {
         *self = Self::At(position + 1);
         position
     }
-}
-
-/// Compares rows that begin with the values of `keys`.
-pub(super) fn compare(keys: &[SortKey], a: &[Value], b: &[Value]) -> Ordering {
-    let mut orderings = keys.iter().zip(a.iter().zip(b)).map(|(key, (a, b))| {
-        let is_reversed = if a.is_null() || b.is_null() { key.nulls_first } else { key.descending };
-        if is_reversed { b.cmp(a) } else { a.cmp(b) }
-    });
-    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
 }

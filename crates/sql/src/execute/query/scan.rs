@@ -13,25 +13,52 @@ use super::Cursor;
 use super::rows::rows_needed;
 use super::rows::state;
 use super::subquery::members;
+use super::sweep::{Entries, KeyRange, Sweep};
 use crate::catalog::{Path, Table};
 use crate::execute::{Executor, Frame, RowStore};
-use crate::plan::{Choices, Scan};
+use crate::plan::{Choices, Scan, Slot};
 use crate::stop::{Flow, fail};
 
 /// All that a batch holds counts as read, so they start small and grow.
 const FIRST_BATCH: usize = 32;
 const LAST_BATCH: usize = 2048;
+/// So many leaves are fetched in one wave for a transaction that is not on a snapshot.
+const WAVE: usize = 256;
+/// Parts are not equal, so each worker should get several.
+const PARTS_PER_WORKER: usize = 8;
 
 enum Stretch {
     Key(Vec<u8>),
     Range(Box<transaction::Cursor>),
+    Sweep(Box<Sweep>),
+}
+
+enum Batch {
+    Rows(Rows),
+    Swept(Entries),
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self::Rows(Rows::default())
+    }
+}
+
+impl Batch {
+    #[inline]
+    fn get(&self, position: usize) -> Option<(&[u8], &[u8])> {
+        match self {
+            Self::Rows(rows) => rows.get(position),
+            Self::Swept(entries) => entries.get(position),
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct ScanState {
     /// What is left to read, the next last.
     stretches: Vec<Stretch>,
-    batch: Rows,
+    batch: Batch,
     position: usize,
     batch_size: usize,
     /// All its rows, if they had to be read at once.
@@ -147,9 +174,93 @@ async fn take_row(executor: &mut Executor<'_>, scan: &Scan, frame: &Frame) -> Fl
 }
 
 async fn open(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<ScanState> {
+    let prefixes = prefixes(executor, scan, frame).await?;
+    start(executor, scan, prefixes, frame).await
+}
+
+/// A cursor for the keys that begin with these bytes, in place of the scan's equalities.
+pub(super) async fn open_at(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    prefixes: Vec<Vec<u8>>,
+    frame: &mut Frame,
+) -> Flow<Cursor> {
+    if !executor.work.transaction.is_on_snapshot()
+        && !executor.is_still(&scan.table)
+        && prefixes.len() > 1
+    {
+        for wave in prefixes.chunks(WAVE) {
+            let (mut access_set, tree) =
+                (AccessSet::default(), scan.table.tree_of(scan.access.path));
+            let keys = wave.iter().filter(|key| key.len() <= KEY_LENGTH_MAX);
+            keys.for_each(|key| access_set.add_key(tree, key, scan.intent));
+            executor.work.transaction.look_ahead(&access_set).await;
+            executor.work.transaction.prefetch(&access_set).await?;
+        }
+    }
+    Ok(Cursor::Scan(Box::new(start(executor, scan, prefixes, frame).await?)))
+}
+
+/// Cuts the scan's one range at some of the keys of its table's sample.
+pub(super) async fn divide(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    together: Option<&[Slot]>,
+    frame: &mut Frame,
+) -> Flow<Vec<Cursor>> {
+    let (prefixes, bounds) =
+        (prefixes(executor, scan, frame).await?, bounds(executor, scan, frame).await?);
+    let whole = prefixes.first().zip(bounds).and_then(|(prefix, bounds)| range(prefix, &bounds));
+    let Some(KeyRange { mut low, high }) = whole else { return Ok(vec![Cursor::Done]) };
+    let is_inside = |cut: &&[u8]| low[..] < **cut && high.as_deref().is_none_or(|high| *cut < high);
+    let mut cuts: Vec<_> =
+        scan.cuts.iter().map(|cut| shorten(scan, cut, together)).filter(is_inside).collect();
+    cuts.dedup();
+    let step = cuts.len().div_ceil(PARTS_PER_WORKER * executor.engine.worker_count()).max(1);
+    let part = |high: Option<Vec<u8>>| {
+        let range =
+            KeyRange { low: std::mem::replace(&mut low, high.clone().unwrap_or_default()), high };
+        let stretches = vec![Stretch::Range(Box::new(cursor_over(scan, &range)))];
+        Cursor::Scan(Box::new(ScanState {
+            stretches,
+            batch_size: LAST_BATCH,
+            ..ScanState::default()
+        }))
+    };
+    Ok(cuts
+        .into_iter()
+        .step_by(step)
+        .map(|cut| Some(cut.to_vec()))
+        .chain([high])
+        .map(part)
+        .collect())
+}
+
+/// As much of a key as all rows share that are equal in the slots `together`.
+fn shorten<'k>(scan: &Scan, key: &'k [u8], together: Option<&[Slot]>) -> &'k [u8] {
+    let Some(together) = together else { return key };
+    let mut rest = key;
+    for (position, &column) in scan.table.key.iter().enumerate() {
+        let is_shared =
+            position < scan.access.equal.len() || together.contains(&(scan.base + column));
+        if !is_shared {
+            break;
+        } else if key::decode(scan.table.columns[column].declared.base, &mut rest).is_err() {
+            return &[];
+        }
+    }
+    &key[..key.len() - rest.len()]
+}
+
+async fn start(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    prefixes: Vec<Vec<u8>>,
+    frame: &mut Frame,
+) -> Flow<ScanState> {
     let needed = rows_needed(executor, scan.enough.as_ref(), frame).await?;
     let mut state = ScanState {
-        stretches: stretches(executor, scan, frame).await?,
+        stretches: stretches(executor, scan, prefixes, frame).await?,
         batch_size: needed.unwrap_or(FIRST_BATCH).clamp(1, LAST_BATCH),
         ..ScanState::default()
     };
@@ -164,11 +275,11 @@ async fn open(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Fl
     Ok(state)
 }
 
-async fn stretches(
+async fn prefixes(
     executor: &mut Executor<'_>,
     scan: &Scan,
     frame: &mut Frame,
-) -> Flow<Vec<Stretch>> {
+) -> Flow<Vec<Vec<u8>>> {
     let access = &scan.access;
     let mut prefixes = vec![Vec::new()];
     for choices in &access.equal {
@@ -183,28 +294,63 @@ async fn stretches(
             .flat_map(|prefix| present().map(|value| extended(prefix, value)))
             .collect();
     }
+    Ok(prefixes)
+}
+
+/// Nothing is within a bound that is null.
+async fn bounds(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+) -> Flow<Option<[Option<(Value, bool)>; 2]>> {
+    let mut bounds = [None, None];
+    for (bound, given) in bounds.iter_mut().zip([&scan.access.lower, &scan.access.upper]) {
+        if let Some((value, inclusive)) = given {
+            *bound = Some((executor.value(value, frame).await?, *inclusive));
+        }
+    }
+    Ok(Some(bounds).filter(|bounds| !bounds.iter().flatten().any(|(value, _)| value.is_null())))
+}
+
+async fn stretches(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    mut prefixes: Vec<Vec<u8>>,
+    frame: &mut Frame,
+) -> Flow<Vec<Stretch>> {
     prefixes.sort_unstable();
     prefixes.dedup();
-    if access.direction == Direction::Forward {
+    let Some(bounds) = bounds(executor, scan, frame).await? else { return Ok(Vec::new()) };
+    let (is_forward, transaction) =
+        (scan.access.direction == Direction::Forward, &executor.work.transaction);
+    if is_forward && prefixes.len() > 1 && scan.intent == Intent::Read {
+        let snapshot = transaction.can_fork().then_some(transaction);
+        if snapshot.is_some() || executor.is_still(&scan.table) {
+            let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds)).collect();
+            let sweep = Sweep::new(
+                snapshot,
+                scan.table.tree_of(scan.access.path),
+                ranges,
+                scan.has_whole_keys(),
+            );
+            return Ok(vec![Stretch::Sweep(Box::new(sweep))]);
+        }
+    }
+    if is_forward {
         prefixes.reverse();
     }
     if scan.has_whole_keys() {
         return Ok(prefixes.into_iter().map(Stretch::Key).collect());
     }
-    let mut bounds = [None, None];
-    for (bound, given) in bounds.iter_mut().zip([&access.lower, &access.upper]) {
-        if let Some((value, inclusive)) = given {
-            *bound = Some((executor.value(value, frame).await?, *inclusive));
-        }
-    }
-    if bounds.iter().flatten().any(|(value, _)| value.is_null()) {
-        return Ok(Vec::new());
-    }
-    Ok(prefixes
-        .iter()
-        .filter_map(|prefix| range(scan, prefix, &bounds))
-        .map(|cursor| Stretch::Range(Box::new(cursor.as_of(frame.as_of))))
+    let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds));
+    Ok(ranges
+        .map(|range| Stretch::Range(Box::new(cursor_over(scan, &range).as_of(frame.as_of))))
         .collect())
+}
+
+fn cursor_over(scan: &Scan, KeyRange { low, high }: &KeyRange) -> transaction::Cursor {
+    let tree = scan.table.tree_of(scan.access.path);
+    transaction::Cursor::new(tree, low, high.as_deref(), scan.access.direction, scan.intent)
 }
 
 /// Reads the next row, whatever the filter will say of it.
@@ -239,10 +385,19 @@ async fn advance(
                 }
             }
             Some(Stretch::Range(mut cursor)) => {
-                state.batch =
-                    read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;
-                (state.position, state.batch_size) = (0, LAST_BATCH.min(state.batch_size * 4));
-                state.stretches.extend((!state.batch.is_empty()).then_some(Stretch::Range(cursor)));
+                let rows = read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;
+                state.stretches.extend((!rows.is_empty()).then_some(Stretch::Range(cursor)));
+                (state.batch, state.position) = (Batch::Rows(rows), 0);
+                state.batch_size = LAST_BATCH.min(state.batch_size * 4);
+            }
+            Some(Stretch::Sweep(mut sweep)) => {
+                let Some(entries) = Box::pin(sweep.next(executor)).await? else { return Ok(false) };
+                state.stretches.push(Stretch::Sweep(sweep));
+                let all = (0..entries.len()).filter_map(|position| entries.get(position));
+                if !executor.is_still(&scan.table) {
+                    fetch_rows(executor, scan, all.collect()).await?;
+                }
+                (state.batch, state.position) = (Batch::Swept(entries), 0);
             }
         }
     }
@@ -260,25 +415,31 @@ async fn read_batch(
         return Ok(executor.engine.database().scan_still(cursor).await?);
     }
     let rows = executor.work.transaction.scan(cursor, size).await?;
-    // The rows behind an index's entries lie anywhere, so fetch their pages together.
-    if let Path::Index(index) = scan.access.path
-        && rows.len() > 1
-    {
-        let (table, transaction) = (&scan.table, &mut executor.work.transaction);
-        let mut keys = Vec::with_capacity(rows.len());
-        for (key, value) in rows.iter() {
-            keys.push(table.row_key_in(&table.indexes[index], key, value)?);
-        }
-        if transaction.is_on_snapshot() {
-            Box::pin(transaction.read_ahead(table.tree, &keys)).await?;
-        } else {
-            let mut access_set = AccessSet::default();
-            keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
-            transaction.look_ahead(&access_set).await;
-            transaction.prefetch(&access_set).await?;
-        }
+    if scan.access.path != Path::Primary {
+        Box::pin(fetch_rows(executor, scan, rows.iter().collect())).await?;
     }
     Ok(rows)
+}
+
+/// The rows behind an index's entries lie anywhere, so this fetches their pages together.
+async fn fetch_rows(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    entries: Vec<(&[u8], &[u8])>,
+) -> Flow<()> {
+    let (Path::Index(index), 2..) = (scan.access.path, entries.len()) else { return Ok(()) };
+    let (table, transaction) = (&scan.table, &mut executor.work.transaction);
+    let mut keys = Vec::with_capacity(entries.len());
+    for (key, value) in entries {
+        keys.push(table.row_key_in(&table.indexes[index], key, value)?);
+    }
+    if transaction.is_on_snapshot() {
+        return Ok(Box::pin(transaction.read_ahead(table.tree, &keys)).await?);
+    }
+    let mut access_set = AccessSet::default();
+    keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
+    transaction.look_ahead(&access_set).await;
+    Ok(transaction.prefetch(&access_set).await?)
 }
 
 /// Reads the row that an entry of the scanned tree is, or leads to.
@@ -309,11 +470,7 @@ fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {
 }
 
 /// The keys that begin with `prefix` and go on within the bounds, if there can be any.
-fn range(
-    scan: &Scan,
-    prefix: &[u8],
-    [lower, upper]: &[Option<(Value, bool)>; 2],
-) -> Option<transaction::Cursor> {
+fn range(prefix: &[u8], [lower, upper]: &[Option<(Value, bool)>; 2]) -> Option<KeyRange> {
     // A bound too long to be a key is widened, which is safe because the filter applies it too.
     let cut = |mut key: Vec<u8>| {
         key.truncate(KEY_LENGTH_MAX);
@@ -334,8 +491,5 @@ fn range(
             key => Some(key),
         },
     };
-    let tree = scan.table.tree_of(scan.access.path);
-    (high.as_ref().is_none_or(|high| low < *high)).then(|| {
-        transaction::Cursor::new(tree, &low, high.as_deref(), scan.access.direction, scan.intent)
-    })
+    high.as_ref().is_none_or(|high| low < *high).then_some(KeyRange { low, high })
 }

@@ -1,37 +1,66 @@
 //! Subqueries in expressions.
 
-use conclave_types::HashSet;
-use conclave_value::{Comparison, Context, Function, Result, Value};
+use std::sync::Arc;
+
+use conclave_types::HashMap;
+use conclave_value::{Comparison, Context, Function, Result, Value, key, row};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::OnceCell;
 
 use super::Cursor;
 use crate::Engine;
 use crate::execute::{Executor, Frame};
 use crate::memory::Charge;
-use crate::plan::{Expression, Operation, Subquery, SubqueryKind, Task};
+use crate::plan::{Expression, Node, Subquery, SubqueryKind};
+use crate::spill::{KeyTable, Record, hash, take_value};
 use crate::stop::{Flow, fail};
 
 /// A subquery's result.
+#[derive(Clone)]
 pub(crate) enum Memo {
     Value(Value),
-    Rows(Box<RowSet>),
+    Rows(Arc<RowSet>),
+}
+
+/// What a long statement and its workers work out only once, by the addresses of its parts.
+#[derive(Default)]
+pub(crate) struct Shared {
+    memos: Mutex<HashMap<usize, Arc<OnceCell<Memo>>>>,
+    /// They may have subqueries of their own, whose addresses must not be reused.
+    pub(super) plans: Mutex<HashMap<usize, Arc<Node>>>,
 }
 
 #[derive(Default)]
 pub(crate) struct RowSet {
-    without_nulls: HashSet<Vec<Value>>,
-    with_nulls: HashSet<Vec<Value>>,
+    without_nulls: KeyTable,
+    with_nulls: KeyTable,
     charge: Charge,
+}
+
+fn key_of(values: &[Value]) -> Vec<u8> {
+    let mut key = Vec::with_capacity(32);
+    values.iter().for_each(|value| key::encode(value, &mut key));
+    key
+}
+
+fn values_of(record: Record) -> SmallVec<[Value; 2]> {
+    let mut payload = record.payload;
+    std::iter::from_fn(|| (!payload.is_empty()).then(|| take_value(&mut payload))).collect()
 }
 
 impl RowSet {
     fn add(&mut self, row: Vec<Value>, engine: &Engine) -> Result<()> {
         let has_null = row.iter().any(Value::is_null);
-        let set = if has_null { &mut self.with_nulls } else { &mut self.without_nulls };
-        if !set.contains(&row) {
-            self.charge.add_row(&row, engine)?;
-            set.insert(row);
+        let (set, key) =
+            (if has_null { &mut self.with_nulls } else { &mut self.without_nulls }, key_of(&row));
+        if set.find(hash(&key), &key).is_some() {
+            return Ok(());
         }
-        Ok(())
+        let (before, mut payload) = (set.memory_bytes(), Vec::new());
+        row.iter().for_each(|value| row::encode(value, &mut payload));
+        set.insert(hash(&key), Record { key: &key, payload: &payload });
+        self.charge.add(set.memory_bytes() - before, engine)
     }
 
     fn quantify(
@@ -43,16 +72,20 @@ impl RowSet {
     ) -> Result<Value> {
         let is_equality = tests.iter().all(|test| test.comparison() == Some(Comparison::Equal));
         let is_hashed = is_equality && !all && !left.iter().any(Value::is_null);
-        if is_hashed && self.without_nulls.contains(left) {
+        if is_hashed
+            && let key = key_of(left)
+            && self.without_nulls.find(hash(&key), &key).is_some()
+        {
             return Ok(Value::Bool(true));
         }
         let unsettled = if is_hashed { 0 } else { usize::MAX };
         let mut result = Value::Bool(all);
-        for row in self.with_nulls.iter().chain(self.without_nulls.iter().take(unsettled)) {
+        for row in
+            self.with_nulls.iter().chain(self.without_nulls.iter().take(unsettled)).map(values_of)
+        {
             let mut holds = Some(true);
             for (test, (left, right)) in tests.iter().zip(left.iter().zip(row)) {
-                holds = match (holds, test.call(&[left.clone(), right.clone()], context)?.as_bool())
-                {
+                holds = match (holds, test.call(&[left.clone(), right], context)?.as_bool()) {
                     (Some(false), _) | (_, Some(false)) => Some(false),
                     (so_far, this) => so_far.and(this),
                 };
@@ -80,15 +113,18 @@ pub(crate) async fn subquery(
         _ => (&[][..], false),
     };
     let left = executor.values(&operands[..tests.len()], frame).await?;
-    let position = memo(executor, subquery, frame).await?;
-    let value = match &frame.memos[position].1 {
+    let own;
+    let memo = match subquery.is_correlated {
+        true => {
+            own = run(executor, subquery, frame).await?;
+            &own
+        }
+        false => memo(executor, subquery, frame).await?,
+    };
+    Ok(match memo {
         Memo::Value(value) => value.clone(),
         Memo::Rows(rows) => rows.quantify(tests, all, &left, &executor.work.context)?,
-    };
-    if subquery.is_correlated {
-        frame.memos.swap_remove(position);
-    }
-    Ok(value)
+    })
 }
 
 /// The values that `column IN (subquery)` allows.
@@ -97,22 +133,34 @@ pub(super) async fn members(
     condition: &Expression,
     frame: &mut Frame,
 ) -> Flow<Vec<Value>> {
-    if let Operation::Task(task) = &condition.operation
-        && let Task::Subquery(subquery) = &**task
-        && let position = Box::pin(memo(executor, subquery, frame)).await?
-        && let Memo::Rows(rows) = &frame.memos[position].1
-    {
-        return Ok(rows.without_nulls.iter().flatten().cloned().collect());
+    match memo(executor, condition.as_subquery().expect("it is one"), frame).await? {
+        Memo::Rows(rows) => Ok(rows.without_nulls.iter().flat_map(values_of).collect()),
+        Memo::Value(_) => unreachable!("the access was made from a quantified subquery"),
     }
-    unreachable!("the access was made from a quantified subquery")
 }
 
-/// Runs the subquery unless the frame has its result, and returns where that is.
-async fn memo(executor: &mut Executor<'_>, subquery: &Subquery, frame: &mut Frame) -> Flow<usize> {
+/// Runs the subquery unless the statement has its result.
+async fn memo<'f>(
+    executor: &mut Executor<'_>,
+    subquery: &Subquery,
+    frame: &'f mut Frame,
+) -> Flow<&'f Memo> {
     let address = std::ptr::from_ref(subquery).addr();
-    if let Some(position) = frame.memos.iter().position(|(own, _)| *own == address) {
-        return Ok(position);
+    let position = frame.memos.iter().position(|(own, _)| *own == address);
+    if position.is_none() {
+        let cell =
+            frame.shared.as_ref().map(|it| it.memos.lock().entry(address).or_default().clone());
+        let running = Box::pin(run(executor, subquery, frame));
+        let memo = match cell {
+            Some(cell) => Box::pin(cell.get_or_try_init(|| running)).await?.clone(),
+            None => running.await?,
+        };
+        frame.memos.push((address, memo));
     }
+    Ok(&frame.memos[position.unwrap_or(frame.memos.len() - 1)].1)
+}
+
+async fn run(executor: &mut Executor<'_>, subquery: &Subquery, frame: &mut Frame) -> Flow<Memo> {
     let (query, mut cursor) = (&subquery.query, Cursor::Fresh);
     let (mut first, mut rows) = (None, RowSet::default());
     while cursor.next(&query.node, executor, frame).await? {
@@ -140,11 +188,9 @@ async fn memo(executor: &mut Executor<'_>, subquery: &Subquery, frame: &mut Fram
             }
         }
     }
-    let memo = match subquery.kind {
+    Ok(match subquery.kind {
         SubqueryKind::Exists => Memo::Value(Value::Bool(first.is_some())),
         SubqueryKind::Scalar => Memo::Value(first.unwrap_or_default()),
-        SubqueryKind::Quantified { .. } => Memo::Rows(Box::new(rows)),
-    };
-    frame.memos.push((address, memo));
-    Ok(frame.memos.len() - 1)
+        SubqueryKind::Quantified { .. } => Memo::Rows(Arc::new(rows)),
+    })
 }

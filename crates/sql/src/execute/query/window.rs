@@ -3,20 +3,21 @@
 use std::ops::Range;
 
 use conclave_value::{Accumulator, Aggregate, Value};
+use smallvec::SmallVec;
 
 use super::Cursor;
-use super::rows::state;
-use crate::execute::{Executor, Frame, RowStore};
+use super::partition::Partition;
+use crate::execute::{Executor, Frame};
 use crate::plan::{FrameEdge, Window, WindowFunction};
 use crate::stop::{Flow, fail};
 
-#[derive(Default)]
 pub(crate) struct WindowState {
     input: Cursor,
     /// Each row is the carried slots, the order's values, the arguments, and whether it counts.
-    rows: RowStore,
-    /// The key and the first row of the next partition.
-    next_row: Option<(Vec<Value>, Vec<Value>)>,
+    rows: Partition,
+    /// The key and the first row of the next partition, if there is one.
+    next_key: Vec<u8>,
+    next_row: Vec<Value>,
     position: usize,
     /// The rows that the order does not tell from the current one, and their number among such.
     peers: Range<usize>,
@@ -25,25 +26,39 @@ pub(crate) struct WindowState {
     running: Option<(Accumulator, Range<usize>)>,
 }
 
+/// A cursor for the window over these rows.
+pub(super) fn over(executor: &Executor, window: &Window, input: Cursor) -> Cursor {
+    let width = window.carried.len() + window.order.len() + window.call.arguments.len() + 1;
+    let (next_key, next_row, position, peers, peer_number, running) = Default::default();
+    let rows = Partition::new(width, executor.pool());
+    Cursor::Window(Box::new(WindowState {
+        input,
+        rows,
+        next_key,
+        next_row,
+        position,
+        peers,
+        peer_number,
+        running,
+    }))
+}
+
 impl WindowState {
-    fn row(&self, position: usize) -> &[Value] {
-        self.rows.get(position).expect("it is within the partition")
+    /// The arguments, and whether the row counts.
+    async fn arguments(&mut self, window: &Window, position: usize) -> Flow<&[Value]> {
+        Ok(&self.rows.row(position).await?[window.carried.len() + window.order.len()..])
     }
 
-    fn arguments(&self, window: &Window, position: usize) -> &[Value] {
-        &self.row(position)[window.carried.len() + window.order.len()..]
-            [..window.call.arguments.len()]
-    }
-
-    fn find_peers(&mut self, window: &Window) {
-        if self.position == self.peers.end {
-            let order =
-                |position| &self.row(position)[window.carried.len()..][..window.order.len()];
-            let rest = self.position..self.rows.len();
-            let count = rest.take_while(|&other| order(other) == order(self.position)).count();
-            (self.peers, self.peer_number) =
-                (self.position..self.position + count, self.peer_number + 1);
+    async fn find_peers(&mut self, executor: &mut Executor<'_>, window: &Window) -> Flow<()> {
+        let order = window.carried.len()..window.carried.len() + window.order.len();
+        let own: SmallVec<[Value; 2]> = self.rows.row(self.position).await?[order.clone()].into();
+        let mut end = if own.is_empty() { self.rows.len() } else { self.position + 1 };
+        while end < self.rows.len() && self.rows.row(end).await?[order.clone()] == own[..] {
+            executor.tick().await?;
+            end += 1;
         }
+        (self.peers, self.peer_number) = (self.position..end, self.peer_number + 1);
+        Ok(())
     }
 }
 
@@ -53,15 +68,20 @@ pub(super) async fn next_of_window(
     cursor: &mut Cursor,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let state = state!(cursor, Window, WindowState::default());
+    if let Cursor::Fresh = cursor {
+        *cursor = over(executor, window, Cursor::Fresh);
+    }
+    let Cursor::Window(state) = cursor else { unreachable!("a cursor of another node") };
     if state.position == state.rows.len()
         && !Box::pin(read_partition(executor, window, state, frame)).await?
     {
         return Ok(false);
     }
-    state.find_peers(window);
+    if state.position == state.peers.end {
+        state.find_peers(executor, window).await?;
+    }
     let value = window_value(executor, window, state, frame).await?;
-    frame.restore(window.carried.iter().copied(), state.row(state.position));
+    frame.restore(window.carried.iter().copied(), state.rows.row(state.position).await?);
     frame.slots[window.call.slot] = value;
     state.position += 1;
     Ok(true)
@@ -73,32 +93,35 @@ async fn read_partition(
     state: &mut WindowState,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let first = state.next_row.take();
-    *state = WindowState { input: std::mem::take(&mut state.input), ..WindowState::default() };
-    let mut partition = None;
-    if let Some((key, row)) = first {
+    (state.position, state.peers, state.peer_number, state.running) = Default::default();
+    let WindowState { input, rows, next_key, next_row: row, .. } = state;
+    rows.clear();
+    let mut key = next_key.clone();
+    if !row.is_empty() {
         // The input goes on from the row that it gave last, so that must be in its slots.
-        frame.restore(window.carried.iter().copied(), &row);
-        state.rows.push(row, executor.engine)?;
-        partition = Some(key);
+        frame.restore(window.carried.iter().copied(), row);
+        rows.push(row, executor).await?;
     }
-    while state.input.next(&window.input, executor, frame).await? {
-        let key = executor.values(&window.partition, frame).await?;
-        let mut row: Vec<_> = frame.save(&window.carried).collect();
-        row.extend(executor.values(&window.order, frame).await?);
+    while input.next(&window.input, executor, frame).await? {
+        executor.encode_key(&window.partition, frame, next_key).await?;
+        row.extend(frame.save(&window.carried));
+        for key in &window.order {
+            row.push(executor.value(key, frame).await?);
+        }
         let counts = executor.all_hold(window.call.filter.as_slice(), frame).await?;
         for argument in &window.call.arguments {
             row.push(if counts { executor.value(argument, frame).await? } else { Value::Null });
         }
         row.push(Value::Bool(counts));
-        if *partition.get_or_insert_with(|| key.clone()) != key {
-            state.next_row = Some((key, row));
-            return Ok(true);
+        if rows.len() == 0 {
+            key.clone_from(next_key);
+        } else if key != *next_key {
+            return rows.finish(executor).await.map(|()| true);
         }
-        state.rows.push(row, executor.engine)?;
+        rows.push(row, executor).await?;
     }
-    state.input = Cursor::Done;
-    Ok(partition.is_some())
+    *input = Cursor::Done;
+    rows.finish(executor).await.map(|()| rows.len() > 0)
 }
 
 async fn window_value(
@@ -107,26 +130,30 @@ async fn window_value(
     state: &mut WindowState,
     frame: &mut Frame,
 ) -> Flow<Value> {
-    let rows = frame_rows(executor, window, state, frame).await?;
-    let value_at = |position: usize| state.arguments(window, position)[0].clone();
-    Ok(match window.call.function {
-        WindowFunction::RowNumber => Value::Int(state.position as i64 + 1),
-        WindowFunction::Rank => Value::Int(state.peers.start as i64 + 1),
-        WindowFunction::DenseRank => Value::Int(state.peer_number),
-        WindowFunction::FirstValue => rows.map(value_at).next().unwrap_or_default(),
-        WindowFunction::LastValue => rows.map(value_at).next_back().unwrap_or_default(),
-        WindowFunction::Shift { backward } => match state.arguments(window, state.position) {
-            [_, Value::Int(distance), default] => {
-                let other = state.position as i64 + if backward { -distance } else { *distance };
-                let other = usize::try_from(other).ok().filter(|&other| other < state.rows.len());
-                other.map_or_else(|| default.clone(), value_at)
-            }
-            _ => Value::Null,
-        },
+    let mut rows = frame_rows(executor, window, state, frame).await?;
+    let (other, default) = match window.call.function {
+        WindowFunction::RowNumber => return Ok(Value::Int(state.position as i64 + 1)),
+        WindowFunction::Rank => return Ok(Value::Int(state.peers.start as i64 + 1)),
+        WindowFunction::DenseRank => return Ok(Value::Int(state.peer_number)),
         WindowFunction::Aggregate(function) => {
-            aggregate_rows(executor, function, rows, window, state).await?
+            return aggregate_rows(executor, function, rows, window, state).await;
         }
-    })
+        WindowFunction::FirstValue => (rows.next(), Value::Null),
+        WindowFunction::LastValue => (rows.next_back(), Value::Null),
+        WindowFunction::Shift { backward } => {
+            let (position, count) = (state.position, state.rows.len());
+            let [_, Value::Int(distance), default, _] = state.arguments(window, position).await?
+            else {
+                return Ok(Value::Null);
+            };
+            let other = position as i64 + if backward { -distance } else { *distance };
+            (usize::try_from(other).ok().filter(|&other| other < count), default.clone())
+        }
+    };
+    match other {
+        Some(other) => Ok(state.arguments(window, other).await?[0].clone()),
+        None => Ok(default),
+    }
 }
 
 async fn frame_rows(
@@ -172,8 +199,8 @@ async fn aggregate_rows(
         running.unwrap_or_else(|| (Accumulator::new(function), rows.start..rows.start));
     for position in held.end..rows.end {
         executor.tick().await?;
-        if state.row(position).last().is_some_and(Value::is_true) {
-            accumulator.add(state.arguments(window, position))?;
+        if let [arguments @ .., Value::Bool(true)] = state.arguments(window, position).await? {
+            accumulator.add(arguments)?;
         }
     }
     let result = accumulator.result(&executor.work.context)?;

@@ -1,0 +1,80 @@
+//! Turns the current row into the key and the payload of a record.
+
+use conclave_value::key;
+
+use super::{Executor, Frame, TICKS_PER_PAUSE};
+use crate::plan::{Expression, Slot, SortKey};
+use crate::spill::{self, Pool};
+use crate::stop::Flow;
+
+/// Copying so many bytes takes as long as a tick may.
+const BYTES_PER_TICK: usize = 1024;
+
+impl Executor<'_> {
+    /// The memory for one more operator.
+    pub(super) fn pool(&self) -> Pool {
+        Pool::new(self.engine, self.counts.as_ref().map(|it| it.analysis.spilled_bytes.clone()))
+    }
+
+    /// Brings the next pause nearer.
+    #[inline]
+    pub(super) fn note_copied(&mut self, bytes: usize) {
+        if bytes >= BYTES_PER_TICK {
+            let left = !self.ticks % TICKS_PER_PAUSE;
+            self.ticks += (bytes / BYTES_PER_TICK).min(left as usize) as u32;
+        }
+    }
+
+    #[inline]
+    pub(super) fn pack(&mut self, slots: &[Slot], frame: &Frame, payload: &mut Vec<u8>) {
+        payload.clear();
+        spill::pack(slots, &frame.slots, payload);
+        self.note_copied(payload.len());
+    }
+
+    /// Returns whether there is a null among the values.
+    #[inline]
+    pub(super) async fn encode_key(
+        &mut self,
+        expressions: &[Expression],
+        frame: &mut Frame,
+        output: &mut Vec<u8>,
+    ) -> Flow<bool> {
+        output.clear();
+        let mut has_null = false;
+        for expression in expressions {
+            let computed;
+            let value = match expression.as_slot() {
+                Some(slot) => &frame.slots[slot],
+                None => {
+                    computed = self.value(expression, frame).await?;
+                    &computed
+                }
+            };
+            has_null |= value.is_null();
+            key::encode(value, output);
+        }
+        self.note_copied(output.len());
+        Ok(has_null)
+    }
+
+    #[inline]
+    pub(super) async fn encode_order(
+        &mut self,
+        keys: &[SortKey],
+        frame: &mut Frame,
+        output: &mut Vec<u8>,
+    ) -> Flow<()> {
+        output.clear();
+        for key in keys {
+            match key.expression.as_slot() {
+                Some(slot) => spill::encode_sort_key(key, &frame.slots[slot], output),
+                None => {
+                    spill::encode_sort_key(key, &self.value(&key.expression, frame).await?, output)
+                }
+            }
+        }
+        self.note_copied(output.len());
+        Ok(())
+    }
+}

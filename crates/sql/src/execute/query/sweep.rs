@@ -1,0 +1,158 @@
+//! Reads many ranges of keys of a snapshot, or of a table that stands still.
+//!
+//! Each place that is read costs a round of messages. So ranges that lie close together are read as
+//! one, and the others several at a time.
+
+use std::collections::VecDeque;
+
+use conclave_transaction::{Cursor, Direction, Intent, Rows, Transaction, TreeId};
+use futures::future::try_join_all;
+
+use crate::Engine;
+use crate::execute::Executor;
+use crate::stop::Flow;
+
+const LANES_MAX: usize = 32;
+const RANGES_PER_LANE: usize = 4;
+/// What a lane reads ahead of need.
+const LANE_BYTES: usize = 64 << 10;
+/// Skipping so many rows costs as much as starting at another place.
+const ROWS_PER_SEEK: usize = 300;
+const BATCH_ROWS: usize = 2048;
+
+pub(super) struct KeyRange {
+    pub low: Vec<u8>,
+    pub high: Option<Vec<u8>>,
+}
+
+/// Entries of a tree, in order.
+#[derive(Default)]
+pub(super) struct Entries {
+    bytes: Vec<u8>,
+    /// Where each one's key begins, where its value does, and where it ends.
+    places: Vec<[u32; 3]>,
+}
+
+pub(super) struct Sweep {
+    tree: TreeId,
+    /// Each range has one row at most.
+    are_points: bool,
+    lanes: VecDeque<Lane>,
+}
+
+/// Some adjacent ranges, and the rows that have been found in them.
+struct Lane {
+    /// Absent if the table stands still.
+    reader: Option<Transaction>,
+    ranges: VecDeque<KeyRange>,
+    cursor: Option<Cursor>,
+    found: VecDeque<Entries>,
+}
+
+impl Entries {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    #[inline]
+    pub fn get(&self, position: usize) -> Option<(&[u8], &[u8])> {
+        let [key, value, end] = self.places.get(position)?.map(|place| place as usize);
+        Some((&self.bytes[key..value], &self.bytes[value..end]))
+    }
+
+    fn push(&mut self, key: &[u8], value: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value);
+        self.places.push([start, start + key.len(), self.bytes.len()].map(|place| place as u32));
+    }
+}
+
+impl Sweep {
+    /// The ranges ascend, and do not overlap.
+    pub fn new(
+        snapshot: Option<&Transaction>,
+        tree: TreeId,
+        ranges: Vec<KeyRange>,
+        are_points: bool,
+    ) -> Self {
+        let size = ranges.len().div_ceil(LANES_MAX).max(RANGES_PER_LANE);
+        let (mut ranges, mut lanes) = (ranges.into_iter(), VecDeque::new());
+        while ranges.len() > 0 {
+            let (reader, ranges) =
+                (snapshot.map(Transaction::fork), ranges.by_ref().take(size).collect());
+            lanes.push_back(Lane { reader, ranges, cursor: None, found: VecDeque::new() });
+        }
+        Self { tree, are_points, lanes }
+    }
+
+    pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<Entries>> {
+        while let Some(first) = self.lanes.front_mut() {
+            if let Some(entries) = first.found.pop_front() {
+                return Ok(Some(entries));
+            } else if first.ranges.is_empty() {
+                self.lanes.pop_front();
+                continue;
+            }
+            let (engine, tree, are_points) = (executor.engine, self.tree, self.are_points);
+            let hungry = self.lanes.iter_mut().filter(|lane| lane.is_hungry());
+            let reads: Vec<_> = hungry.map(|lane| lane.read(engine, tree, are_points)).collect();
+            let outcome = try_join_all(reads).await;
+            if executor.work.transaction.is_on_snapshot() {
+                executor.work.transaction.adopt_reads();
+            }
+            outcome?;
+            executor.note_copied(LANE_BYTES);
+            executor.tick().await?;
+        }
+        Ok(None)
+    }
+}
+
+impl Lane {
+    fn is_hungry(&self) -> bool {
+        !self.ranges.is_empty()
+            && self.found.iter().map(|it| it.bytes.len()).sum::<usize>() < LANE_BYTES
+    }
+
+    /// Reads one batch.
+    async fn read(&mut self, engine: &Engine, tree: TreeId, are_points: bool) -> Flow<()> {
+        let mut cursor = self.cursor.take().unwrap_or_else(|| {
+            let (low, high) =
+                (&self.ranges[0].low, self.ranges[self.ranges.len() - 1].high.as_deref());
+            Cursor::new(tree, low, high, Direction::Forward, Intent::Read)
+        });
+        let rows = match &mut self.reader {
+            Some(reader) => reader.scan(&mut cursor, usize::MAX).await?,
+            None => engine.database().scan_still(&mut cursor).await?,
+        };
+        let Some((last, _)) = rows.iter().next_back() else {
+            self.ranges.clear();
+            return Ok(());
+        };
+        let before = self.ranges.len();
+        self.sift(&rows, are_points);
+        let is_dense = (before - self.ranges.len()).saturating_sub(1) * ROWS_PER_SEEK >= rows.len();
+        let is_within = self.ranges.front().is_some_and(|range| range.low[..] <= *last);
+        self.cursor = (is_dense || is_within).then_some(cursor);
+        Ok(())
+    }
+
+    /// Keeps the rows that are in the ranges, and drops the ranges that have been passed.
+    fn sift(&mut self, rows: &Rows, are_points: bool) {
+        for (key, value) in rows.iter() {
+            let is_passed =
+                |range: &mut KeyRange| range.high.as_deref().is_some_and(|high| high <= key);
+            while self.ranges.pop_front_if(is_passed).is_some() {}
+            let Some(range) = self.ranges.front() else { return };
+            if range.low[..] > *key {
+                continue;
+            }
+            if self.found.back().is_none_or(|entries| entries.len() == BATCH_ROWS) {
+                self.found.push_back(Entries::default());
+            }
+            self.found.back_mut().expect("one was added").push(key, value);
+            self.ranges.pop_front_if(|_| are_points);
+        }
+    }
+}

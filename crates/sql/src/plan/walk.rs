@@ -1,0 +1,185 @@
+//! Questions about all the parts of a plan.
+
+use conclave_syntax::ast::LockWait;
+
+use super::*;
+
+impl Node {
+    pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
+        match self {
+            Self::Filter { input, .. } | Self::Project { input, .. } => vec![input],
+            Self::Distinct { input, .. } | Self::Limit { input, .. } => vec![input],
+            Self::SetOperation { input, .. } => vec![input],
+            Self::Join(join) => vec![&mut join.left, &mut join.right],
+            Self::Aggregate(grouping) => vec![&mut grouping.input],
+            Self::Window(window) => vec![&mut window.input],
+            Self::Sort(sort) => vec![&mut sort.input],
+            Self::Append(branches) => branches.iter_mut().collect(),
+            Self::Recursion(recursion) => recursion.terms.iter_mut().collect(),
+            Self::Adaptive(adaptive) => vec![&mut adaptive.by_rules],
+            leaf => {
+                assert!(leaf.inputs().is_empty(), "a node with inputs is not listed");
+                Vec::new()
+            }
+        }
+    }
+
+    /// Those that it evaluates itself.
+    pub fn expressions(&self) -> Vec<&Expression> {
+        fn of_limit(limit: &Limit) -> [&Expression; 2] {
+            [&limit.count, &limit.offset]
+        }
+        match self {
+            Self::Once | Self::Prelude { .. } | Self::CopyIn(_) | Self::Matches { .. } => {
+                Vec::new()
+            }
+            Self::Append(_) | Self::Recursion(_) => Vec::new(),
+            Self::SetOperation { .. } | Self::Adaptive(_) => Vec::new(),
+            Self::Scan(scan) => {
+                let limit = scan.enough.iter().flat_map(of_limit);
+                scan.access.expressions().chain(&scan.filter).chain(limit).collect()
+            }
+            Self::Values { rows, .. } => rows.iter().flatten().collect(),
+            Self::Unnest(unnest) => {
+                let arrays = unnest.lists.iter().filter_map(|list| match &list.source {
+                    ListSource::Array(array) => Some(array),
+                    ListSource::System(_) => None,
+                });
+                arrays.collect()
+            }
+            Self::Series(series) => series.bounds.iter().collect(),
+            Self::Routine { call, .. } => call.arguments.iter().collect(),
+            Self::Filter { conditions: all, .. } | Self::Distinct { keys: all, .. } => {
+                all.iter().collect()
+            }
+            Self::Project { assignments, .. } => {
+                assignments.iter().map(|(_, value)| value).collect()
+            }
+            Self::Limit { limit, .. } => of_limit(limit).into(),
+            Self::Join(join) => {
+                let apply = if let JoinKind::Apply(apply) = &join.kind {
+                    Some(&apply.subquery)
+                } else {
+                    None
+                };
+                join.keys.iter().flatten().chain(&join.conditions).chain(apply).collect()
+            }
+            Self::Aggregate(grouping) => {
+                let calls = grouping.calls.iter().flat_map(|call| {
+                    let order = call.order.iter().map(|key| &key.expression);
+                    call.arguments.iter().chain(&call.filter).chain(order)
+                });
+                grouping.keys.iter().map(|(_, key)| key).chain(calls).collect()
+            }
+            Self::Window(window) => {
+                let Window { partition, order, call, .. } = &**window;
+                let distances = call.frame.iter().filter_map(|edge| match edge {
+                    FrameEdge::Row { distance, .. } => Some(distance),
+                    FrameEdge::Partition | FrameEdge::Peers => None,
+                });
+                let own = call.arguments.iter().chain(&call.filter).chain(distances);
+                partition.iter().chain(order).chain(own).collect()
+            }
+            Self::Sort(sort) => {
+                let limit = sort.limit.iter().flat_map(of_limit);
+                sort.keys.iter().map(|key| &key.expression).chain(limit).collect()
+            }
+        }
+    }
+
+    /// Whether `test` holds for it, or for a node below it. Subqueries are not looked into.
+    pub fn any(&self, test: &dyn Fn(&Self) -> bool) -> bool {
+        test(self) || self.inputs().into_iter().any(|input| input.any(test))
+    }
+
+    pub fn any_scan(&self, test: &dyn Fn(&Scan) -> bool) -> bool {
+        self.any(&|node| matches!(node, Self::Scan(scan) if test(scan)))
+    }
+
+    /// Visits it and all below it, and the same in the subqueries that a join could take over.
+    pub fn visit<'n>(&'n self, visit: &mut dyn FnMut(&'n Self)) {
+        visit(self);
+        self.inputs().into_iter().for_each(|input| input.visit(visit));
+        for expression in self.expressions() {
+            expression.visit(&mut |part| {
+                let logical = part.as_subquery().and_then(|subquery| subquery.logical.as_ref());
+                logical.into_iter().for_each(|(node, _)| node.visit(visit));
+            });
+        }
+    }
+
+    pub fn reads_any(&self, slots: &[Slot]) -> bool {
+        self.any(&|node| node.expressions().iter().any(|it| it.reads_any(slots)))
+    }
+
+    pub fn reads_a_whole_table(&self) -> bool {
+        self.any_scan(&|scan| scan.access.equal.is_empty() && scan.enough.is_none())
+    }
+
+    /// Whether the query has put its rows in an order. It must not have been planned yet.
+    pub fn is_sorted(&self) -> bool {
+        match self {
+            Self::Sort(_) => true,
+            Self::Append(_) | Self::Aggregate(_) => false,
+            other => other.inputs().first().is_some_and(|input| input.is_sorted()),
+        }
+    }
+
+    /// Whether its first rows come before any large input has been read whole.
+    pub fn can_stop_early(&self) -> bool {
+        !self.any(&|node| match node {
+            Self::Sort(_) => true,
+            Self::Aggregate(grouping) => !grouping.is_streamed || grouping.keys.is_empty(),
+            Self::Join(join) => join.method == Method::Hash && matches!(join.kind, JoinKind::Inner),
+            _ => false,
+        })
+    }
+
+    /// Whether nobody can tell which rows it reads, or when.
+    pub fn is_steady(&self) -> bool {
+        let is_limited = self.any(&|node| matches!(node, Self::Limit { .. }));
+        !self.any(&|node| match node {
+            Self::Routine { .. } => true,
+            Self::Scan(scan) if scan.wait != LockWait::Wait || (scan.queues && is_limited) => true,
+            _ => !node.expressions().into_iter().all(Expression::is_steady),
+        })
+    }
+
+    /// Whether a worker can run it, with nothing but a snapshot and a copy of the frame's slots.
+    pub fn is_portable(&self) -> bool {
+        !self.any(&|node| match node {
+            Self::Routine { .. } | Self::Prelude { .. } | Self::CopyIn(_) => true,
+            Self::Unnest(unnest) if node.expressions().len() < unnest.lists.len() => true,
+            Self::Scan(scan) if scan.intent != conclave_transaction::Intent::Read => true,
+            _ => !node.expressions().into_iter().all(Expression::is_portable),
+        })
+    }
+}
+
+impl Expression {
+    pub fn visit<'e>(&'e self, visit: &mut dyn FnMut(&'e Self)) {
+        visit(self);
+        self.operands.iter().for_each(|operand| operand.visit(visit));
+    }
+
+    fn is_steady(&self) -> bool {
+        let is_steady = |Subquery { query, .. }: &Subquery| {
+            query.node.is_steady() && query.outputs.iter().all(Self::is_steady)
+        };
+        !self.is_volatile()
+            && !self.any(&|part| part.as_subquery().is_some_and(|it| !is_steady(it)))
+    }
+
+    pub fn is_portable(&self) -> bool {
+        !self.any(&|part| match part.as_subquery() {
+            Some(Subquery { query, .. }) => {
+                !query.node.is_portable() || !query.outputs.iter().all(Self::is_portable)
+            }
+            None => matches!(part.operation, Operation::Task(_)),
+        })
+    }
+
+    pub fn add_reads(&self, slots: &mut Vec<Slot>) {
+        self.visit(&mut |part| slots.extend(part.as_slot()));
+    }
+}
