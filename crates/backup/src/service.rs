@@ -85,6 +85,7 @@ impl From<conclave_runs::Error> for Refusal {
             conclave_runs::Error::Deleted(run) => Self::RunDeleted(run),
             conclave_runs::Error::Damaged(run, _) => Self::CorruptRun(run),
             conclave_runs::Error::Storage(error) => Self::ForNow(error.to_string()),
+            conclave_runs::Error::Unreadable => Self::ForNow(error.to_string()),
         }
     }
 }

@@ -134,6 +134,7 @@ impl Compactor {
             if let Err(error) = self.database().runs().delete(run).await {
                 tracing::debug!(%run, %error, "a run was left for a sweep");
             }
+            self.runtime().probe("compaction: a run was deleted");
         }
     }
 }

@@ -137,6 +137,7 @@ impl Compactor {
                 rest.for_each(|(key, value)| entries.push_parts(key.prefix, key.suffix, value));
             };
             walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
+            self.runtime().probe("flush: a leaf was marked");
             if entries.memory_bytes() >= self.settings.slice_bytes {
                 break;
             }
@@ -183,13 +184,15 @@ impl Compactor {
 
     async fn trim(&self, slice: &Slice) -> Result<()> {
         let (forest, mut walk) = (self.database().forest(), Walk::from(slice.tree, &slice.low));
+        let ignores_values = self.runtime().planted(Bug::TrimIgnoresValues);
         let is_inside = |key: &Vec<u8>| slice.high.as_ref().is_none_or(|high| key < high);
         while let Some(key) = walk.next(self).await?.filter(is_inside) {
             if self.runtime().buggify("flush: a trim is slow") {
                 self.runtime().sleep(self.settings.retry_pause / 8).await;
             }
-            let judge = |leaf: &Leaf| slice.judge_from(leaf.low());
+            let judge = |leaf: &Leaf| slice.judge_from(leaf.low(), ignores_values);
             walk.step = forest.trim((slice.tree, &key), slice.flush, judge).await?;
+            self.runtime().probe("flush: a leaf was trimmed");
         }
         self.runtime().probe("flush: trimmed");
         Ok(())
@@ -198,13 +201,17 @@ impl Compactor {
 
 impl Slice {
     /// Says of ascending entries from `low` on whether the slice has just the same.
-    fn judge_from<'a>(&'a self, low: &[u8]) -> impl FnMut(Key, &[u8]) -> bool + use<'a> {
+    fn judge_from<'a>(
+        &'a self,
+        low: &[u8],
+        ignores_values: bool,
+    ) -> impl FnMut(Key, &[u8]) -> bool + use<'a> {
         let mut index = self.entries.count_below(low);
         move |key, value| {
             while let Some(copied) = self.entries.get(index) {
                 match key.compare(copied.0) {
                     std::cmp::Ordering::Greater => index += 1,
-                    order => return order.is_eq() && value == copied.1,
+                    order => return order.is_eq() && (value == copied.1 || ignores_values),
                 }
             }
             false

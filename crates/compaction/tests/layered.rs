@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use conclave_compaction::{Compactor, Prefixers, Settings};
 use conclave_routing::Router;
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Runtime};
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
 use conclave_transaction::{
     AccessSet, Cursor, Database, Direction, Error, Intent, Prefixer, Transaction, TreeId, committed,
 };
+use futures::future::try_join;
 
 #[derive(Clone)]
 struct Layers {
@@ -22,10 +23,24 @@ struct Layers {
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
 async fn start(world: &World, settings: Settings) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
-    let open = move |_, database: Database| {
+    start_slow(world, settings, Duration::ZERO).await
+}
+
+/// Each run takes `delay` longer to write.
+async fn start_slow(
+    world: &World,
+    settings: Settings,
+    delay: Duration,
+) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
+    let open = move |runtime: Runtime, database: Database| {
         let by_first_byte = || -> Prefixer { Arc::new(|_| 1) };
-        let prefixers: Prefixers =
-            Arc::new(move |_| Box::pin(async move { Some(by_first_byte()) }));
+        let prefixers: Prefixers = Arc::new(move |_| {
+            let delay = runtime.sleep(delay);
+            Box::pin(async move {
+                delay.await;
+                Some(by_first_byte())
+            })
+        });
         let compactor = Compactor::start(&Router::small(&database), prefixers, settings.clone());
         async { Layers { database, compactor } }
     };
@@ -180,6 +195,37 @@ async fn a_key_that_is_inserted_and_flushed_is_a_conflict(world: World) {
 fn a_flush_hides_no_conflict_and_makes_none() {
     simulate(0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
     catch_bug(Bug::TrustOldGenerations, 0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
+}
+
+/// The first flush finds the row as it copied it, but the second has copied the value in between.
+async fn a_row_changes_and_changes_back_between_two_flushes(world: World) {
+    let second = Duration::from_secs(1);
+    let settings = Settings { trim_delay: 2 * second, ..Settings::off() };
+    let (_cluster, nodes, tree) = start_slow(&world, settings, 3 * second).await;
+    let database = &nodes[2].database;
+    let write = async |value| {
+        let mut transaction = database.begin();
+        committed!(transaction, { set(&mut transaction, tree, b"row", Some(value)).await? })
+    };
+    write(b"on").await.unwrap();
+    let rival = async {
+        world.sleep(4 * second).await;
+        write(b"no").await.unwrap();
+        let change_back = async {
+            world.sleep(second / 2).await;
+            write(b"on").await
+        };
+        try_join(nodes[1].compactor.flush(tree), change_back).await
+    };
+    try_join(nodes[0].compactor.flush(tree), rival).await.unwrap();
+    assert_eq!(database.begin().get(tree, b"row", Intent::Read).await, Ok(Some(&b"on"[..])));
+}
+
+#[test]
+fn a_late_trim_leaves_what_a_later_flush_has_copied() {
+    let test = a_row_changes_and_changes_back_between_two_flushes;
+    simulate(0..4, test).assert_reached(&["tree: a trim came after a later copy"]);
+    catch_bug(Bug::TrimAfterLaterCopy, 0..4, test);
 }
 
 #[test]

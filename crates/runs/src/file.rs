@@ -48,9 +48,8 @@ pub(crate) fn payloads(blocks: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> 
 pub(crate) fn storage_error(run: RunId, error: storage::Error) -> Error {
     match error {
         storage::Error::NotFound(_) => Error::Deleted(run),
-        storage::Error::PastEnd { .. } | storage::Error::Unreadable => {
-            Error::Damaged(run, error.to_string())
-        }
+        storage::Error::PastEnd { .. } => Error::Damaged(run, error.to_string()),
+        storage::Error::Unreadable => Error::Unreadable,
         other => Error::Storage(other),
     }
 }

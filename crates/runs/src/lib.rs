@@ -69,6 +69,9 @@ pub enum Error {
     Deleted(RunId),
     #[error("run {0} is damaged: {1}")]
     Damaged(RunId, String),
+    /// Every device that holds a copy has failed the read. They may recover, so this is no damage.
+    #[error("{}", conclave_storage::Error::Unreadable)]
+    Unreadable,
     #[error(transparent)]
     Storage(conclave_storage::Error),
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::{Direction, KeyRange, codec};
 use tokio::sync::OnceCell;
@@ -87,6 +88,10 @@ impl Run {
         let ends = resident.ends.as_ref();
         if ends.is_some_and(|ends| ends::may_contain(&ends[segment], key) == Ok(false)) {
             return Probe::InGap;
+        }
+        if resident.planes.is_empty() && self.store.runtime().planted(Bug::MissingFilterSaysAbsent)
+        {
+            return Probe::Filtered;
         }
         let passes = |plane: &Parts| filter::may_contain(&plane[segment], hash);
         if resident.planes.iter().all(passes) { Probe::Maybe } else { Probe::Filtered }

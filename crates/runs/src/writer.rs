@@ -190,6 +190,7 @@ impl Output {
         self.writing = Some(store.runtime().spawn_owned(async move {
             let write = async {
                 let file = make_room(&its_store, unlisted.id, file, end, expected).await?;
+                its_store.runtime().probe("runs: a write began");
                 write_in_pieces(&its_store, &file, end - bytes.len() as u64, bytes).await?;
                 Ok(file)
             };

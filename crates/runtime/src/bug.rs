@@ -49,6 +49,8 @@ bugs! {
     DropTombstonesEarly,
     /// A block of a run that fails its checksum is taken to hold no rows.
     DamagedRunReadsAsEmpty,
+    /// A filter that is not in memory says "absent".
+    MissingFilterSaysAbsent,
 
     // Redo.
     /// A log position is reported durable before its write has finished.
@@ -73,10 +75,16 @@ bugs! {
     // Trees.
     /// A flush trims a leaf that a later flush has copied.
     TrimAfterLaterCopy,
+    /// A flush trims a row that has changed since it was copied.
+    TrimIgnoresValues,
 
     // Transactions.
     /// A look-up in runs is trusted although its leaf has been trimmed since.
     TrustOldGenerations,
+    /// What was read from the runs is not checked against its leaf.
+    RunHitExcusesDelta,
+    /// The members are told of an edit of a manifest before it is committed.
+    NoticeBeforeCommit,
     /// A row is deleted without a tombstone from a leaf that has been copied, and not yet trimmed.
     NoTombstoneUntilTrim,
     /// A flush is published although another has taken its generation.

@@ -56,6 +56,7 @@ impl From<conclave_runs::Error> for Error {
         use conclave_runs::Error as Runs;
         match error {
             Runs::Deleted(_) => Self::Conflict,
+            Runs::Unreadable => Self::Unavailable,
             Runs::Storage(error) => conclave_pages::Error::from(error).into(),
             Runs::Damaged(..) => Self::Corrupt(error.to_string()),
         }

@@ -247,11 +247,15 @@ impl Database {
         let notice = transact!(self, |transaction| transaction.edit(tree, &decide).await);
         let Some(notice) = notice else { return Ok(false) };
         self.0.runtime.probe("transaction: an edit of a manifest was committed");
-        let (membership, message) = (&self.0.membership, codec::encode(&notice));
+        self.announce(&notice).await;
+        Ok(true)
+    }
+
+    async fn announce(&self, notice: &Notice) {
+        let (membership, message) = (&self.0.membership, codec::encode(notice));
         let (view, mesh) = (membership.view(), membership.mesh());
         let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Runs, &message));
         let _ = self.0.runtime.timeout(self.0.settings.notice_patience, join_all(calls)).await;
-        Ok(true)
     }
 
     /// Has the members' notices heeded. Each is answered once the new runs' filters are here.
@@ -357,7 +361,12 @@ impl Transaction {
         let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
         let header = Header { revision: manifest.header.revision.next(), generation };
         let notice = Notice { tree, header, edit };
-        self.write_edit(&notice).await.map(|()| Some(notice))
+        self.write_edit(&notice).await?;
+        if self.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
+            self.database.announce(&notice).await;
+        }
+        self.database.0.runtime.probe("transaction: an edit of a manifest is about to commit");
+        Ok(Some(notice))
     }
 
     async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 
 use conclave_pages::{Lsn, Mode, PageId, Version};
+use conclave_runtime::Bug;
 use conclave_tree::{Generation, Latched, Leaf, Side, TreeId, Want};
 use conclave_types::{Direction, KeyBuffer, KeyRange};
 
@@ -155,7 +156,9 @@ impl ReadSet {
         let (mut cuts, mut flushed) = (Vec::new(), Vec::new());
         for (index, point) in self.points.iter().enumerate() {
             let leaf = latched.leaf(index);
-            if Source::of(&leaf) == point.source {
+            let is_excused = point.agrees_with > Generation::NONE
+                && database.0.runtime.planted(Bug::RunHitExcusesDelta);
+            if Source::of(&leaf) == point.source || is_excused {
                 continue;
             }
             match Entry::of(&leaf, self.point_rows.row(index).0) {

@@ -45,6 +45,8 @@ const MOMENTS: &[&str] = &[
     "instance: step",
     "pages: a draining",
     "scrub: ",
+    "flush: ",
+    "compaction: ",
     "sql: waited",
     "sql: turned",
     "sql: forwarded",
@@ -67,6 +69,24 @@ const MOMENTS_OF_SUCCESSION: &[&str] = &[
     "pages: a lost page was",
     "pages: a dead log",
     "forward: ",
+];
+
+/// Every step of a flush and of a compaction, and the rare ways of reading their runs.
+const MOMENTS_OF_RUNS: &[&str] = &[
+    "flush: a leaf was marked",
+    "flush: copied",
+    "runs: a write began",
+    "flush: written",
+    "transaction: an edit of a manifest is about",
+    "transaction: an edit of a manifest was committed",
+    "flush: published",
+    "flush: a leaf was trimmed",
+    "compaction: merged",
+    "compaction: published",
+    "compaction: a run was deleted",
+    "sweep: ",
+    "transaction: a manifest was too old",
+    "transaction: a run was deleted",
 ];
 
 /// Stands for a change of membership, as the page layer takes it up.
@@ -162,6 +182,41 @@ impl Faults {
             }
             self.run.sleep_up_to(self.length()).await;
             self.nodes.iter().for_each(Process::revive);
+        }
+        self.run.rush(50 * MILLISECOND);
+    }
+
+    /// Catches an instance at a step of its work on runs, and has any fault come just then.
+    pub async fn strike_runs(&self) {
+        for _ in 0..2 * EPISODES {
+            self.run.sleep_up_to(2 * SECOND).await;
+            self.run.rush(20 * MILLISECOND);
+            let moment = self.world.choose::<&str>(MOMENTS_OF_RUNS);
+            let Some(victim) = self.catch(moment, 2 * SECOND).await else { continue };
+            if self.world.chance(0.4) {
+                self.harm(victim, self.length()).await;
+                continue;
+            }
+            // Even a short pause lets its rivals overtake it.
+            self.run.sleep_up_to(*self.world.choose(&[MILLISECOND, SECOND / 2])).await;
+            victim.resume();
+            match self.run.below(10) {
+                0 => self.isolate(&victim).await,
+                1 => self.harm(self.any_node(), self.length()).await,
+                2 => self.harm(self.any_disk(), self.length()).await,
+                3 | 4 => self.blackout().await,
+                5 => self.split().await,
+                6 => self.trouble_devices().await,
+                7 => self.drain().await,
+                8 => self.deaths_in_a_row().await,
+                _ => {}
+            }
+        }
+        match self.run.below(6) {
+            0 => self.replace_disks().await,
+            1 => self.fill_the_group().await,
+            2 => self.corrupt_a_disk().await,
+            _ => {}
         }
         self.run.rush(50 * MILLISECOND);
     }

@@ -73,7 +73,7 @@ pub struct History {
     clock: usize,
     operations: Vec<Operation>,
     last_sent: Option<Transfer>,
-    last_acknowledged: Option<Transfer>,
+    acknowledged: Vec<Transfer>,
     /// The ids of each batch of accounts that was to be opened in bulk.
     pub openings: Vec<(Range<i64>, Outcome)>,
 }
@@ -93,14 +93,18 @@ impl History {
         self.clock += 1;
         let operation = &mut self.operations[index];
         if outcome == Outcome::Committed {
-            self.last_acknowledged = operation.transfer.or(self.last_acknowledged);
+            self.acknowledged.extend(operation.transfer);
         }
         operation.ended = (outcome != Outcome::Unknown).then_some(self.clock);
         (operation.outcome, operation.saw) = (outcome, saw);
     }
 
     pub fn last_transfer(&self, acknowledged: bool) -> Option<Transfer> {
-        if acknowledged { self.last_acknowledged } else { self.last_sent }
+        if acknowledged { self.acknowledged.last().copied() } else { self.last_sent }
+    }
+
+    pub fn acknowledged(&self) -> &[Transfer] {
+        &self.acknowledged
     }
 
     pub fn verify(&self, books: &Books, accounts: i64) {

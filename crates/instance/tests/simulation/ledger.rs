@@ -1,6 +1,7 @@
 //! The settlement workload: banks that pay, watchers that read accounts, and reports.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -18,6 +19,7 @@ const INSUFFICIENT_FUNDS: &str = "23514";
 pub const UNUSED_ACCOUNTS: i64 = 1_000_000;
 
 const BANK_OF_GIFTS: i64 = -1000;
+const BANK_OF_RACES: i64 = -1001;
 
 const BOOK: &str =
     "INSERT INTO transfers (bank, reference, payer, payee, amount) VALUES ($1, $2, $3, $4, $5)";
@@ -115,7 +117,7 @@ impl Ledger {
         client.connect().await;
         let (operation, mut saw) = (self.history.lock().begin(Some(transfer)), Vec::new());
         let outcome = if world.chance(0.2) {
-            let so_far = converse(client, transfer, &statements, &mut saw).await;
+            let so_far = converse(client, (transfer, Duration::ZERO), &statements, &mut saw).await;
             client.end(so_far).await
         } else {
             statements.extend(if world.chance(0.6) { call(transfer) } else { spell_out(transfer) });
@@ -123,6 +125,16 @@ impl Ledger {
         };
         let looks = client.results.iter().take(usize::from(witness.is_some()));
         saw.extend(looks.map(|rows| sighting_of(only_row(rows))));
+        self.conclude(operation, transfer, outcome, saw)
+    }
+
+    fn conclude(
+        &self,
+        operation: usize,
+        transfer: Transfer,
+        outcome: Outcome,
+        mut saw: Vec<Sighting>,
+    ) -> Outcome {
         if outcome.is(DUPLICATE_KEY) {
             saw.push(Sighting::Taken(transfer.key));
         } else if outcome.is(INSUFFICIENT_FUNDS) {
@@ -130,6 +142,69 @@ impl Ledger {
         }
         self.history.lock().end(operation, outcome.clone(), saw);
         outcome
+    }
+
+    /// Sends each key twice at once. One sender finds it free, and then waits for long enough that the
+    /// other's row may have come and gone to a run.
+    pub async fn race(self) {
+        let run = &self.run;
+        let [mut slow, mut quick] =
+            [(); 2].map(|()| Client::new(run, None, &[DUPLICATE_KEY, INSUFFICIENT_FUNDS]));
+        let mut key = (BANK_OF_RACES, 0);
+        while run.think(2 * SECOND).await {
+            key.1 += 1;
+            let (first, second) = (self.any_transfer(key), self.any_transfer(key));
+            let dawdle = async {
+                slow.connect().await;
+                let (operation, mut saw) = (self.history.lock().begin(Some(first)), Vec::new());
+                let dwell = run.world.random_duration(Duration::ZERO..SECOND);
+                let so_far = converse(&mut slow, (first, dwell), &[], &mut saw).await;
+                self.conclude(operation, first, slow.end(so_far).await, saw);
+            };
+            let overtake = async {
+                run.sleep_up_to(50 * MILLISECOND).await;
+                self.attempt(&mut quick, Transfer { amount: first.amount + 1, ..second }).await;
+            };
+            tokio::join!(biased; dawdle, overtake);
+        }
+    }
+
+    /// Resends and reads payments of any age, which lie in runs of every level.
+    pub async fn revisit(self) {
+        let run = &self.run;
+        let mut client = Client::new(run, None, &[DUPLICATE_KEY]);
+        while run.think(SECOND).await {
+            let any = |all: &[Transfer]| (!all.is_empty()).then(|| *run.world.choose(all));
+            let Some(old) = any(self.history.lock().acknowledged()) else { continue };
+            match run.below(3) {
+                // No other attempt at this key has so large an amount.
+                0 => drop(self.attempt(&mut client, Transfer { amount: 500, ..old }).await),
+                1 => self.look(&mut client, &[old.payer], Some(old.key)).await,
+                _ => self.read_statement(&mut client, old.payee).await,
+            }
+        }
+    }
+
+    /// An account's last few entries and its first, which must have no gaps.
+    async fn read_statement(&self, client: &mut Client, account: i64) {
+        let limit = *self.run.world.choose(&[1, 10, 1000]);
+        let statements = ["DESC", ""].map(|order| {
+            let text = "SELECT account, number, balance FROM entries WHERE account = $1";
+            Statement::new(&format!("{text} ORDER BY number {order} LIMIT {limit}"), &[account])
+        });
+        let operation = self.history.lock().begin(None);
+        let outcome = client.transact(*self.run.world.choose(Form::ALL), &statements).await;
+        let mut saw = Vec::new();
+        if let [last, first] = &client.results[..] {
+            let newest = last.first().expect("an account's entries are lost");
+            let numbers = |rows: &[Row]| Vec::from_iter(rows.iter().map(|row| row[1]));
+            let all = 1..=newest[1];
+            let expected =
+                [all.clone().rev().take(limit).collect(), Vec::from_iter(all.take(limit))];
+            assert_eq!([numbers(last), numbers(first)], expected, "an account's entries have gaps");
+            saw.push(sighting_of(newest));
+        }
+        self.history.lock().end(operation, outcome, saw);
     }
 
     /// Reads through one instance, above all what was written last, and what it may have cached.
@@ -267,10 +342,10 @@ fn spell_out(transfer: Transfer) -> Vec<Statement> {
 }
 
 /// A transfer whose client works out the entries from what its updates return. The payer comes
-/// first, whatever its number, so two of these can deadlock.
+/// first, whatever its number, so two of these can deadlock. It may `dwell` after taking its key.
 async fn converse(
     client: &mut Client,
-    transfer: Transfer,
+    (transfer, dwell): (Transfer, Duration),
     first: &[Statement],
     saw: &mut Vec<Sighting>,
 ) -> Result<(), Outcome> {
@@ -281,6 +356,9 @@ async fn converse(
         client.step(statement).await?;
     }
     saw.push(Sighting::Free(transfer.key));
+    if !dwell.is_zero() {
+        client.run.runtime.sleep(dwell).await;
+    }
     for (account, amount) in transfer.postings() {
         let row = only_row(client.step(&Statement::new(&update, &[account, amount])).await?);
         let (entries, balance) = (row[1], row[2]);

@@ -1,7 +1,8 @@
 //! The whole stack, under SQL load and every kind of fault, from one seed.
 //!
 //! A run draws a cluster and its settings (`shape`), loads a ledger, and sets clients to work over
-//! PostgreSQL's protocol (`ledger`, `shelves`, `pegs`, `schema`) and on plain files (`files`).
+//! PostgreSQL's protocol (`ledger`, `shelves`, `pegs`, `lamps`, `schema`) and on plain files (`files`).
+//! Rows are flushed and compacted all the while, also by rivals (`runs`).
 //! In a third of the runs an operator changes the disks meanwhile (`disks`). It then goes
 //! through a few episodes of faults (`faults`), heals everything, and demands progress, a history
 //! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
@@ -20,11 +21,13 @@ mod files;
 mod full_disks;
 mod history;
 mod hubs;
+mod lamps;
 mod lasting;
 mod ledger;
 mod pegs;
 mod reports;
 mod run;
+mod runs;
 mod schema;
 mod shape;
 mod shelves;

@@ -16,11 +16,12 @@ use parking_lot::Mutex;
 
 use crate::backups::{Chronicle, keep_backing_up};
 use crate::faults::Faults;
+use crate::lamps::Lamps;
 use crate::ledger::Ledger;
 use crate::pegs::Board;
 use crate::shape::Shape;
 use crate::shelves::Shelf;
-use crate::{disks, files, schema};
+use crate::{disks, files, runs, schema};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -37,7 +38,10 @@ pub async fn scenario_of(world: World, shape: Shape) {
     scenario_with(world, shape, Faults::strike).await;
 }
 
-pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(&Faults)) {
+pub async fn scenario_with(world: World, mut shape: Shape, strike: impl AsyncFnOnce(&Faults)) {
+    if shape.backs_up {
+        shape.settings.compaction = conclave_compaction::Settings::off();
+    }
     tracing::info!("{shape:?}");
     let chronicle = shape.backs_up.then(|| Chronicle::begin(&world));
     let cluster =
@@ -46,7 +50,8 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
     let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
     let shelves = world.within(PATIENCE, Shelf::put_up(&run)).await;
     let board = world.within(PATIENCE, Board::set_up(&run)).await;
-    let mut clients = start_clients(&ledger, &shelves, &board);
+    let lamps = world.within(PATIENCE, Lamps::install(&run)).await;
+    let mut clients = start_clients(&ledger, &shelves, &board, &lamps);
     clients
         .extend(chronicle.map(|it| run.runtime.spawn_owned(keep_backing_up(ledger.clone(), it))));
 
@@ -64,16 +69,28 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
     world.within(PATIENCE, ledger.verify()).await;
     world.within(PATIENCE, join_all(shelves.iter().map(Shelf::verify))).await;
     world.within(PATIENCE, board.verify()).await;
+    world.within(PATIENCE, lamps.verify()).await;
     if run.expects(Trouble::Corruption) {
         world.within(PATIENCE, run.check(true)).await;
     }
     world.within(PATIENCE, run.check(false)).await;
 }
 
-fn start_clients(ledger: &Ledger, shelves: &[Shelf], board: &Board) -> Vec<Task<()>> {
+fn start_clients(
+    ledger: &Ledger,
+    shelves: &[Shelf],
+    board: &Board,
+    lamps: &Lamps,
+) -> Vec<Task<()>> {
     let (run, runtime) = (&ledger.run, &ledger.run.runtime);
     let mut clients = vec![
         runtime.spawn_owned(ledger.clone().report()),
+        runtime.spawn_owned(ledger.clone().revisit()),
+        runtime.spawn_owned(ledger.clone().race()),
+        runtime.spawn_owned(lamps.clone().press()),
+        runtime.spawn_owned(lamps.clone().press()),
+        runtime.spawn_owned(lamps.clone().watch()),
+        runtime.spawn_owned(runs::meddle(run.clone())),
         runtime.spawn_owned(schema::alter(ledger.clone())),
         runtime.spawn_owned(files::resize(run.clone())),
         runtime.spawn_owned(run.clone().keep_checking()),

@@ -28,6 +28,10 @@ pub struct Shape {
     pub players: i64,
     /// The longest break between two changes of the ledger's schema.
     pub schema_pause: Duration,
+    /// The longest break between two presses of a lamp.
+    pub press_pause: Duration,
+    /// The same between flushes and compactions that are not due.
+    pub meddling_pause: Duration,
     pub backs_up: bool,
 }
 
@@ -47,6 +51,7 @@ impl Shape {
         vary_cluster(world, &mut settings.cluster);
         vary_storage(world, &mut settings);
         vary_transactions(world, &mut settings);
+        vary_runs(world, &mut settings);
         Self {
             layout,
             settings,
@@ -59,6 +64,8 @@ impl Shape {
             report_pause: millis(world, &[1000, 4000, 4000]),
             players: *world.choose(&[0, 0, 2, 4]),
             schema_pause: Duration::from_secs(*world.choose(&[3, 10, 1000])),
+            press_pause: millis(world, &[200, 1000]),
+            meddling_pause: millis(world, &[1000, 4000, 1_000_000]),
             backs_up: world.seed() % 5 == 4,
         }
     }
@@ -142,4 +149,25 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     sql.small_table_rows = *world.choose(&[5, 2000]);
     sql.stream_chunk_bytes = *world.choose(&[1, 128]) * KIB;
     sql.held_answer_bytes = *world.choose(&[1, 2048]) * KIB;
+}
+
+/// A run takes a whole extent at least, so the sizes follow that.
+fn vary_runs(world: &World, settings: &mut Settings) {
+    let extent_size = settings.storage.extent_size;
+    settings.compaction = conclave_compaction::Settings {
+        delta_bytes: *world.choose(&[1, 4, 16]) << 10,
+        promoted_bytes: *world.choose(&[1, 64]) << 10,
+        slice_bytes: extent_size as usize / 16,
+        trim_delay: millis(world, &[0, 2, 25, 200]),
+        delete_delay: millis(world, &[0, 2, 1000]),
+        depth_max: *world.choose(&[4, 24]),
+        retry_pause: millis(world, &[100, 1000]),
+        ..conclave_compaction::Settings::small()
+    };
+    settings.transaction.notice_patience = millis(world, &[0, 500]);
+    let runs = &mut settings.transaction.runs;
+    runs.run_bytes = extent_size / 2;
+    runs.memory_bytes = *world.choose(&[1, 64, 1024]) << 10;
+    runs.block_bytes = *world.choose(&[256, 1024, 4000]);
+    runs.flushed_depth = *world.choose(&[2, 4]);
 }
