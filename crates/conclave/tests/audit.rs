@@ -32,6 +32,13 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
     assert!(verdict.findings.is_empty());
 }
 
+#[test]
+fn every_promise_holds_while_runs_are_written_and_freed() {
+    let verdict = run(&Round::new(&[Fault::KillWhileFlushing, Fault::PauseReadingRuns]));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
 /// Whether a bug does harm in one round is a matter of timing, so it is given a few.
 fn assert_caught(bug: Bug, faults: &[Fault], claim: Claim) {
     let round = |seed| Round { bugs: vec![bug], seed, ..Round::new(faults) };

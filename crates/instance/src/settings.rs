@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::config::{Address, Config, InstanceConfig};
+use crate::config::{Address, ByteSize, Config, InstanceConfig};
 use crate::scrub;
 
 /// Disks that share a device are slow together, so a hedge is only for one that has stopped.
@@ -42,6 +42,12 @@ impl Settings {
         settings.compaction.delta_bytes = delta_bytes;
         settings.compaction.promoted_bytes = instance.cache.0 / 2;
         settings.transaction.runs.level_bytes = 2 * delta_bytes;
+        if let Some(ByteSize(delta)) = tuning.delta {
+            let runs = &mut settings.transaction.runs;
+            (settings.compaction.delta_bytes, runs.level_bytes) = (delta, 2 * delta);
+            runs.run_bytes = runs.run_bytes.min(16 * delta);
+            settings.compaction.promoted_bytes = 4 * delta;
+        }
         pages.redo.capacity_bytes = instance.redo.0;
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {

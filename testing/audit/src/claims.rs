@@ -33,6 +33,7 @@ claims! {
     Serializable: "All answers fit one order that respects real time, with no write skew",
     NoPhantoms: "A range, read by key or by index, does not change under its reader",
     Books: "The books verify, and overdrafts and duplicates are refused",
+    History: "A payment of any age is found as it was booked, and so are its accounts' entries",
     Snapshot: "A long report sees one instant, between its question and its answer",
     Schema: "A change of schema is atomic, and is seen by all instances at once",
     OneSide: "Only the rightful side serves, and the other refuses everything (promise 3)",

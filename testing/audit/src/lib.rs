@@ -106,6 +106,11 @@ impl Round {
             if !paths.contains("sql: an interactive transaction moved to the hub") {
                 stage.crowd.object(Claim::Exercised, "no interactive transaction ran on the hub");
             }
+            for step in ["flush: trimmed", "compaction: merged"] {
+                if !paths.contains(step) {
+                    stage.crowd.object(Claim::Exercised, format!("no process reached {step:?}"));
+                }
+            }
             stage.remarks.push(format!(
                 "{:?} work took {} rare paths.",
                 self.placement,
@@ -115,7 +120,8 @@ impl Round {
     }
 
     /// Small caches and frequent checkpoints mean that faults find pages on
-    /// their way to and from the disks, and logs being cut. Before-images spill early.
+    /// their way to and from the disks, and logs being cut. Before-images spill early, and rows
+    /// are flushed and compacted all the time.
     fn cluster(&self) -> Options {
         let has = |fault| self.faults.contains(&fault);
         Options {
@@ -126,13 +132,20 @@ impl Round {
                 redo_target: Some(ByteSize(48 * MIB)),
                 snapshot_memory: Some(ByteSize(2 * MIB)),
                 always_spread: Some(self.placement == Placement::Spread),
+                delta: Some(ByteSize(MIB / 4)),
                 ..Tuning::default()
             },
             threads: Some(3),
             cuttable: true,
-            traps: [Fault::KillWhileSealing, Fault::FullLog, Fault::DeadlockedHub]
-                .into_iter()
-                .any(has),
+            traps: [
+                Fault::KillWhileSealing,
+                Fault::FullLog,
+                Fault::DeadlockedHub,
+                Fault::KillWhileFlushing,
+                Fault::KillWhileCompacting,
+            ]
+            .into_iter()
+            .any(has),
             false_clocks: has(Fault::ClockJumps),
             bugs: self.bugs.clone(),
             ..Options::default()

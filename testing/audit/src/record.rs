@@ -81,6 +81,7 @@ pub enum Work {
     Lists(Vec<Step>),
     Transfer(Transfer),
     Report(Option<Totals>),
+    Recall(Option<Recollection>),
     /// A change to a row that only this instance ever touches.
     OwnRow,
     /// A login, or a look at whether the instance serves.
@@ -132,6 +133,17 @@ pub struct Transfer {
     pub payee: i64,
     /// It differs between attempts with one key, so the books show which of them took effect.
     pub amount: i64,
+}
+
+/// What was found of a payment that had been acknowledged, and of one of its accounts.
+#[derive(Clone, Debug)]
+pub struct Recollection {
+    pub key: TransferKey,
+    pub payments: Vec<Transfer>,
+    pub account: i64,
+    pub newest_first: bool,
+    pub limit: usize,
+    pub entries: Vec<Entry>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -37,6 +37,7 @@ pub async fn settle(mut client: Client, is_hot: bool) {
             let outcome = client.ask(&request_for(transfer), |_| Work::Transfer(transfer)).await;
             if outcome == Outcome::Committed {
                 crowd.settled[usize::from(client.instance - 1)].fetch_add(1, Ordering::Relaxed);
+                crowd.paid.lock().push(transfer);
             }
             if !outcome.is_inconclusive() {
                 break;
@@ -45,7 +46,7 @@ pub async fn settle(mut client: Client, is_hot: bool) {
     }
 }
 
-fn request_for(Transfer { key: (bank, reference), payer, payee, amount }: Transfer) -> Request {
+pub fn request_for(Transfer { key: (bank, reference), payer, payee, amount }: Transfer) -> Request {
     let (form, all) = (any_form(), [bank, reference, payer, payee, amount]);
     if form == Form::Routine {
         return Request::new(

@@ -5,6 +5,7 @@
 
 mod books;
 mod files;
+mod history;
 mod lists;
 mod tables;
 
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use rand::random_range;
 
 pub use self::books::ACCOUNTS;
-use crate::record::{Exchange, Form, Moment, Outcome, Record, Work};
+use crate::record::{Exchange, Form, Moment, Outcome, Record, Transfer, Work};
 use crate::session::{Request, Rows, Session};
 use crate::{Claim, alongside};
 
@@ -73,6 +74,8 @@ pub struct Crowd {
     next_client: AtomicU32,
     /// Transfers acknowledged by each instance.
     settled: Vec<AtomicU64>,
+    /// All of those, oldest first.
+    paid: Mutex<Vec<Transfer>>,
     lists: lists::Shared,
 }
 
@@ -100,6 +103,7 @@ impl Crowd {
             is_stopping: AtomicBool::new(false),
             next_client: AtomicU32::new(1),
             settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
+            paid: Mutex::default(),
             lists: lists::Shared::default(),
         }))
     }
@@ -209,6 +213,7 @@ impl Crowd {
             for away in 1..=self.instances() {
                 roles.push(lists::watch(client(), self.client(runtime, away)).boxed());
             }
+            roles.extend([client(), client()].map(|it| history::revisit(it).boxed()));
             roles.push(lists::shift_schema(client()).boxed());
             roles.push(books::report(client()).boxed());
             roles.push(tables::change_own_row(client()).boxed());

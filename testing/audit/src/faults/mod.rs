@@ -8,6 +8,7 @@ mod instances;
 mod limits;
 mod logs;
 mod reshaping;
+mod runs;
 mod slow;
 
 use std::thread::sleep;
@@ -41,6 +42,10 @@ pub enum Fault {
     KillEverything,
     /// An instance dies while it builds an index on a table that every payment writes
     KillIndexBuilder,
+    /// The hub dies at each step of a flush in turn
+    KillWhileFlushing,
+    /// Another instance dies at each step of a compaction in turn
+    KillWhileCompacting,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
     /// The hub gets SIGTERM
@@ -68,6 +73,8 @@ pub enum Fault {
     PauseHub,
     PauseSeveral,
     PauseAllInstances,
+    /// An instance pauses until runs that it was reading have been freed, and their space reused
+    PauseReadingRuns,
     /// Pauses of about the time that it takes to be evicted
     PauseBriefly,
     /// The hub runs for 20 ms in every 920
@@ -166,8 +173,14 @@ pub enum Fault {
 
 impl Fault {
     /// These need a slowed or shrunken cluster, which would skew the others' stalls.
-    pub const SLOWING: &[Self] =
-        &[Self::KillWhileSealing, Self::ClockJumps, Self::FullLog, Self::FullDisks];
+    pub const SLOWING: &[Self] = &[
+        Self::KillWhileSealing,
+        Self::ClockJumps,
+        Self::FullLog,
+        Self::FullDisks,
+        Self::KillWhileFlushing,
+        Self::KillWhileCompacting,
+    ];
 
     /// The links of a disk that was added cannot be cut, so no cut may follow one of these.
     pub const RESHAPING: &[Self] = &[
@@ -207,6 +220,12 @@ impl Fault {
             Self::KillAllInstances => instances::kill(stage, &all),
             Self::KillEverything => instances::kill_everything(stage, 1),
             Self::KillIndexBuilder => instances::kill_index_builder(stage, any(&[one, hub])),
+            Self::KillWhileFlushing => {
+                runs::kill_at_each(stage, runs::STEPS_OF_A_FLUSH, |it| it.hub())
+            }
+            Self::KillWhileCompacting => {
+                runs::kill_at_each(stage, runs::STEPS_OF_A_COMPACTION, |it| it.ordinary())
+            }
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),
             Self::InterruptHub => drains::interrupt(stage, hub),
@@ -223,6 +242,7 @@ impl Fault {
             Self::PauseHub => instances::pause(stage, &[hub]),
             Self::PauseSeveral => instances::pause(stage, &several),
             Self::PauseAllInstances => instances::pause(stage, &all),
+            Self::PauseReadingRuns => runs::pause_until_its_runs_are_reused(stage, one),
             Self::PauseBriefly => instances::pause_briefly(stage),
             Self::LimpingHub => slow::limp(stage, hub),
             Self::SlowLinkOfHub => slow::slow_link(stage, hub),

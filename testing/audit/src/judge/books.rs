@@ -16,6 +16,7 @@ pub fn check(record: &Record, findings: &mut Findings) {
     check_accounts(remains, Claim::Books, findings);
     let booked = check_answers(record, remains, findings);
     check_reports(record, &booked, findings);
+    super::history::check(record, remains, &booked, findings);
 }
 
 pub fn check_accounts(remains: &Remains, claim: Claim, findings: &mut Findings) {

@@ -4,6 +4,7 @@ mod backups;
 mod books;
 #[cfg(test)]
 mod fixture;
+mod history;
 mod lists;
 mod order;
 mod service;

@@ -87,6 +87,7 @@ fn was_served(exchange: &Exchange) -> bool {
     let has_read = |steps: &[Step]| steps.iter().any(|step| matches!(step, Step::Read(..)));
     !exchange.outcome.is_inconclusive()
         || matches!(&exchange.work, Work::Lists(steps) if has_read(steps))
+        || matches!(exchange.work, Work::Recall(Some(_)))
 }
 
 pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
@@ -96,6 +97,7 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
             Work::Lists(_) => ("transactions on lists", Some(exchange.form)),
             Work::Transfer(_) => ("transfers", Some(exchange.form)),
             Work::Report(_) => ("reports", None),
+            Work::Recall(_) => ("reads of old payments", None),
             Work::OwnRow | Work::Knock => continue,
         };
         *counts.entry(kind).or_default() += 1;
@@ -103,6 +105,7 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
     let forms = [Form::Routine, Form::Pipeline, Form::Message, Form::Interactive].map(Some);
     let kinds =
         forms.into_iter().flat_map(|form| [("transactions on lists", form), ("transfers", form)]);
+    let kinds = kinds.chain([("reads of old payments", None)]);
     for (kind, least) in
         kinds.map(|kind| (kind, COMMITS_MIN)).chain([(("reports", None), REPORTS_MIN)])
     {
