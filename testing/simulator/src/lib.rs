@@ -69,5 +69,5 @@ pub use mayhem::{Fault, Mayhem};
 pub use medium::Snapshot;
 pub use network::LinkQuality;
 pub use process::Process;
-pub use seeds::{Coverage, catch_bug, simulate};
+pub use seeds::{Coverage, catch_bug, catch_bug_by, simulate};
 pub use world::{Origin, Probe, Settings, World};

@@ -109,21 +109,42 @@ pub fn catch_bug<F>(
 where
     F: Future<Output = ()>,
 {
+    catch_bug_by(bug, &[""], seeds, test)
+}
+
+/// The same, but it passes over failures whose message has none of the `symptoms`. Which of a bug's
+/// consequences shows first in a seed changes with any change of the code.
+#[track_caller]
+pub fn catch_bug_by<F>(
+    bug: Bug,
+    symptoms: &[&str],
+    seeds: impl IntoIterator<Item = u64>,
+    test: impl Fn(World) -> F + Sync,
+) -> String
+where
+    F: Future<Output = ()>,
+{
     // Outside the runs, so that a build that cannot plant bugs does not seem to have caught one.
     Simulation::new(0).plant(bug);
-    let seeds: Vec<u64> = seeds.into_iter().collect();
+    let mut seeds: Vec<u64> = seeds.into_iter().collect();
     let planted = |world: World| {
         world.plant(bug);
         test(world)
     };
-    let mut failures = find_failures(&seeds, 1, |index| drop(run(seeds[index], &planted, true)));
-    let Some((seed, message)) = failures.pop_first() else {
-        panic!("{bug:?} survived {} seeds", seeds.len())
-    };
-    // The failure is the bug's only if the same seed passes without it.
-    drop(run(seed, &test, true));
-    println!("{bug:?} was caught by seed {seed}: {message}");
-    message
+    let count = seeds.len();
+    loop {
+        let attempt = |index| drop(run(seeds[index], &planted, true));
+        let Some((seed, message)) = find_failures(&seeds, 1, attempt).pop_first() else {
+            panic!("{bug:?} survived {count} seeds without any of {symptoms:?}")
+        };
+        // The failure is the bug's only if the same seed passes without it.
+        drop(run(seed, &test, true));
+        println!("{bug:?} was caught by seed {seed}: {message}");
+        if symptoms.iter().any(|symptom| message.contains(symptom)) {
+            return message;
+        }
+        seeds.retain(|&other| other > seed);
+    }
 }
 
 /// Calls `attempt` with the index of each seed, on several threads, and collects its panics.

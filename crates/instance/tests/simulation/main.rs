@@ -34,9 +34,10 @@ mod shelves;
 mod status;
 
 use conclave_runtime::Bug;
-use conclave_simulator::{catch_bug, simulate};
+use conclave_simulator::{DeviceSpeed, Process, World, catch_bug, catch_bug_by, simulate};
 
-use crate::run::scenario;
+use crate::drains::{ask, connect};
+use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario};
 
 const ONCE_FAILED: &[u64] = &[
     15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566, 1088, 1149, 1208, 1619, 1634, 1756,
@@ -82,7 +83,30 @@ fn acknowledging_before_the_flush_is_caught() {
         "after change",
         "an account is wrong",
     ];
-    assert_caught(Bug::AcknowledgeBeforeDurable, &symptoms);
+    catch_bug_by(Bug::AcknowledgeBeforeDurable, &symptoms, 0..400, scenario);
+}
+
+/// Everything loses power at the very moment at which a client hears of its commit.
+async fn power_fails_upon_an_acknowledgement(world: World) {
+    let cluster = drains::start(&world, 2).await;
+    let mut connection = connect(&cluster, 1).await.unwrap();
+    let slow = DeviceSpeed { service: 20 * MILLISECOND, latency: MILLISECOND..2 * MILLISECOND };
+    (1..=4).for_each(|disk| cluster.drive(disk).set_speed(slow.clone()));
+    assert_eq!(ask(&mut connection, &drains::increment(1)).await.error, None);
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power);
+    world.heal_and_demand(PATIENCE, world.sleep(SECOND)).await;
+    world.within(PATIENCE, cluster.whole()).await;
+    let reply = ask(&mut connect(&cluster, 2).await.unwrap(), "SELECT sum(n) FROM counts").await;
+    assert_eq!(reply.results, [[[1]]], "an acknowledged commit is lost");
+}
+
+#[test]
+fn acknowledging_before_the_flush_loses_the_very_commit() {
+    for seed in 0..4 {
+        let test = power_fails_upon_an_acknowledgement;
+        let failure = catch_bug(Bug::AcknowledgeBeforeDurable, [seed], test);
+        assert!(failure.contains("an acknowledged commit is lost"), "{failure}");
+    }
 }
 
 #[test]
