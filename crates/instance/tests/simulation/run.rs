@@ -38,10 +38,7 @@ pub async fn scenario_of(world: World, shape: Shape) {
     scenario_with(world, shape, Faults::strike).await;
 }
 
-pub async fn scenario_with(world: World, mut shape: Shape, strike: impl AsyncFnOnce(&Faults)) {
-    if shape.backs_up {
-        shape.settings.compaction = conclave_compaction::Settings::off();
-    }
+pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(&Faults)) {
     tracing::info!("{shape:?}");
     let chronicle = shape.backs_up.then(|| Chronicle::begin(&world));
     let cluster =

@@ -53,7 +53,7 @@ pub async fn meddle(run: Run) {
 }
 
 async fn runs_are_struck(world: World) {
-    let mut shape = Shape { backs_up: false, ..Shape::draw(&world) };
+    let mut shape = Shape::draw(&world);
     shape.layout.instances = shape.layout.instances.clamp(2, 4);
     shape.settings.compaction.delta_bytes = 1 << 10;
     (shape.accounts, shape.banks) = (shape.accounts.min(100), 3);
