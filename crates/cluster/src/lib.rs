@@ -101,7 +101,9 @@ pub enum Error {
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
     #[error(
-        "the epoch record has format version {0}, which this version of Conclave does not know"
+        "the disks are in format {0}, and this program knows only format {known}. Nothing on them \
+         was changed: run the release of Conclave that made them, and move the data as SQL",
+        known = record::FORMAT_VERSION
     )]
     UnknownFormat(u8),
     #[error("the epoch record is damaged: {0}")]

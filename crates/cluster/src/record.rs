@@ -14,7 +14,9 @@ use crate::history::HISTORY_LENGTH;
 use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
 use crate::{Timing, View};
 
-const FORMAT_VERSION: u8 = 4;
+/// It is also raised when the layers above can no longer read their older formats. The record is read
+/// first, so such disks are refused before a join or a recovery has written anything.
+pub(crate) const FORMAT_VERSION: u8 = 4;
 
 /// Keeps the record of a cluster with very many disks within what a disk will store.
 const HISTORY_EVENTS: usize = 1024;

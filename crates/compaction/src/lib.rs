@@ -8,6 +8,7 @@
 //! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
+//! | `check` | whoever is asked | verify the listed runs, and the leaves' marks |
 //!
 //! # Invariants
 //!
@@ -22,6 +23,7 @@
 //!    While flushes are behind, large commits are slowed, and small ones never.
 
 mod budget;
+mod check;
 mod compact;
 mod flush;
 mod memory;
@@ -38,6 +40,8 @@ use conclave_runtime::Runtime;
 use conclave_transaction::{Database, TreeId};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+
+pub use check::{Problem, RunsReport};
 
 /// Says how a tree's keys fall into groups, if they do.
 pub type Prefixers = Arc<dyn Fn(TreeId) -> BoxFuture<'static, Option<Prefixer>> + Send + Sync>;

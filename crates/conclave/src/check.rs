@@ -37,9 +37,9 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
 }
 
 fn describe(report: &CheckReport) -> Result<String> {
-    let CheckReport { files, extents, pages, trees, entries, .. } = report;
+    let CheckReport { files, extents, pages, trees, runs, entries, .. } = report;
     let mut text = format!(
-        "Checked {files} files of {extents} extents, {pages} pages, and {trees} trees of {entries} entries.\n"
+        "Checked {files} files of {extents} extents, {pages} pages, {runs} runs, and {trees} trees of {entries} entries.\n"
     );
     for disk in &report.unchecked_disks {
         writeln!(text, "Disk {disk} is not online, so its copies were left out.")?;

@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
-use crate::no_such;
+use crate::{WrongUsage, no_such};
 
 /// Beyond this many unwritten lines, the log drops new ones rather than hold anything up.
 const LOG_BACKLOG_LINES: usize = 4096;
@@ -142,6 +142,14 @@ async fn until_unlinked(runtime: &Runtime, path: &Path) {
     }
 }
 
+/// A service manager must be able to tell that starting this program again cannot help.
+fn as_wrong_usage_if_lasting(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(conclave_cluster::Error::UnknownFormat(_)) => WrongUsage(error.to_string()).into(),
+        _ => error,
+    }
+}
+
 pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<()> {
     let deployment = directory.load()?;
     let own = deployment
@@ -166,7 +174,7 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
                 biased;
                 _ = interrupt.recv() => instance.stop(Stop::Now),
                 _ = terminate.recv() => instance.stop(Stop::Drain),
-                outcome = &mut run => return outcome,
+                outcome = &mut run => return outcome.map_err(as_wrong_usage_if_lasting),
             }
         }
     })?

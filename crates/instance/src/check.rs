@@ -3,12 +3,14 @@
 use std::fmt::Display;
 
 use conclave_pages::ring_of_file;
+use conclave_tree::{Marks, TreeId};
 use conclave_types::DiskId;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Stack;
 use crate::admin::Error;
+use crate::role::Role;
 
 /// What a check looked at, and what it found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +21,11 @@ pub struct CheckReport {
     pub extents: u64,
     pub pages: u64,
     pub trees: u64,
-    /// Rows and index entries.
+    pub runs: u64,
+    pub run_bytes: u64,
+    /// Runs that are still being written, or wait to be deleted. They are not checked.
+    pub unlisted_runs: u64,
+    /// Rows and index entries, in leaves and in runs. Those that newer ones hide count too.
     pub entries: u64,
     /// Those that were not online, so that their copies could not be looked at.
     pub unchecked_disks: Vec<DiskId>,
@@ -40,7 +46,7 @@ impl CheckReport {
     }
 }
 
-/// Trees and tables are checked only if what they are read through is sound.
+/// Trees, runs and tables are checked only if what they are read through is sound.
 pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Error> {
     let mut report = CheckReport { sound: true, ..CheckReport::default() };
     let started = stack.runtime.now();
@@ -50,6 +56,9 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
     report.unchecked_disks = storage.unchecked_disks;
     for problem in storage.problems {
         report.note("storage", problem.description, problem.repaired);
+    }
+    for problem in stack.group.list().await?.iter().filter_map(|file| Role::of(file).err()) {
+        report.note("storage", problem, false);
     }
 
     let pages = stack.pages.check(repair).await.map_err(unfinished("pages", repair))?;
@@ -69,6 +78,10 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         (report.trees, report.entries) = (forest.trees, forest.entries);
         forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));
         done("trees");
+        if report.sound {
+            check_runs(stack, repair, forest.marks, &mut report).await?;
+            done("runs");
+        }
     }
     if report.sound {
         let problems = stack.engine.check().await.map_err(unfinished("tables", repair))?;
@@ -77,6 +90,25 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
     }
     check_redo(stack, repair, &mut report).await?;
     Ok(report)
+}
+
+async fn check_runs(
+    stack: &Stack,
+    repair: bool,
+    marks: Vec<(TreeId, Marks)>,
+    report: &mut CheckReport,
+) -> Result<(), Error> {
+    for (tree, marks) in marks {
+        let problem = stack.compactor.check_marks(tree, marks).await;
+        if let Some(problem) = problem.map_err(unfinished("runs", repair))? {
+            report.note("runs", problem, false);
+        }
+    }
+    let runs = stack.compactor.check(repair).await.map_err(unfinished("runs", repair))?;
+    (report.runs, report.run_bytes, report.unlisted_runs) = (runs.runs, runs.bytes, runs.unlisted);
+    report.entries += runs.entries;
+    runs.problems.into_iter().for_each(|it| report.note("runs", it.description, it.is_repaired));
+    Ok(())
 }
 
 async fn check_redo(stack: &Stack, repair: bool, report: &mut CheckReport) -> Result<(), Error> {

@@ -31,6 +31,7 @@ mod directory;
 mod formatting;
 mod life;
 pub mod monitor;
+mod role;
 pub mod scrub;
 mod settings;
 mod stack;

@@ -59,7 +59,7 @@ impl Stack {
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
         let compactor = Compactor::start(&router, prefixers_of(&engine), settings.compaction);
-        let scrubber = Scrubber::start(&group, &forest, settings.scrub);
+        let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
         Ok(Self {
             runtime,
             membership,

@@ -7,7 +7,7 @@ use conclave_instance::Settings;
 use conclave_instance::admin::Session;
 use conclave_instance::scrub::{Order, Pass, Scrub};
 use conclave_instance::testing::{PATIENCE, SimulatedCluster};
-use conclave_pages::DATA_FILE;
+use conclave_pages::{DATA_FILE, PageId};
 use conclave_simulator::{Drive, Process, World, simulate};
 use conclave_tree::TreeId;
 use conclave_types::BLOCK_SIZE;
@@ -145,8 +145,8 @@ fn redo_that_no_copy_has_is_made_needless() {
 #[test]
 fn what_nothing_can_repair_is_reported_and_never_guessed() {
     simulate(0..4, |world| async move {
-        let cluster = start(&world, 2, |_| {}).await;
-        // A leaf that is in no cache.
+        // A leaf that is in no cache. To refill a reserve, a new incarnation would read it.
+        let cluster = start(&world, 2, |settings| settings.tree.reserve_pages = 0).await;
         cluster.nodes().iter().for_each(Process::kill);
         revive(&cluster).await;
         cluster.stack(1).unwrap().pages.checkpoint().await.unwrap();
@@ -155,6 +155,8 @@ fn what_nothing_can_repair_is_reported_and_never_guessed() {
         for page in 256.. {
             let copies = copies_of(&cluster, DATA_FILE, page).await;
             if copies[0].0.peek(copies[0].1, BLOCK_SIZE).windows(900).any(|it| it == [9; 900]) {
+                let is_cached = |id| cluster.stack(id).unwrap().pages.read(PageId(page)).is_some();
+                assert!(!(1..=3).any(is_cached), "the leaf could be mended from a cache");
                 for (drive, offset) in copies {
                     match world.seed() % 2 {
                         0 => drive.corrupt(offset),

@@ -75,7 +75,9 @@ pub use cache::hold::Hold;
 pub use cache::latch::{ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
 pub use clock::Clock;
-pub use conclave_redo::{Flaws as RingFlaws, Lsn, Reservation, node_of_file as ring_of_file};
+pub use conclave_redo::{
+    Flaws as RingFlaws, Lsn, Reservation, is_hedge_file, node_of_file as ring_of_file,
+};
 pub use error::Error;
 pub use event::{Event, Observation};
 pub use file::{DATA_FILE, format};

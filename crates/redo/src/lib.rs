@@ -61,7 +61,7 @@ use log::Log;
 pub use log::{Reservation, Usage};
 pub use read::{Chunk, Records};
 use ring::Ring;
-pub use ring::node_of_file;
+pub use ring::{is_hedge_file, node_of_file};
 
 number_type! {
     /// A place in one node's logs, in bytes of the ring since its first log began. A record is known

@@ -13,6 +13,7 @@ use crate::block::{self, Header, Kind};
 use crate::{Error, Lsn};
 
 const NAME_PREFIX: &str = "db/redo-";
+const HEDGE_PREFIX: &str = "db/sidings-";
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// The directory and the cut mark.
@@ -356,7 +357,11 @@ impl Ring {
 
 /// The files of a node's ring and of its hedge logs, which keep their first name on disk.
 fn names(node: NodeId) -> [String; 2] {
-    [format!("{NAME_PREFIX}{node}"), format!("db/sidings-{node}")]
+    [format!("{NAME_PREFIX}{node}"), format!("{HEDGE_PREFIX}{node}")]
+}
+
+pub fn is_hedge_file(name: &str) -> bool {
+    name.starts_with(HEDGE_PREFIX)
 }
 
 fn identify(member: Member, number: u64, copies: impl IntoIterator<Item = Bytes>) -> Found {

@@ -57,6 +57,16 @@ impl Run {
         if digest == meta.digest { Ok(()) } else { Err(damaged("its rows are not those written")) }
     }
 
+    /// The same for the segments that begin among these blocks, each by itself.
+    pub async fn verify_part(&self, blocks: Range<u64>) -> Result<()> {
+        let directory = self.directory().await?;
+        for segment in directory.segments.iter().filter(|it| blocks.contains(&it.blocks.start)) {
+            let verdict = self.verify_segment(directory, segment).await?;
+            verdict.map_err(|problem| Error::Damaged(self.meta().id, problem.to_owned()))?;
+        }
+        Ok(())
+    }
+
     async fn verify_segment(
         &self,
         directory: &Directory,

@@ -34,6 +34,11 @@
 //!    written until nobody reads them, and freed as in 2. A disk is removed only once it holds
 //!    nothing, and a pair is a mirror set from before its first extent until after its last.
 //!
+//! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
+//! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database
+//! file must be able to redo a write until [`DiskGroup::raise_stamp`] has followed it. Pages and redo
+//! replay onto every copy; a run is stamped before it is listed.
+//!
 //! None of this mentions a clock. What a member reads after its eviction may be stale, so a caller
 //! confirms its membership before it lets such data out.
 

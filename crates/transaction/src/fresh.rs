@@ -142,7 +142,8 @@ impl Database {
         Ok(trees)
     }
 
-    async fn is_kept(&self, tree: TreeId) -> Result<bool> {
+    /// Whether the tree has been attached, and not dropped.
+    pub async fn is_kept(&self, tree: TreeId) -> Result<bool> {
         let mut transaction = self.begin();
         if transaction.get(TreeId::ROOT, &reference_key(tree), Intent::Read).await?.is_some() {
             return Ok(true);

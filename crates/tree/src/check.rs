@@ -17,7 +17,7 @@ use crate::borrow::Stretch;
 use crate::destroy::Condemned;
 use crate::node::Node;
 use crate::space::{Batch, FIRST_ALLOCATED_PAGE, Ledger, SPACE_PAGE, Space, Stored, Trunk};
-use crate::{Direction, Error, Forest, Result, Side, TreeId, Want};
+use crate::{Direction, Error, Forest, Marks, Result, Side, TreeId, Want};
 
 /// More problems than this tell nothing new.
 const PROBLEMS_MAX: usize = 100;
@@ -35,6 +35,8 @@ pub struct TreeReport {
     pub entries: u64,
     /// The bytes in use in leaves.
     pub leaf_bytes: u64,
+    /// The greatest on any leaf.
+    pub marks: Marks,
     pub problems: Vec<String>,
 }
 
@@ -45,6 +47,7 @@ pub struct ForestReport {
     /// The pages that have ever been handed out.
     pub pages: u64,
     pub pages_in_trees: u64,
+    pub marks: Vec<(TreeId, Marks)>,
     pub problems: Vec<String>,
 }
 
@@ -80,6 +83,7 @@ impl TreeReport {
         self.inner_nodes += part.inner_nodes;
         self.entries += part.entries;
         self.leaf_bytes += part.leaf_bytes;
+        self.marks = self.marks.merged(part.marks);
         self.problems.extend(part.problems);
         self.problems.truncate(PROBLEMS_MAX);
     }
@@ -106,6 +110,7 @@ impl Forest {
                 report => report?,
             };
             total.trees += 1;
+            total.marks.push((tree, report.marks));
             total.entries += report.entries;
             total.pages_in_trees += report.leaves + report.inner_nodes;
             total.problems.extend(report.problems);
@@ -324,6 +329,7 @@ impl Walk {
         }
         let Some(below) = node.level().checked_sub(1) else {
             self.report.leaves += 1;
+            self.report.marks = self.report.marks.merged(node.marks());
             self.report.entries += node.count() as u64;
             self.report.leaf_bytes += node.size() as u64;
             return Ok(());

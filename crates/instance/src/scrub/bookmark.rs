@@ -12,7 +12,7 @@ use conclave_types::{BLOCK_SIZE, codec};
 
 use super::Scrub;
 
-const FILE: &str = "db/scrub";
+pub(crate) const FILE: &str = "db/scrub";
 const VERSION: u8 = 1;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 

@@ -12,11 +12,13 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use conclave_compaction::Compactor;
 use conclave_runtime::{Runtime, Watched};
-use conclave_storage::{DiskGroup, FileMap};
-use conclave_tree::Forest;
+use conclave_storage::FileMap;
+use conclave_transaction::Database;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::bookmark::FILE as BOOKMARK_FILE;
 use self::step::Findings;
 use self::worker::Worker;
 use crate::status::unix_ms;
@@ -145,12 +147,14 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
-    pub(crate) fn start(group: &DiskGroup, forest: &Forest, settings: Settings) -> Self {
-        let (pages, state) = (forest.pages().clone(), Watched::default());
+    pub(crate) fn start(database: &Database, compactor: &Compactor, settings: Settings) -> Self {
+        let (pages, state) = (database.forest().pages().clone(), Watched::default());
         let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
-        let (group, forest) = (group.clone(), forest.clone());
+        let (group, database, compactor) =
+            (pages.group().clone(), database.clone(), compactor.clone());
         let scrubber = Self { runtime: runtime.clone(), state: state.clone() };
-        let worker = Worker { runtime, membership, group, pages, forest, settings, state };
+        let worker =
+            Worker { runtime, membership, group, pages, database, compactor, settings, state };
         scrubber.runtime.spawn(async move {
             tokio::select! {
                 biased;

@@ -1,13 +1,16 @@
 //! Having each layer check a part of its own files.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::Result;
-use conclave_pages::{DATA_FILE, ring_of_file};
-use conclave_storage::{Extent, FileMap, Kind};
+use conclave_runs::{Run, RunId};
+use conclave_storage::{Extent, FileMap};
+use conclave_transaction::Manifest;
 use conclave_types::BLOCK_SIZE;
 
 use super::Worker;
+use crate::role::Role;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -42,31 +45,61 @@ impl Worker {
                 false => findings.add(Findings::problem(problem.description)),
             }
         }
+        for problem in self.compactor.runs_without_files().await? {
+            findings.add(Findings::problem(problem));
+        }
         Ok(findings)
     }
 
     /// `bytes` lie in one extent.
     pub(super) async fn scrub_part(&self, file: &FileMap, bytes: Range<u64>) -> Result<Findings> {
-        if file.options.kind == Kind::Plain {
-            self.scrub_plain(file, bytes).await
-        } else if file.name == DATA_FILE {
-            self.scrub_pages(bytes.start / BLOCK..bytes.end / BLOCK).await
-        } else if let Some(node) = ring_of_file(&file.name) {
-            let flaws = self.pages.check_ring(node, bytes, true).await?;
-            Ok(Findings {
-                bytes_read: flaws.checked * BLOCK,
-                repaired: flaws.damaged,
-                ..Findings::default()
-            })
-        } else {
-            // The bookmark, which every pass rewrites, or hedge logs, whose blocks matter only for a moment.
-            Ok(Findings::default())
+        let blocks = bytes.start / BLOCK..bytes.end / BLOCK;
+        match Role::of(file) {
+            Ok(Role::Plain) => self.scrub_plain(file, bytes).await,
+            Ok(Role::Pages) => self.scrub_pages(blocks).await,
+            Ok(Role::Run(run)) => self.scrub_run(run, blocks).await,
+            Ok(Role::Redo(node)) => {
+                let flaws = self.pages.check_ring(node, bytes, true).await?;
+                let (bytes_read, repaired) = (flaws.checked * BLOCK, flaws.damaged);
+                Ok(Findings { bytes_read, repaired, ..Findings::default() })
+            }
+            // Every pass rewrites the one, and the other's blocks matter only for a moment.
+            Ok(Role::ScrubBookmark | Role::HedgeLogs) => Ok(Findings::default()),
+            Err(problem) if bytes.start == 0 => Ok(Findings::problem(problem)),
+            Err(_) => Ok(Findings::default()),
         }
+    }
+
+    /// A run that is not listed is still being written, or will never be read again.
+    async fn scrub_run(&self, id: RunId, blocks: Range<u64>) -> Result<Findings> {
+        let listed = match run_among(self.database.known_manifests().values(), id) {
+            None => run_among(self.database.read_manifests().await?.values(), id),
+            known => known,
+        };
+        let Some(run) = listed else { return Ok(Findings::default()) };
+        let mut findings = Findings::default();
+        let scrub = async {
+            let flaws = run.check_copies(blocks.clone(), true).await?;
+            (findings.bytes_read, findings.repaired) = (flaws.checked * BLOCK, flaws.damaged);
+            for block in &flaws.lost {
+                findings
+                    .add(Findings::problem(format!("block {block} of run {id} has no sound copy")));
+            }
+            if flaws.lost.is_empty() { run.verify_part(blocks).await } else { Ok(()) }
+        };
+        match scrub.await {
+            Ok(()) | Err(conclave_runs::Error::Deleted(_)) => {}
+            Err(error @ conclave_runs::Error::Damaged(..)) => {
+                findings.add(Findings::problem(error.to_string()))
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(findings)
     }
 
     async fn scrub_pages(&self, pages: Range<u64>) -> Result<Findings> {
         let (report, blank) = self.pages.scrub(pages).await?;
-        let lost = self.forest.lost_among(blank).await?;
+        let lost = self.database.forest().lost_among(blank).await?;
         // The copies of a lost page can be made equal, but that does not bring it back.
         let is_lost = |problem: &&conclave_pages::Problem| lost.contains(&problem.page);
         let in_vain = report.problems.iter().filter(is_lost).count() as u64;
@@ -98,4 +131,12 @@ impl Worker {
         findings.bytes_read = bytes.end - bytes.start;
         Ok(findings)
     }
+}
+
+fn run_among<'a>(
+    manifests: impl Iterator<Item = &'a Arc<Manifest>>,
+    id: RunId,
+) -> Option<Arc<Run>> {
+    let mut runs = manifests.flat_map(|manifest| manifest.levels.runs());
+    runs.find(|(_, run)| run.meta().id == id).map(|(_, run)| run.clone())
 }

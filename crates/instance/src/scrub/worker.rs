@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{DiskState, Membership};
+use conclave_compaction::Compactor;
 use conclave_pages::Pages;
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_storage::{DiskGroup, FileMap};
-use conclave_tree::Forest;
+use conclave_transaction::Database;
 
 use super::bookmark::Bookmark;
 use super::step::Findings;
@@ -22,7 +23,8 @@ pub(super) struct Worker {
     pub membership: Membership,
     pub group: DiskGroup,
     pub pages: Pages,
-    pub forest: Forest,
+    pub database: Database,
+    pub compactor: Compactor,
     pub settings: Settings,
     pub state: Watched<Option<Scrub>>,
 }

@@ -32,6 +32,7 @@ mod schema;
 mod shape;
 mod shelves;
 mod status;
+mod upkeep;
 
 use conclave_runtime::Bug;
 use conclave_simulator::{DeviceSpeed, Process, World, catch_bug, catch_bug_by, simulate};
