@@ -35,10 +35,10 @@ mod status;
 mod upkeep;
 
 use conclave_runtime::Bug;
-use conclave_simulator::{DeviceSpeed, Process, World, catch_bug, catch_bug_by, simulate};
+use conclave_simulator::{Process, World, catch_bug, catch_bug_by, simulate};
 
 use crate::drains::{ask, connect};
-use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario};
+use crate::run::{PATIENCE, SECOND, scenario};
 
 const ONCE_FAILED: &[u64] = &[
     15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566, 1088, 1149, 1208, 1619, 1634, 1756,
@@ -87,24 +87,26 @@ fn acknowledging_before_the_flush_is_caught() {
     catch_bug_by(Bug::AcknowledgeBeforeDurable, &symptoms, 0..400, scenario);
 }
 
-/// Everything loses power at the very moment at which a client hears of its commit.
-async fn power_fails_upon_an_acknowledgement(world: World) {
-    let cluster = drains::start(&world, 2).await;
-    let mut connection = connect(&cluster, 1).await.unwrap();
-    let slow = DeviceSpeed { service: 20 * MILLISECOND, latency: MILLISECOND..2 * MILLISECOND };
-    (1..=4).for_each(|disk| cluster.drive(disk).set_speed(slow.clone()));
-    assert_eq!(ask(&mut connection, &drains::increment(1)).await.error, None);
+/// The instance is cut from the disks just before a commit, and then loses power.
+async fn a_commit_cannot_reach_the_disks(world: World) {
+    let cluster = drains::start(&world, 1).await;
+    let (mut connection, increment) = (connect(&cluster, 1).await.unwrap(), drains::increment(1));
+    assert_eq!(ask(&mut connection, &increment).await.error, None);
+    world.sleep(SECOND).await;
+    world.partition(&cluster.nodes(), &cluster.disks());
+    let reply = world.runtime().timeout(SECOND / 2, ask(&mut connection, &increment)).await;
+    let acknowledged = 1 + i64::from(reply.is_ok_and(|reply| reply.error.is_none()));
     [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power);
     world.heal_and_demand(PATIENCE, world.sleep(SECOND)).await;
     world.within(PATIENCE, cluster.whole()).await;
-    let reply = ask(&mut connect(&cluster, 2).await.unwrap(), "SELECT sum(n) FROM counts").await;
-    assert_eq!(reply.results, [[[1]]], "an acknowledged commit is lost");
+    let reply = ask(&mut connect(&cluster, 1).await.unwrap(), "SELECT sum(n) FROM counts").await;
+    assert!(reply.results[0][0][0] >= acknowledged, "an acknowledged commit is lost");
 }
 
 #[test]
 fn acknowledging_before_the_flush_loses_the_very_commit() {
     for seed in 0..4 {
-        let test = power_fails_upon_an_acknowledgement;
+        let test = a_commit_cannot_reach_the_disks;
         let failure = catch_bug(Bug::AcknowledgeBeforeDurable, [seed], test);
         assert!(failure.contains("an acknowledged commit is lost"), "{failure}");
     }
