@@ -91,15 +91,14 @@ impl Compactor {
             return Ok(None);
         }
         let generation = database.read_manifest(tree).await?.generation();
-        let Marks { copied, trimmed } = marks;
-        if (trimmed <= generation && copied <= generation.next()) || !database.is_kept(tree).await?
-        {
-            return Ok(None);
-        }
-        Ok(Some(format!(
-            "tree {tree} has leaves that were copied by flush {copied} and trimmed by flush \
-             {trimmed}, but its manifest has only {generation}"
-        )))
+        // A flush may have copied several slices that it has yet to publish, so `copied` has no bound.
+        let is_ahead = marks.trimmed > generation && database.is_kept(tree).await?;
+        Ok(is_ahead.then(|| {
+            format!(
+                "tree {tree} has leaves that flush {} has trimmed, but its manifest has only {generation}",
+                marks.trimmed
+            )
+        }))
     }
 }
 
