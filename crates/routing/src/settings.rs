@@ -11,6 +11,9 @@ pub struct Settings {
     pub standby: StandbyPolicy,
     /// How often traffic is reported to the hub, and the hot trees announced.
     pub placement_interval: Duration,
+    /// How long a transaction waits for its leaves before it asks again where it should run. Until
+    /// then it may be taking them from the hub.
+    pub first_recheck: Duration,
     /// A tree, or a leaf, that is written less often than this is cold.
     pub hot_writes_per_second: u32,
 }
@@ -31,6 +34,7 @@ impl Default for Settings {
             always_spread: false,
             standby: StandbyPolicy::UnderLoad,
             placement_interval: Duration::from_millis(250),
+            first_recheck: Duration::from_millis(2),
             hot_writes_per_second: 25,
         }
     }

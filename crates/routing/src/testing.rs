@@ -12,6 +12,7 @@ impl Settings {
     pub fn small() -> Self {
         Self {
             placement_interval: Duration::from_millis(100),
+            first_recheck: Duration::from_millis(10),
             hot_writes_per_second: 10,
             ..Self::default()
         }

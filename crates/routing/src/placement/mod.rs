@@ -19,7 +19,6 @@ mod traffic;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
@@ -41,9 +40,6 @@ use crate::forward::Forwarder;
 
 /// A new member listens for this many intervals before it supposes that there is no hub.
 const INTERVALS_OF_LISTENING: u64 = 3;
-
-/// How long a transaction waits for its leaves before it asks again where it should run.
-const FIRST_RECHECK: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -171,7 +167,7 @@ impl Placement {
         if !self.settings.forwarding {
             return std::future::pending().await;
         }
-        let mut pause = FIRST_RECHECK;
+        let mut pause = self.settings.first_recheck;
         loop {
             self.runtime.sleep(pause).await;
             let missed = self.missed_trees(access_set);
