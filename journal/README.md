@@ -124,6 +124,9 @@ Entries stay as they were written, and many use words that the code has since gi
 - [85. What other ledgers showed](85-other-ledgers.md)
 - [86. The first second of a fresh ledger](86-a-sudden-start.md)
 - [87. What helps between machines can hurt on one](87-sharing-one-machine.md)
+- [129. One scorecard](129-the-scorecard.md)
+- [130. The standby, hedged writes and remote sessions, each on and off](130-three-mechanisms-on-and-off.md)
+- [131. Stalls with no fault](131-stalls-with-no-fault.md)
 
 ## Testing and review
 
