@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::{Catalog, SchemaVersion, read_version};
 use crate::Engine;
-use crate::stop::{Flow, Stop};
+use crate::stop::{Flow, Stop, not_serving};
 
 /// Filled in when a load ends.
 type Outcome = Watched<Option<Result<()>>>;
@@ -53,7 +53,12 @@ impl Loader {
             let outcome = self.join_load(engine);
             // No page is kept from others during the wait.
             transaction.confirm().await?;
-            outcome.wait_for(Option::clone).await.map_err(Stop::Lost)?;
+            tokio::select! {
+                biased;
+                loaded = outcome.wait_for(Option::clone) => loaded.map_err(Stop::Lost)?,
+                // That ends the task which loads.
+                () = engine.database().evicted() => return Err(Stop::Lost(not_serving())),
+            }
         }
     }
 
