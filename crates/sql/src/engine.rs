@@ -29,6 +29,8 @@ pub struct Settings {
     pub parallel_rows: usize,
     /// What they may hold together with all else that clients make an instance keep.
     pub client_memory_bytes: usize,
+    /// An insert of so many rows is sent to the hub, instead of fetching its leaves.
+    pub batch_rows: usize,
     /// An insert whose rows take more memory than this becomes a bulk load.
     pub load_threshold_bytes: usize,
     /// A table with fewer rows is indexed or checked without keeping its writers out.
@@ -65,6 +67,7 @@ impl Default for Settings {
             operator_memory_bytes: 160 << 20,
             parallel_rows: 30_000,
             client_memory_bytes: 384 << 20,
+            batch_rows: 24,
             load_threshold_bytes: 24 << 20,
             small_table_rows: 2000,
             small_table_bytes: 2 << 20,
@@ -104,6 +107,7 @@ struct Shared {
     statements: StatementCache,
     stocks: Stocks,
     hosted_sessions: HostedSessions,
+    batch_turns: Semaphore,
     pulse: Pulse,
     budget: Arc<Budget>,
     samples: Samples,
@@ -115,6 +119,7 @@ impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Self {
         let (catalogs, statements, stocks, hosted_sessions) = Default::default();
+        let batch_turns = Semaphore::new(runtime.parallelism().div_ceil(2).max(2));
         let engine = Self(
             Arc::new(Shared {
                 samples: Samples::default(),
@@ -129,6 +134,7 @@ impl Engine {
                 statements,
                 stocks,
                 hosted_sessions,
+                batch_turns,
             }),
             None,
         );
@@ -279,6 +285,11 @@ impl Engine {
 
     pub(crate) fn sessions(&self) -> &Arc<Sessions> {
         &self.0.sessions
+    }
+
+    /// Other instances' batches leave some of the threads to small transactions.
+    pub(crate) fn batch_turns(&self) -> &Semaphore {
+        &self.0.batch_turns
     }
 
     pub(crate) fn catalogs(&self) -> &Loader {

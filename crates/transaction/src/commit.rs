@@ -245,6 +245,9 @@ impl Transaction {
 
     async fn validate_and_apply(&mut self, goal: Goal<'_>) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
+        if !self.attempt.assumptions.is_empty() {
+            Box::pin(self.settle_assumptions()).await?;
+        }
         let mut supplies = Supplies::default();
         let mut patience = self.database.patience();
         let mut located = Located::new();
@@ -298,7 +301,7 @@ impl Transaction {
             Obstacle::Unread(rows) => {
                 shared.runtime.probe("transaction: a before-image was read from the runs");
                 for (tree, key) in rows {
-                    self.read_for_before_image(tree, &key).await?;
+                    self.read_stored(tree, &key).await?;
                 }
                 located.clear();
             }

@@ -46,7 +46,7 @@ impl<'a> Finding<'a> {
     }
 }
 
-fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+pub(crate) fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {
         let (item, rest) =
             (!bytes.is_empty()).then(|| codec::decode_prefix(bytes))?.expect("members encode them");

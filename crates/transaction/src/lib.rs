@@ -13,6 +13,7 @@
 //! | `transaction`, `reads`, `writes`, `commit` | one transaction, from its first read to its answer |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
+//! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `manifest`, `cold`, `findings`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
@@ -44,6 +45,7 @@
 //! Access sets, hooks, turns and row queues make things quick or fair. No invariant rests on them.
 
 mod access_set;
+mod batch;
 mod bulk;
 mod cold;
 mod commit;

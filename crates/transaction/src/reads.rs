@@ -7,6 +7,7 @@ use conclave_runtime::Bug;
 use conclave_tree::{Generation, Latched, Leaf, Side, TreeId, Want};
 use conclave_types::{Direction, KeyBuffer, KeyRange};
 
+use crate::batch::{Assumption, Fact};
 use crate::cold::{Beneath, Cold, Entry, Portion, unless_tombstone};
 use crate::last_writes::LastWrites;
 use crate::{Database, Error, Result, Rows};
@@ -32,6 +33,8 @@ impl Source {
 struct Point {
     tree: TreeId,
     present: bool,
+    /// Only that the row exists was read.
+    is_any_value: bool,
     /// A generation whose runs are known to give this value, if it is not `NONE`.
     agrees_with: Generation,
     source: Source,
@@ -92,13 +95,44 @@ impl ReadSet {
             self.points.reserve(8);
             self.point_rows.reserve(8, 256);
         }
-        self.points.push(Point { tree, present: value.is_some(), agrees_with, source });
+        self.points.push(Point {
+            tree,
+            present: value.is_some(),
+            is_any_value: false,
+            agrees_with,
+            source,
+        });
         self.point_rows.push(key, value.unwrap_or_default());
     }
 
     /// What the latest `add_point` found.
     pub fn last_value(&self) -> Option<&[u8]> {
         self.value(self.points.len() - 1)
+    }
+
+    /// From now on it matters only that the latest `add_point` found a row.
+    pub fn disregard_last_value(&mut self) {
+        self.points.last_mut().expect("there is a point").is_any_value = true;
+    }
+
+    fn admits(&self, index: usize, now: Option<&[u8]>) -> bool {
+        now == self.value(index) || (self.points[index].is_any_value && now.is_some())
+    }
+
+    pub fn has_ranges(&self) -> bool {
+        !self.segments.is_empty()
+    }
+
+    /// The keys that were looked up, for another member to check.
+    pub fn as_assumptions(&self) -> impl Iterator<Item = Assumption> {
+        self.points.iter().enumerate().map(|(index, point)| {
+            let fact = match self.value(index) {
+                None => Fact::Absent,
+                Some(_) if point.is_any_value => Fact::Present,
+                Some(value) => Fact::Stored(value.to_vec()),
+            };
+            Assumption::new(point.tree, self.point_rows.row(index).0, fact)
+        })
     }
 
     fn value(&self, index: usize) -> Option<&[u8]> {
@@ -162,7 +196,7 @@ impl ReadSet {
                 continue;
             }
             match Entry::of(&leaf, self.point_rows.row(index).0) {
-                Entry::Decided(value) if value == self.value(index) => {}
+                Entry::Decided(value) if self.admits(index, value) => {}
                 Entry::Decided(_) => return Verdict::Changed,
                 Entry::InRuns(trimmed) if database.suffices(point.agrees_with, trimmed) => {}
                 Entry::InRuns(trimmed) => flushed.push((index, trimmed)),
@@ -203,7 +237,7 @@ impl ReadSet {
             }
             let (tree, key) = (self.points[index].tree, self.point_rows.row(index).0);
             let (generation, value) = database.cold_value(tree, key, trimmed).await?;
-            if value.as_deref() != self.value(index) {
+            if !self.admits(index, value.as_deref()) {
                 return Err(Error::Conflict);
             }
             self.points[index].agrees_with = generation;
@@ -246,7 +280,8 @@ impl<'a> Lookup<'a> {
         let reads = self.reads;
         let points = self.points.get_or_init(|| {
             let point = |at: usize| (reads.points[at].tree, reads.point_rows.row(at).0, at);
-            let mut points = Vec::from_iter((0..reads.points.len()).map(point));
+            let exact = (0..reads.points.len()).filter(|&at| !reads.points[at].is_any_value);
+            let mut points = Vec::from_iter(exact.map(point));
             points.sort_unstable();
             points
         });

@@ -87,6 +87,14 @@ impl WriteSet {
         }
     }
 
+    /// Notes the leaf of a write, if there is one to this key.
+    pub fn locate(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) {
+        let changes = self.trees.iter_mut().find(|entry| entry.0 == tree);
+        if let Some(change) = changes.and_then(|entry| entry.1.get_mut(key)) {
+            change.near = near;
+        }
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         Savepoint(self.undo.get_or_insert_default().len())
     }

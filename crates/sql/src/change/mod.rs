@@ -21,10 +21,12 @@ pub(crate) struct Changer<'e, 'a> {
     pending: Pending,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
+    /// It inserts so many rows that it assumes their keys to be free and their parents to exist.
+    is_batch: bool,
 }
 
 impl<'e, 'a> Changer<'e, 'a> {
     pub fn new(executor: &'e mut Executor<'a>) -> Self {
-        Self { executor, pending: Pending::default(), upserted: None }
+        Self { executor, pending: Pending::default(), upserted: None, is_batch: false }
     }
 }

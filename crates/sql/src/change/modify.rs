@@ -246,10 +246,15 @@ impl Changer<'_, '_> {
         mut returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
         self.begin_writing(&modify.table).await?;
-        let mut count = 0;
+        self.is_batch = matches!(modify.action, Action::Insert { on_conflict: None, .. })
+            && staged.len() >= self.executor.engine.settings().batch_rows
+            && self.executor.origin.is_some()
+            && self.executor.work.transaction.may_assume();
+        let (mut count, fetches) =
+            (0, matches!(modify.action, Action::Insert { .. }) && !self.is_batch);
         for position in 0..staged.len() {
             self.executor.tick().await?;
-            if position % WAVE == 0 && matches!(modify.action, Action::Insert { .. }) {
+            if position % WAVE == 0 && fetches {
                 self.prefetch_inserts(modify, staged, position).await?;
             }
             frame.restore(

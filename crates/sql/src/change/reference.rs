@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::Intent;
+use conclave_transaction::{Intent, KEY_LENGTH_MAX};
 use conclave_value::{Value, key};
 
 use super::Changer;
@@ -84,13 +84,25 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    async fn has_parent(&mut self, foreign_key: &ForeignKey, values: &[Value]) -> Flow<bool> {
+    async fn has_parent(
+        &mut self,
+        foreign_key: &ForeignKey,
+        values: &[Value],
+        assumes: bool,
+    ) -> Flow<bool> {
         let parent = self.executor.catalog().table(&foreign_key.parent)?.clone();
         let path = parent
             .unique_path_on(&foreign_key.parent_columns)
             .expect("a referenced key cannot be dropped");
         let mut sought = Vec::new();
         values.iter().for_each(|value| key::encode(value, &mut sought));
+        if assumes && sought.len() <= KEY_LENGTH_MAX {
+            return Ok(self.executor.work.transaction.assume_exists(
+                parent.tree_of(path),
+                &sought,
+                true,
+            )?);
+        }
         Ok(self
             .executor
             .get(&parent, parent.tree_of(path), &sought, Intent::Read, None)
@@ -104,7 +116,7 @@ impl Changer<'_, '_> {
         key: &ForeignKey,
         values: &[Value],
     ) -> Flow<()> {
-        if self.has_parent(key, values).await? {
+        if self.has_parent(key, values, self.is_batch).await? {
             return Ok(());
         }
         let (table, name) = (&child.name, &key.name);
@@ -150,7 +162,7 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (child, key) = (&referrer.child, referrer.key());
         let action = if new.is_some() { key.on_update } else { key.on_delete };
-        if action == ReferentialAction::NoAction && self.has_parent(key, old).await? {
+        if action == ReferentialAction::NoAction && self.has_parent(key, old, false).await? {
             return Ok(());
         }
         let (mut reader, mut children) =

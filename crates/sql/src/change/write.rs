@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use conclave_transaction::{Intent, KEY_LENGTH_MAX};
+use conclave_transaction::{Intent, KEY_LENGTH_MAX, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlError, Value};
 
 use super::Changer;
@@ -56,6 +56,18 @@ pub(super) fn differ(columns: &[usize], old: &[Value], new: &[Value]) -> bool {
     columns.iter().any(|&column| old[column] != new[column])
 }
 
+async fn is_taken(
+    transaction: &mut Transaction,
+    tree: TreeId,
+    key: &[u8],
+    assumes: bool,
+) -> Flow<bool> {
+    Ok(match assumes {
+        true => transaction.assume_exists(tree, key, false)?,
+        false => transaction.get(tree, key, Intent::Write).await?.is_some(),
+    })
+}
+
 impl Changer<'_, '_> {
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
         self.executor.await_access(table).await?;
@@ -96,14 +108,9 @@ impl Changer<'_, '_> {
             if !stays {
                 table.encode_key(row, &mut key);
                 check_key_length(table, Path::Primary, &key)?;
+                let transaction = &mut self.executor.work.transaction;
                 if !table.key.is_empty()
-                    && self
-                        .executor
-                        .work
-                        .transaction
-                        .get(table.tree, &key, Intent::Write)
-                        .await?
-                        .is_some()
+                    && is_taken(transaction, table.tree, &key, self.is_batch).await?
                 {
                     return Err(table
                         .duplicate_key(Path::Primary, &key, &self.executor.work.context)
@@ -147,7 +154,7 @@ impl Changer<'_, '_> {
         );
         let value = index.encode(row, row_key, key);
         check_key_length(table, Path::Index(position), key)?;
-        if !value.is_empty() && transaction.get(index.tree, key, Intent::Write).await?.is_some() {
+        if !value.is_empty() && is_taken(transaction, index.tree, key, self.is_batch).await? {
             return Err(table
                 .duplicate_key(Path::Index(position), key, &self.executor.work.context)
                 .into());

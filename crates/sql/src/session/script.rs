@@ -9,7 +9,7 @@ use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
 
 use super::command::Block;
-use super::forward::ForwardedRequest;
+use super::forward::{ForwardedRequest, send_batch};
 use super::remote::RemoteSession;
 use super::step::Step;
 use crate::execute::{Executor, Origin, Work};
@@ -362,6 +362,10 @@ impl Script {
         if ending == Ending::Committed && self.work.transaction.has_writes() {
             assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
             self.phase = Phase::InDoubt;
+        }
+        let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
+        if transaction.is_batch() && Box::pin(send_batch(engine, transaction, commits)).await? {
+            return Ok((ending, failed));
         }
         match (ending, &self.site) {
             (Ending::Committed, Site::Forwarded(forwarded)) => {

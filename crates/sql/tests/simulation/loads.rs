@@ -51,6 +51,35 @@ fn loads_at_the_same_time_all_succeed_and_lose_no_writer() {
 }
 
 #[test]
+fn batches_are_committed_by_the_hub_and_refused_as_they_would_be_anywhere() {
+    simulate(0..3, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE parents AS SELECT g AS id, 0 AS n FROM generate_series(0, 399) g")
+            .await;
+        a.run("ALTER TABLE parents ADD PRIMARY KEY (id)").await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY REFERENCES parents, name text UNIQUE)").await;
+        world.sleep(Duration::from_secs(2)).await;
+        let (first, second) = join(copy(&mut a, "t", 0..50), copy(&mut b, "t", 49..99)).await;
+        assert_eq!(Vec::from_iter([first, second].into_iter().filter_map(Result::err)), ["23505"]);
+        for (own, first) in [(1, 100), (2, 200)] {
+            let (mut own, mut other) =
+                (connect(&cluster, own).await, connect(&cluster, 3 - own).await);
+            assert_eq!(copy(&mut own, "t", 360..401).await.unwrap_err(), "23503");
+            own.run("BEGIN").await;
+            copy(&mut own, "t", first..first + 40).await.unwrap();
+            other.run("UPDATE parents SET n = n + 1").await;
+            own.run("COMMIT; BEGIN").await;
+            copy(&mut own, "t", first + 40..first + 80).await.unwrap();
+            other.run(&format!("DELETE FROM parents WHERE id = {first} + 50")).await;
+            assert_eq!(own.refusal("COMMIT").await, "40001");
+        }
+        assert_eq!(b.run("SELECT count(*) FROM t").await, "130");
+        assert_sound(&cluster, 1).await;
+    })
+    .assert_reached(&["sql: the hub judged a batch", "transaction: an assumption was wrong"]);
+}
+
+#[test]
 fn a_load_that_fails_or_is_rolled_back_changes_nothing() {
     simulate(0..2, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;

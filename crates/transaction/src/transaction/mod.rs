@@ -14,6 +14,7 @@ use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::HashMap;
 
 use crate::access_set::Landmarks;
+use crate::batch::Assumption;
 use crate::cold::Entry;
 use crate::commit::MembershipProof;
 use crate::findings::Findings;
@@ -42,6 +43,7 @@ pub struct Transaction {
     session: u32,
     pub(crate) membership_proof: Option<MembershipProof>,
     pub(crate) will_write: bool,
+    pub(crate) has_assumed_wrongly: bool,
     pub(crate) coverage: Coverage,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
@@ -56,6 +58,7 @@ pub struct Transaction {
 pub(crate) struct Attempt {
     pub reads: ReadSet,
     pub writes: WriteSet,
+    pub assumptions: Vec<Assumption>,
     pub snapshot: Option<Arc<Snapshot>>,
     pub read_ahead: ReadAhead,
     /// Whether anything was read since the last `confirm`.
@@ -103,6 +106,7 @@ impl Transaction {
             session: 0,
             membership_proof: None,
             will_write: false,
+            has_assumed_wrongly: false,
             coverage: Coverage::All,
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
@@ -187,7 +191,7 @@ impl Transaction {
     }
 
     /// Adds a key to the reads, whatever the transaction has written to it.
-    pub(crate) async fn read_for_before_image(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+    pub(crate) async fn read_stored(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
         let lead = self.look_up_here(tree, key, None);
         self.look_up(tree, key, Intent::Write, lead).await.map(drop)
     }
@@ -288,7 +292,8 @@ impl Transaction {
 
     /// What its reads and writes take.
     pub fn memory_bytes(&self) -> usize {
-        self.attempt.reads.memory_bytes() + self.attempt.writes.memory_bytes()
+        let Attempt { reads, writes, assumptions, .. } = &self.attempt;
+        reads.memory_bytes() + writes.memory_bytes() + size_of_val(&assumptions[..])
     }
 
     pub(crate) fn account_for_memory(&mut self) -> Result<()> {

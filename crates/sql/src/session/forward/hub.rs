@@ -24,7 +24,7 @@ use crate::stop::{Flow, Stop};
 
 /// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
 /// origin finds the outcome in its log.
-const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
+pub(super) const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
 /// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
 /// the origin would only double its client's wait.
 const BLOCKED_AFTER: Duration = Duration::from_secs(5);
@@ -57,7 +57,14 @@ fn answered(work: &Work) -> Vec<u8> {
 
 /// Runs what another instance has forwarded. Returns the reply, unless it committed.
 pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Option<Vec<u8>> {
-    let (engine, request) = match (engine, codec::decode(&forwarded.request)) {
+    let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
+    let (engine, request) = match (engine, message) {
+        (Some(engine), Ok(Message::Batch)) => {
+            // A task of its own, so that the small transactions of this worker do not wait for it.
+            let serving =
+                super::batch::serve(engine.clone(), forwarded.id, forwarded.request.clone());
+            return engine.runtime().spawn_owned(serving).await.ok().flatten();
+        }
         (Some(engine), Ok(Message::Request(request))) => {
             (engine.for_role(request.role.clone()), request)
         }

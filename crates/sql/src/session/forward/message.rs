@@ -22,6 +22,8 @@ pub(super) enum Message<'a> {
     Request(#[serde(borrow)] Request<'a>),
     /// The transaction of this number has ended elsewhere.
     Farewell(u64),
+    /// An exported transaction follows.
+    Batch,
 }
 
 /// For a transaction that has, or may come to have, places in queues.
@@ -89,6 +91,10 @@ pub(super) enum Reply<'a> {
     Declined,
     /// Send it again with the texts of its statements, and if that was done, with all of them.
     Unacquainted,
+    /// Whether a batch's reads were right. If so, its writes are committed.
+    Judged {
+        stands: bool,
+    },
 }
 
 pub(crate) fn farewell(number: u64) -> Vec<u8> {

@@ -7,10 +7,12 @@
 //! runs the transaction itself. An interactive transaction is sent together with the seal of the
 //! answers that it has to give again: at its commit, or as soon as it meets a hot row (`remote`).
 
+mod batch;
 mod hub;
 mod message;
 mod origin;
 
+pub(super) use self::batch::send_batch;
 pub(super) use self::hub::ForwardedRequest;
 pub(crate) use self::hub::serve;
 pub(super) use self::message::farewell;

@@ -81,6 +81,7 @@ impl Script {
                     deadlines.require_time_to_queue(runtime)?;
                     identity.deadline.suspended(runtime, async {}).await;
                 }
+                Reply::Judged { .. } => return Err(Error::Unknown.into()),
                 Reply::Lost(error) => {
                     self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Lost(error));

@@ -1,0 +1,210 @@
+//! Batches: transactions that write many rows, and go to their leaves instead of fetching them.
+//!
+//! All that an insert reads is that its keys are free and that its parents exist. So it may *assume*
+//! that, and touch no leaf. The assumptions are settled before the transaction is validated: by the
+//! member that it is exported to, or else here. They then are reads like any other. If one is
+//! wrong the transaction conflicts, and its next run assumes nothing and finds the error.
+
+use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
+use conclave_types::codec;
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+
+use crate::cold::Entry;
+use crate::findings::decode_all;
+use crate::manifest::Manifest;
+use crate::reads::Source;
+use crate::{Error, Intent, KeyBuffer, Result, Transaction};
+
+/// So many leaves are fetched together, and then other tasks get a turn.
+const WAVE: usize = 256;
+const COLD_READS_AT_ONCE: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Assumption {
+    tree: TreeId,
+    key: KeyBuffer,
+    fact: Fact,
+    /// A generation whose runs are known to agree, if it is not `NONE`.
+    agrees_with: Generation,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fact {
+    Absent,
+    /// With any value.
+    Present,
+    Stored(Vec<u8>),
+}
+
+type Write<'a> = (TreeId, &'a [u8], Option<&'a [u8]>);
+
+impl Fact {
+    fn admits(&self, stored: Option<&[u8]>) -> bool {
+        match self {
+            Self::Absent => stored.is_none(),
+            Self::Present => stored.is_some(),
+            Self::Stored(value) => stored == Some(value),
+        }
+    }
+}
+
+impl Assumption {
+    pub fn new(tree: TreeId, key: &[u8], fact: Fact) -> Self {
+        Self { tree, key: key.into(), fact, agrees_with: Generation::NONE }
+    }
+
+    fn want(&self) -> Want<'_> {
+        let intent = if matches!(self.fact, Fact::Absent) { Intent::Write } else { Intent::Read };
+        Want::new(self.tree, &self.key, Side::At, intent.mode())
+    }
+}
+
+impl Transaction {
+    pub fn may_assume(&self) -> bool {
+        !self.has_assumed_wrongly && !self.is_on_snapshot()
+    }
+
+    /// Whether there is a row `key`. Unless the transaction has written it, the answer is `guess`.
+    pub fn assume_exists(&mut self, tree: TreeId, key: &[u8], guess: bool) -> Result<bool> {
+        assert!(self.may_assume(), "invariant 1: an assumption would never be settled");
+        if let Some(written) = self.attempt.writes.get(tree, key, None) {
+            return Ok(written.is_some());
+        }
+        let fact = if guess { Fact::Present } else { Fact::Absent };
+        self.attempt.assumptions.push(Assumption::new(tree, key, fact));
+        self.attempt.unconfirmed = true;
+        self.account_for_memory().map(|()| guess)
+    }
+
+    /// Whether another member had better confirm or commit it, and can.
+    pub fn is_batch(&self) -> bool {
+        let attempt = &self.attempt;
+        let changes_trees = !attempt.attached.is_empty() || attempt.dropped_a_tree;
+        !attempt.assumptions.is_empty() && !attempt.reads.has_ranges() && !changes_trees
+    }
+
+    /// Appends a batch's reads for [`Self::import`], and its writes if it is to be committed.
+    pub async fn export(&mut self, with_writes: bool, output: &mut Vec<u8>) -> Result<()> {
+        assert!(self.is_batch(), "invariant 1: a scan cannot be exported");
+        self.let_go();
+        self.ask_runs().await?;
+        let read = Vec::from_iter(self.attempt.reads.as_assumptions());
+        let all = Vec::from_iter(read.iter().chain(&self.attempt.assumptions));
+        codec::encode_into(&all, output);
+        for write in self.attempt.writes.iter().filter(|_| with_writes) {
+            codec::encode_into::<Write>(&(write.tree, write.key, write.value), output);
+        }
+        Ok(())
+    }
+
+    /// Whether anything has been read or assumed since the last confirmation.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.attempt.unconfirmed
+    }
+
+    /// Takes note of what the member that it was exported to has said.
+    pub fn hear_verdict(&mut self, stands: bool) {
+        self.attempt.unconfirmed &= !stands;
+        self.has_assumed_wrongly |= !stands;
+    }
+
+    /// Becomes what another member has exported. Once [`Self::may_assume`] is false, it is refuted.
+    pub async fn import(&mut self, batch: &[u8]) -> Result<()> {
+        let (assumptions, writes) = codec::decode_prefix(batch).expect("members encode them");
+        (self.attempt.assumptions, self.attempt.unconfirmed) = (assumptions, true);
+        self.will_write = true;
+        for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
+            self.attempt.writes.set(tree, key, value, None);
+            if index % (4 * WAVE) == 0 {
+                self.account_for_memory()?;
+                self.database.0.runtime.yield_now().await;
+            }
+        }
+        self.account_for_memory()
+    }
+
+    /// Does the disk reads that the assumptions need, in order of key, so that nobody else has to.
+    async fn ask_runs(&mut self) -> Result<()> {
+        let (database, assumptions) = (&self.database, &mut self.attempt.assumptions);
+        assumptions.sort_unstable_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
+        let mut unsettled = Vec::new();
+        for it in assumptions.iter_mut().filter(|it| matches!(it.fact, Fact::Absent)) {
+            let settle = |known: &Manifest| match known.generation() {
+                generation if generation == it.agrees_with => Some(generation),
+                generation => known.levels.excludes(&it.key).then_some(generation),
+            };
+            match database.0.manifests.with_known(it.tree, settle) {
+                Some(Some(generation)) => it.agrees_with = generation,
+                Some(None) => unsettled.push(it),
+                None => {}
+            }
+        }
+        // A row in the runs refutes nothing, since its leaf may have a tombstone.
+        let reads = unsettled.into_iter().map(|it| async move {
+            if let (generation, None) =
+                database.cold_value(it.tree, &it.key, it.agrees_with).await?
+            {
+                it.agrees_with = generation;
+            }
+            Ok::<_, Error>(())
+        });
+        let mut reads = futures::stream::iter(Vec::from_iter(reads)).buffered(COLD_READS_AT_ONCE);
+        while let Some(outcome) = reads.next().await {
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Turns the assumptions into reads. They stay until that is done, in case it is broken off.
+    pub(crate) async fn settle_assumptions(&mut self) -> Result<()> {
+        while !self.attempt.assumptions.is_empty() {
+            let first = self.attempt.assumptions.len().saturating_sub(WAVE);
+            let mut wants =
+                Vec::from_iter(self.attempt.assumptions[first..].iter().map(Assumption::want));
+            if !self.database.0.forest.warm(&mut wants) {
+                self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
+            }
+            for near in Vec::from_iter(wants.iter().map(|want| want.near)).into_iter().rev() {
+                self.settle_last(near).await?;
+                self.attempt.assumptions.pop();
+            }
+            self.account_for_memory()?;
+            self.database.0.runtime.yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn settle_last(&mut self, near: Option<conclave_pages::PageId>) -> Result<()> {
+        let last = self.attempt.assumptions.last().expect("one is left");
+        let (tree, key, agrees_with) = (last.tree, last.key.clone(), last.agrees_with);
+        // As with findings, a generation that has not arrived here is not trusted.
+        let known = self.database.0.manifests.with_known(tree, Manifest::generation);
+        let is_free = |leaf: &Leaf| match Entry::of(leaf, &key) {
+            Entry::Decided(value) => value.is_none().then(|| Source::of(leaf)),
+            Entry::InRuns(trimmed) => {
+                let agrees =
+                    self.database.suffices(agrees_with, trimmed) && Some(agrees_with) <= known;
+                agrees.then(|| Source::of(leaf))
+            }
+        };
+        let free = matches!(last.fact, Fact::Absent)
+            .then(|| self.database.0.forest.read(last.want().near(near), is_free));
+        match free.flatten().flatten() {
+            Some(source) => self.attempt.reads.add_point((tree, &key), (agrees_with, None), source),
+            None => Box::pin(self.read_stored(tree, &key)).await?,
+        }
+        let (fact, reads) =
+            (&self.attempt.assumptions.last().expect("one is left").fact, &mut self.attempt.reads);
+        if !fact.admits(reads.last_value()) {
+            self.database.0.runtime.probe("transaction: an assumption was wrong");
+            self.has_assumed_wrongly = true;
+            return Err(Error::Conflict);
+        }
+        if matches!(fact, Fact::Present) {
+            reads.disregard_last_value();
+        }
+        self.attempt.writes.locate(tree, &key, reads.recent_page(tree, &key));
+        Ok(())
+    }
+}
