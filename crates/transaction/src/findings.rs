@@ -133,6 +133,21 @@ impl Transaction {
         }
     }
 
+    /// The same for many rows that will be read right here. It only brings their blocks into the cache.
+    pub async fn warm_runs(&self, access_set: &AccessSet) {
+        let database = &self.database;
+        let needs_read = |touch: &&Touch| {
+            let may_hold = |it: &Manifest| !it.levels.excludes(&touch.key);
+            database.0.manifests.with_known(touch.tree, may_hold) == Some(true)
+                && !database.is_decided_here(touch)
+        };
+        let touches = Vec::from_iter(access_set.touches().filter(needs_read));
+        let _waiting = self.stopwatch.wait(Wait::DiskRead);
+        for wave in touches.chunks(TOUCHES_MAX) {
+            join_all(Vec::from_iter(wave.iter().map(|touch| database.read_ahead_of(touch)))).await;
+        }
+    }
+
     /// What [`Self::look_ahead`] found, for another member's [`Self::take_findings`].
     pub fn findings(&self) -> &[u8] {
         &self.findings.0

@@ -279,7 +279,7 @@ impl Changer<'_, '_> {
                 access_set.add_key(table.tree_of(path), &self.executor.work.key, Intent::Write);
             }
         }
-        self.executor.work.transaction.look_ahead(&access_set).await;
+        self.executor.work.transaction.warm_runs(&access_set).await;
         Ok(self.executor.work.transaction.prefetch(&access_set).await?)
     }
 

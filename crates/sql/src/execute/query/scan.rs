@@ -194,7 +194,7 @@ pub(super) async fn open_at(
                 (AccessSet::default(), scan.table.tree_of(scan.access.path));
             let keys = wave.iter().filter(|key| key.len() <= KEY_LENGTH_MAX);
             keys.for_each(|key| access_set.add_key(tree, key, scan.intent));
-            executor.work.transaction.look_ahead(&access_set).await;
+            executor.work.transaction.warm_runs(&access_set).await;
             executor.work.transaction.prefetch(&access_set).await?;
         }
     }
@@ -438,7 +438,7 @@ async fn fetch_rows(
     }
     let mut access_set = AccessSet::default();
     keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
-    transaction.look_ahead(&access_set).await;
+    transaction.warm_runs(&access_set).await;
     Ok(transaction.prefetch(&access_set).await?)
 }
 
