@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use conclave_runs::Pace;
 use conclave_transaction::{Growth, TreeId};
 
 use crate::Settings;
@@ -12,15 +13,24 @@ use crate::Settings;
 /// A tree that deletes one byte for so many that it adds is taken for a queue.
 const ADDED_PER_REMOVED: u64 = 4;
 
+/// A flush is this much quicker than the trees grow, and no quicker: the hub has payments to make.
+const PACE_PER_GROWTH: f64 = 4.0;
+const TICKS_REMEMBERED: f64 = 20.0;
+
 /// How each tree has grown since its last flush.
 #[derive(Default)]
-pub(crate) struct Budget(BTreeMap<TreeId, Growth>);
+pub(crate) struct Budget {
+    trees: BTreeMap<TreeId, Growth>,
+    /// What has been added to all of them lately, fading.
+    recent_bytes: f64,
+}
 
 impl Budget {
     pub fn add(&mut self, growth: impl IntoIterator<Item = (TreeId, Growth)>, settings: &Settings) {
         for (tree, more) in growth.into_iter().filter(|(tree, _)| !TreeId::FIXED.contains(tree)) {
-            let sum = self.0.entry(tree).or_default();
+            let sum = self.trees.entry(tree).or_default();
             *sum += more;
+            self.recent_bytes += if is_queue(sum) { 0.0 } else { more.added as f64 };
             // What a queue did long ago must not decide for ever.
             if is_queue(sum) && sum.added.max(sum.removed) / 4 > settings.delta_bytes {
                 (sum.added, sum.removed) = (sum.added / 2, sum.removed / 2);
@@ -29,12 +39,22 @@ impl Budget {
     }
 
     pub fn take_all(&mut self) -> Vec<(TreeId, Growth)> {
-        std::mem::take(&mut self.0).into_iter().collect()
+        std::mem::take(&mut self.trees).into_iter().collect()
+    }
+
+    /// How many bytes a second flushes are to move now. To be asked once for each tick.
+    pub fn pace(&mut self, settings: &Settings) -> u64 {
+        let growth = self.recent_bytes / (TICKS_REMEMBERED * settings.tick.as_secs_f64());
+        self.recent_bytes -= self.recent_bytes / TICKS_REMEMBERED;
+        match self.is_overdrawn(settings) {
+            true => Pace::UNLIMITED,
+            false => ((growth * PACE_PER_GROWTH) as u64).max(settings.least_pace),
+        }
     }
 
     /// Whether trees have grown by more than their budget since their flushes began.
     pub fn is_overdrawn(&self, settings: &Settings) -> bool {
-        let added = self.0.values().filter(|it| !is_queue(it)).map(|growth| growth.added);
+        let added = self.trees.values().filter(|it| !is_queue(it)).map(|growth| growth.added);
         added.sum::<u64>() / 3 * 2 > settings.delta_bytes
     }
 
@@ -45,7 +65,7 @@ impl Budget {
         may: impl Fn(TreeId) -> bool,
     ) -> Option<TreeId> {
         let largest = |bytes: fn(&Growth) -> u64, limit: u64| {
-            let trees = || self.0.iter().filter(|(_, growth)| !is_queue(growth));
+            let trees = || self.trees.iter().filter(|(_, growth)| !is_queue(growth));
             let total: u64 = trees().map(|(_, growth)| bytes(growth)).sum();
             let (&tree, growth) = trees().filter(|it| may(*it.0)).max_by_key(|it| bytes(it.1))?;
             // A tree that has hardly grown is no substitute for one that must wait.
@@ -54,7 +74,7 @@ impl Budget {
         };
         let tree = largest(|growth| growth.added, settings.delta_bytes)
             .or_else(|| largest(|growth| growth.promoted, settings.promoted_bytes))?;
-        self.0.remove(&tree);
+        self.trees.remove(&tree);
         Some(tree)
     }
 }

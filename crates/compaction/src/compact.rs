@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use conclave_runs::{Compaction, Edit, NewRun, RunId};
+use conclave_runs::{Compaction, Edit, NewRun, Pace, RunId};
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result, TreeId};
 use conclave_types::Member;
@@ -109,12 +108,10 @@ impl Compactor {
     }
 
     async fn merge(&self, tree: TreeId, compaction: &Compaction, debt: u64) -> Result<Vec<NewRun>> {
-        let (runtime, settings) = (self.runtime().clone(), &self.settings);
         let owed = (compaction.input_bytes() + debt) as f64;
-        let pace = (owed / settings.debt_horizon.as_secs_f64()).max(settings.least_pace as f64);
-        let began = runtime.now();
-        let due = move |bytes: u64| began + Duration::from_secs_f64(bytes as f64 / pace);
-        Ok(compaction.merge((self.prefixers)(tree).await, due).await?)
+        let pace = (owed / self.settings.debt_horizon.as_secs_f64()) as u64;
+        let pace = Pace::new(pace.max(self.settings.least_pace));
+        Ok(compaction.merge((self.prefixers)(tree).await, pace).await?)
     }
 
     /// `Conflict` means that the edit surely has not been made.

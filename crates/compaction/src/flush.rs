@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use conclave_mesh::Channel;
-use conclave_runs::NewRun;
+use conclave_runs::{NewRun, Pace};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{Error, Growth, Result, Rows, TreeId, unless_tombstone};
 use conclave_tree::{Generation, Key, Leaf, Step};
@@ -20,6 +20,8 @@ use crate::budget::Budget;
 /// About a tenth of a millisecond of work, after which payments get a turn.
 const ROWS_PER_TURN: usize = 1024;
 const LEAVES_PER_TURN: usize = 8;
+/// What a leaf of a delta typically holds.
+const LEAF_BYTES: usize = 2048;
 
 /// Each has up to three slices in memory.
 const FLUSHES_MAX: usize = 2;
@@ -34,6 +36,7 @@ struct Slice {
     /// Where the next slice begins, unless this is the last.
     high: Option<Vec<u8>>,
     entries: Rows,
+    pace: Pace,
 }
 
 impl Compactor {
@@ -41,6 +44,7 @@ impl Compactor {
     pub(crate) async fn keep_flushing(self) {
         let (database, budget) = (self.database(), Arc::new(Mutex::new(Budget::default())));
         self.serve_reports(&budget);
+        let pace = Pace::new(Pace::UNLIMITED);
         let mut flushing = BTreeMap::<TreeId, Task<()>>::new();
         loop {
             self.runtime().sleep(self.settings.tick).await;
@@ -58,8 +62,12 @@ impl Compactor {
             if flushing.len() < FLUSHES_MAX
                 && let Some(tree) = budget.take_due(&self.settings, may)
             {
-                flushing.insert(tree, self.runtime().spawn_owned(self.clone().flush_or_rest(tree)));
+                flushing.insert(
+                    tree,
+                    self.runtime().spawn_owned(self.clone().flush_or_rest(tree, pace.clone())),
+                );
             }
+            pace.set(budget.pace(&self.settings));
             database.slow_large_commits(budget.is_overdrawn(&self.settings));
         }
     }
@@ -84,9 +92,9 @@ impl Compactor {
         });
     }
 
-    async fn flush_or_rest(self, tree: TreeId) {
+    async fn flush_or_rest(self, tree: TreeId, pace: Pace) {
         let began = self.runtime().now();
-        match self.flush(tree).await {
+        match self.flush_at(tree, pace).await {
             Ok(()) => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")
             }
@@ -94,9 +102,13 @@ impl Compactor {
         }
     }
 
-    /// Moves into runs the rows that `tree` has now, but for those that change meanwhile. One slice is
-    /// copied and written while the one before is published and trimmed.
+    /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
     pub async fn flush(&self, tree: TreeId) -> Result<()> {
+        self.flush_at(tree, Pace::new(Pace::UNLIMITED)).await
+    }
+
+    /// One slice is copied and written while the one before is published and trimmed.
+    async fn flush_at(&self, tree: TreeId, pace: Pace) -> Result<()> {
         assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
         let (written, mut to_publish) = mpsc::channel::<Writing>(1);
         let publish_all = async {
@@ -108,17 +120,22 @@ impl Compactor {
             }
             Ok(())
         };
-        tokio::try_join!(biased; publish_all, self.write_slices(tree, written)).map(drop)
+        tokio::try_join!(biased; publish_all, self.write_slices(tree, pace, written)).map(drop)
     }
 
-    async fn write_slices(&self, tree: TreeId, written: mpsc::Sender<Writing>) -> Result<()> {
+    async fn write_slices(
+        &self,
+        tree: TreeId,
+        pace: Pace,
+        written: mpsc::Sender<Writing>,
+    ) -> Result<()> {
         let mut flush = self.database().read_manifest(tree).await?.generation().next();
         let (hub, mut next) = (self.router.other_hub(), Some(Vec::new()));
         // Going on would take the leaves from a new hub.
         let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
         while let Some(low) = next.filter(|_| is_in_place()) {
             let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
-            let slice = self.copy(tree, flush, low).await?;
+            let slice = self.copy(tree, flush, low, pace.clone()).await?;
             next = slice.high.clone();
             if !slice.entries.is_empty() {
                 place.send(self.runtime().spawn_owned(self.clone().write(slice)));
@@ -128,9 +145,15 @@ impl Compactor {
         Ok(())
     }
 
-    async fn copy(&self, tree: TreeId, flush: Generation, low: Vec<u8>) -> Result<Slice> {
+    async fn copy(
+        &self,
+        tree: TreeId,
+        flush: Generation,
+        low: Vec<u8>,
+        pace: Pace,
+    ) -> Result<Slice> {
         let forest = self.database().forest();
-        let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low));
+        let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low, &pace));
         while let Some(key) = walk.next(self).await? {
             let copy = |leaf: &Leaf| {
                 let rest = leaf.range(&key, None);
@@ -146,13 +169,14 @@ impl Compactor {
         // Leaves that have stayed empty are merged now, while the others are still full.
         forest.tidy().await;
         self.database().unless_blocked(forest.pages().durable(walk.step.logged_at)).await?;
-        Ok(Slice { tree, flush, low, high: walk.step.next, entries })
+        Ok(Slice { tree, flush, low, high: walk.step.next, entries, pace })
     }
 
     async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
         let prefixer = (self.prefixers)(slice.tree).await;
+        let expected_bytes = slice.entries.memory_bytes() as u64 * 5 / 8;
         let mut writer =
-            self.database().runs().writer(prefixer, slice.entries.memory_bytes() as u64 * 5 / 8);
+            self.database().runs().writer(prefixer, expected_bytes).paced(slice.pace.clone());
         for (index, (key, stored)) in slice.entries.iter().enumerate() {
             writer.push(key, unless_tombstone(stored));
             if index % ROWS_PER_TURN == 0 {
@@ -183,7 +207,8 @@ impl Compactor {
     }
 
     async fn trim(&self, slice: &Slice) -> Result<()> {
-        let (forest, mut walk) = (self.database().forest(), Walk::from(slice.tree, &slice.low));
+        let (forest, mut walk) =
+            (self.database().forest(), Walk::from(slice.tree, &slice.low, &slice.pace));
         let ignores_values = self.runtime().planted(Bug::TrimIgnoresValues);
         let is_inside = |key: &Vec<u8>| slice.high.as_ref().is_none_or(|high| key < high);
         while let Some(key) = walk.next(self).await?.filter(is_inside) {
@@ -225,12 +250,13 @@ struct Walk {
     step: Step,
     leaves: usize,
     fetched: usize,
+    pace: Pace,
 }
 
 impl Walk {
-    fn from(tree: TreeId, low: &[u8]) -> Self {
+    fn from(tree: TreeId, low: &[u8], pace: &Pace) -> Self {
         let step = Step { next: Some(low.to_vec()), logged_at: Default::default() };
-        Self { tree, step, leaves: 0, fetched: 0 }
+        Self { tree, step, leaves: 0, fetched: 0, pace: pace.clone() }
     }
 
     /// A key of the next leaf.
@@ -241,7 +267,7 @@ impl Walk {
         }
         self.leaves += 1;
         if self.leaves.is_multiple_of(LEAVES_PER_TURN) {
-            compactor.runtime().yield_now().await;
+            self.pace.spend(compactor.runtime(), LEAVES_PER_TURN * LEAF_BYTES).await;
         }
         Ok(Some(key))
     }

@@ -63,7 +63,7 @@ pub struct Settings {
     pub compactions_max: usize,
     /// A compaction aims to pay its tree's debt, and its own share of it, in this long,
     pub debt_horizon: Duration,
-    /// but writes at least so many bytes a second.
+    /// but writes at least so many bytes a second, as does a flush.
     pub least_pace: u64,
     /// How long a replaced run is kept for those who are still reading it.
     pub delete_delay: Duration,
@@ -84,8 +84,8 @@ impl Default for Settings {
             trim_delay: Duration::from_millis(25),
             depth_max: 24,
             compactions_max: 2,
-            debt_horizon: Duration::from_secs(10),
-            least_pace: 32 << 20,
+            debt_horizon: Duration::from_secs(20),
+            least_pace: 12 << 20,
             delete_delay: Duration::from_secs(1),
             least_memory: 8 << 20,
             tick: Duration::from_millis(100),

@@ -10,7 +10,7 @@
 //! | `filter`, `ends` | proving without I/O that a key, or a range of keys, is absent |
 //! | `writer`, `run` | making one run, and looking into one |
 //! | `levels`, `scan` | looking into all the runs of a tree |
-//! | `policy`, `merge` | choosing what to compact, and doing it |
+//! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
 //! | `pins` | keeping replaced runs a while for a backup |
 //! | `verify` | checking and mending a run |
@@ -38,6 +38,7 @@ mod layout;
 mod levels;
 mod list;
 mod merge;
+mod pace;
 mod pins;
 mod policy;
 mod residency;
@@ -53,6 +54,7 @@ pub use ends::Prefixer;
 pub use file::{Flaws, RUN_FILE_PREFIX, verify_block};
 pub use layout::{Digest, FORMAT, RunId, RunMeta};
 pub use levels::{Edit, Levels, Listed, Rank};
+pub use pace::Pace;
 pub use policy::Compaction;
 pub use run::Run;
 pub use scan::Scan;

@@ -1,24 +1,19 @@
 //! Carrying out a compaction.
 
-use conclave_runtime::{Bug, Instant};
+use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::{Direction, KeyRange};
 
 use crate::filter::KeyHash;
 use crate::layout::Digest;
-use crate::{Compaction, Error, NewRun, Prefixer, Result, Scan, Writer};
+use crate::{Compaction, Error, NewRun, Pace, Prefixer, Result, Scan, Writer};
 
 /// About a tenth of a millisecond of work, after which other tasks get a turn.
 const ENTRIES_PER_TURN: usize = 512;
 
 impl Compaction {
-    /// Writes the runs that are to replace the inputs. `due` says when so many bytes of them
-    /// are to have been written at the earliest.
-    pub async fn merge(
-        &self,
-        prefixer: Option<Prefixer>,
-        due: impl Fn(u64) -> Instant,
-    ) -> Result<Vec<NewRun>> {
+    /// Writes the runs that are to replace the inputs.
+    pub async fn merge(&self, prefixer: Option<Prefixer>, pace: Pace) -> Result<Vec<NewRun>> {
         let (store, run_bytes) = (&self.levels.store, self.run_bytes());
         let reading = (Priority::Background, usize::MAX);
         let mut scan =
@@ -28,19 +23,15 @@ impl Compaction {
             // A remainder too small for a run of its own joins the one before.
             let left = self.input_bytes().saturating_sub(written);
             let is_last = left < run_bytes * 3 / 2;
-            let mut writer = store.writer(prefixer.clone(), if is_last { left } else { run_bytes });
+            let writer = store.writer(prefixer.clone(), if is_last { left } else { run_bytes });
+            let mut writer = writer.paced(pace.clone());
             // The last segment's filter and the directory must still fit the file.
             let full = if is_last { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
             while !scan.rest().is_empty() && writer.bytes() < full {
                 scan.read().await?;
                 self.copy_some(&mut scan, &mut writer, &mut dropped);
                 writer.drain().await?;
-                match due(written + writer.bytes()) {
-                    later if later > store.runtime().now() => {
-                        store.runtime().sleep_until(later).await
-                    }
-                    _ => store.runtime().yield_now().await,
-                }
+                store.runtime().yield_now().await;
             }
             written += writer.bytes();
             outputs.extend(writer.finish().await?);

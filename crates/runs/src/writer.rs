@@ -1,12 +1,12 @@
 //! Writing a run, in bounded memory.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Task};
 use conclave_storage::{File, Options, Priority};
 use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, codec, common_prefix_length, key_after};
-use futures::future::try_join_all;
 
 use crate::ends::{EndsBuilder, Prefixer};
 use crate::file::{append_blocks, storage_error};
@@ -14,10 +14,10 @@ use crate::filter::{self, KeyHash};
 use crate::layout::{Digest, RunId, RunMeta, Section, Segment};
 use crate::list::{ENTRY_OVERHEAD_MAX, ListBuilder};
 use crate::store::Unlisted;
-use crate::{ENTRY_SIZE_MAX, Error, Result, Store};
+use crate::{ENTRY_SIZE_MAX, Error, Pace, Result, Store};
 
 /// Writes of one run that are in flight together.
-const WRITES_AT_ONCE: usize = 2;
+const WRITES_AT_ONCE: usize = 4;
 
 /// A run of up to so many segments is written in one go, into a file of just its size.
 const BUFFERED_SEGMENTS: usize = 2;
@@ -58,6 +58,7 @@ struct Output {
     /// How many blocks have been made, including those in the buffer.
     blocks: u64,
     expected_bytes: u64,
+    pace: Pace,
     writing: Option<Task<Result<File>>>,
 }
 
@@ -65,7 +66,7 @@ impl Store {
     /// `expected_bytes` need only be roughly right. It spares the file from growing step by step.
     pub fn writer(&self, prefixer: Option<Prefixer>, expected_bytes: u64) -> Writer {
         let unlisted = self.new_id();
-        let (id, buffer) = (unlisted.id, Vec::new());
+        let (id, buffer, pace) = (unlisted.id, Vec::new(), Pace::new(Pace::UNLIMITED));
         Writer {
             store: self.clone(),
             unlisted,
@@ -74,12 +75,18 @@ impl Store {
             segments: Vec::new(),
             last_key: Vec::new(),
             digest: Digest::default(),
-            output: Output { id, buffer, blocks: 0, expected_bytes, writing: None },
+            output: Output { id, buffer, blocks: 0, expected_bytes, pace, writing: None },
         }
     }
 }
 
 impl Writer {
+    #[must_use]
+    pub fn paced(mut self, pace: Pace) -> Self {
+        self.output.pace = pace;
+        self
+    }
+
     /// Adds a row, or a tombstone. Call [`Self::drain`] at least once in a few thousand.
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
         let size = key.len() + value.map_or(0, <[u8]>::len);
@@ -187,11 +194,12 @@ impl Output {
         let end = self.blocks * BLOCK_SIZE as u64;
         let (its_store, unlisted, expected) =
             (store.clone(), unlisted.clone(), self.expected_bytes);
+        let pace = self.pace.clone();
         self.writing = Some(store.runtime().spawn_owned(async move {
             let write = async {
                 let file = make_room(&its_store, unlisted.id, file, end, expected).await?;
                 its_store.runtime().probe("runs: a write began");
-                write_in_pieces(&its_store, &file, end - bytes.len() as u64, bytes).await?;
+                write_in_pieces(&its_store, &file, (end - bytes.len() as u64, bytes), pace).await?;
                 Ok(file)
             };
             write.await.map_err(|error| storage_error(unlisted.id, error))
@@ -243,19 +251,23 @@ async fn make_room(
 async fn write_in_pieces(
     store: &Store,
     file: &File,
-    offset: u64,
-    bytes: Bytes,
+    (mut offset, mut bytes): (u64, Bytes),
+    mut pace: Pace,
 ) -> Result<(), conclave_storage::Error> {
-    let piece = store.settings().write_blocks * BLOCK_SIZE;
-    let share = bytes.len().div_ceil(WRITES_AT_ONCE).next_multiple_of(piece);
-    let bytes = &bytes;
-    let write_share = |first: usize| async move {
-        for start in (first..bytes.len().min(first + share)).step_by(piece) {
-            let data = bytes.slice(start..bytes.len().min(start + piece));
-            store.counters().count_write(data.len());
-            file.write(offset + start as u64, data, Priority::Background).await?;
+    let mut in_flight = VecDeque::new();
+    while !bytes.is_empty() || !in_flight.is_empty() {
+        if bytes.is_empty() || in_flight.len() == WRITES_AT_ONCE {
+            let oldest: Task<_> = in_flight.pop_front().expect("one is in flight");
+            oldest.await.unwrap_or(Err(conclave_storage::Error::Evicted))?;
+            continue;
         }
-        Ok(())
-    };
-    try_join_all((0..bytes.len()).step_by(share).map(write_share)).await.map(drop)
+        let piece = bytes.split_to(bytes.len().min(store.settings().write_blocks * BLOCK_SIZE));
+        let (file, length) = (file.clone(), piece.len());
+        store.counters().count_write(length);
+        let write = async move { file.write(offset, piece, Priority::Background).await };
+        in_flight.push_back(store.runtime().spawn_owned(write));
+        offset += length as u64;
+        pace.spend(store.runtime(), length).await;
+    }
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_runs::{Edit, Error, Levels, Listed, Prefixer, Settings, Store};
+use conclave_runs::{Edit, Error, Levels, Listed, Pace, Prefixer, Settings, Store};
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_storage::testing::{self, Cluster, Shape};
@@ -56,7 +56,7 @@ impl Tree {
             let edit = match compaction.as_move() {
                 Some(edit) => edit,
                 None => compaction
-                    .edit(&compaction.merge(prefixer(), |_| Default::default()).await.unwrap()),
+                    .edit(&compaction.merge(prefixer(), Pace::new(1 << 20)).await.unwrap()),
             };
             assert!(self.levels.admits(&edit, compaction.target()));
             self.apply(&edit).await;
