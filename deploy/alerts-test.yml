@@ -202,7 +202,8 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'conclave_cluster_disk_used_bytes{job="conclave",instance="db1",disk="4"}', values: 80x19 86x20}
-      - {series: 'conclave_cluster_disk_capacity_bytes{job="conclave",instance="db1",disk="4"}', values: 100x40}
+      - {series: 'conclave_cluster_disk_capacity_bytes{job="conclave",instance="db1",disk="4"}', values: 110x40}
+      - {series: 'conclave_cluster_disk_headroom_bytes{job="conclave",instance="db1",disk="4"}', values: 10x40}
     alert_rule_test:
       - {alertname: ConclaveSpaceLow, eval_time: 19m}
       - alertname: ConclaveSpaceLow
@@ -210,6 +211,41 @@ tests:
         exp_alerts:
           - exp_labels: {job: conclave, severity: ticket}
             exp_annotations: {summary: "A disk is over 85% full."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_compaction_debt_bytes{job="conclave",instance="db1"}', values: 9e9x9 1e9x9 5e9x20}
+      - {series: 'conclave_runs_depth{job="conclave",instance="db1"}', values: 7x40}
+    alert_rule_test:
+      - {alertname: ConclaveCompactionBehind, eval_time: 19m}
+      - alertname: ConclaveCompactionBehind
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "Compaction has been behind for 15 minutes."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_compaction_debt_bytes{job="conclave",instance="db1"}', values: 1e8x40}
+      - {series: 'conclave_runs_depth{job="conclave",instance="db1"}', values: 7x19 24x20}
+    alert_rule_test:
+      - {alertname: ConclaveCompactionBehind, eval_time: 19m}
+      - alertname: ConclaveCompactionBehind
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "Compaction has been behind for 15 minutes."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_compaction_failures_total{job="conclave",instance="db1"}', values: 0x4 3x14 4+30x20}
+    alert_rule_test:
+      - {alertname: ConclaveCompactionFailing, eval_time: 19m}
+      - alertname: ConclaveCompactionFailing
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "Flushes or compactions keep failing."}
 
   - interval: 1m
     input_series:

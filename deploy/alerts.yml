@@ -109,10 +109,24 @@ groups:
         annotations: {summary: "The device of {{ $labels.instance }} takes over 20 ms for each operation."}
 
       - alert: ConclaveSpaceLow
-        expr: max by (job) (conclave_cluster_disk_used_bytes / conclave_cluster_disk_capacity_bytes) > 0.85
+        expr: >
+          max by (job) (conclave_cluster_disk_used_bytes
+            / (conclave_cluster_disk_capacity_bytes - conclave_cluster_disk_headroom_bytes)) > 0.85
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A disk is over 85% full."}
+
+      - alert: ConclaveCompactionBehind
+        expr: max by (job) (conclave_compaction_debt_bytes) > 4 * 2^30 or max by (job) (conclave_runs_depth) >= 20
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Compaction has been behind for 15 minutes."}
+
+      - alert: ConclaveCompactionFailing
+        expr: sum by (job) (increase(conclave_compaction_failures_total[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Flushes or compactions keep failing."}
 
       - alert: ConclaveDamageRepaired
         expr: >

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use conclave_pages::{DATA_FILE, PageId, export};
 use conclave_runtime::{Instant, Runtime, Watched};
-use conclave_storage::{DiskGroup, File, Options, Priority};
+use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -139,7 +139,9 @@ impl Restore<'_> {
 
     async fn write_run(&self, run: Run, pieces: Vec<Piece>) -> Result<()> {
         let (name, size) = (run.id.file_name(), size_of_file(self.group, run.blocks));
-        let file = match self.group.create(&name, size, Options::database()).await {
+        // What was backed up may have reached into its headroom.
+        let group = self.group.for_purpose(Purpose::Compacting);
+        let file = match group.create(&name, size, Options::database()).await {
             Err(conclave_storage::Error::AlreadyExists(_)) => self.group.open_file(&name).await?,
             file => file?,
         };
@@ -192,8 +194,7 @@ fn size_of_file(group: &DiskGroup, blocks: u64) -> u64 {
 async fn require_room(group: &DiskGroup, manifest: &Manifest, spare_bytes: u64) -> Result<()> {
     let files = manifest.runs.iter().map(|run| run.blocks).chain([manifest.page_count, 1]);
     let size: u64 = files.map(|blocks| size_of_file(group, blocks)).sum();
-    let disks = group.status().await?.disks;
-    let free = disks.iter().map(|disk| disk.capacity_bytes - disk.used_bytes).sum();
+    let free = group.status().await?.free_bytes();
     let needed = size * u64::from(Options::database().copies) + spare_bytes;
     if needed > free { Err(Error::NoRoom { needed, free }) } else { Ok(()) }
 }

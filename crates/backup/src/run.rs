@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_runs::{RUN_FILE_PREFIX, RunId, verify_block};
+use conclave_runs::{RunId, verify_block};
+use conclave_storage::RUN_FILE_PREFIX;
 use conclave_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 

@@ -58,6 +58,14 @@ impl Budget {
         added.sum::<u64>() / 3 * 2 > settings.delta_bytes
     }
 
+    /// A tree that `may` be flushed and has new tombstones, whose count of those then begins again.
+    pub fn take_deleting(&mut self, may: impl Fn(TreeId) -> bool) -> Option<TreeId> {
+        let trees = self.trees.iter_mut().filter(|(tree, it)| it.tombstones > 0 && may(**tree));
+        let (&tree, growth) = trees.max_by_key(|(_, growth)| growth.tombstones)?;
+        growth.added = growth.added.saturating_sub(std::mem::take(&mut growth.tombstones));
+        Some(tree)
+    }
+
     /// The tree that is to be flushed next among those that `may` be, whose count then begins again.
     pub fn take_due(
         &mut self,

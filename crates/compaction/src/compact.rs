@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use conclave_runs::{Compaction, Edit, NewRun, Pace, RunId};
+use conclave_runs::{Compaction, Edit, Levels, NewRun, Pace, RunId};
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result, TreeId};
 use conclave_types::Member;
 use parking_lot::Mutex;
 
 use crate::Compactor;
+use crate::room::Room;
 
 /// This member's compactions under way.
 #[derive(Default)]
@@ -24,7 +25,14 @@ impl Compactor {
         let busy = Arc::new(Mutex::new(Busy::default()));
         loop {
             self.runtime().sleep(self.settings.tick).await;
-            let (members, me) = (self.compacting_members(), self.database().me());
+            let (mut members, me, room) =
+                (self.compacting_members(), self.database().me(), self.room.get());
+            let mut compactions_max = self.settings.compactions_max;
+            if room.is_full {
+                // Several at once could each take a part of the headroom, and all fail.
+                members.truncate(1);
+                compactions_max = 1;
+            }
             // The trees are dealt out in turn. Members that disagree on that only waste some work.
             let dealt = self.database().known_manifests().into_iter().zip(members.iter().cycle());
             let is_mine = |member| member == me || self.runtime().buggify("compaction: a rival");
@@ -32,8 +40,8 @@ impl Compactor {
             trees.sort_by_key(|(_, manifest)| std::cmp::Reverse(manifest.levels.depth()));
             for (tree, manifest) in trees {
                 let mut state = busy.lock();
-                if state.compactions < self.settings.compactions_max
-                    && let Some(compaction) = manifest.levels.next_compaction(&state.inputs)
+                if state.compactions < compactions_max
+                    && let Some(compaction) = self.choose(&manifest.levels, &state.inputs, room)
                 {
                     state.compactions += 1;
                     state.inputs.extend(compaction.input_ids());
@@ -47,6 +55,20 @@ impl Compactor {
                 }
             }
         }
+    }
+
+    fn choose(
+        &self,
+        levels: &Arc<Levels>,
+        busy: &BTreeSet<RunId>,
+        room: Room,
+    ) -> Option<Compaction> {
+        let purge = || levels.next_purge(busy).filter(|_| room.is_full);
+        let bytes = match self.runtime().buggify("compaction: there is little room") {
+            true => levels.bytes() / 4,
+            false => room.compaction_bytes,
+        };
+        Some(levels.next_compaction(busy).or_else(purge)?.within(bytes))
     }
 
     fn compacting_members(&self) -> Vec<Member> {
@@ -73,7 +95,13 @@ impl Compactor {
                 let elapsed = self.runtime().now() - began;
                 tracing::info!(%tree, %rank, bytes, debt, ?elapsed, "compacted runs");
             }
-            Err(error) => self.rest_after(&error, "a compaction", tree).await,
+            Err(error) => {
+                self.rest_after(&error, "a compaction", tree).await;
+                if error == Error::NoSpace {
+                    // What it had written takes up the room for the next.
+                    let _ = self.sweep().await;
+                }
+            }
         }
         // The next must not be chosen from the runs as they were.
         let _ = self.database().read_manifest(tree).await;

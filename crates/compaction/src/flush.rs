@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use conclave_mesh::Channel;
-use conclave_runs::{NewRun, Pace};
+use conclave_runs::{NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{Error, Growth, Result, Rows, TreeId, unless_tombstone};
 use conclave_tree::{Generation, Key, Leaf, Step};
@@ -28,6 +28,13 @@ const FLUSHES_MAX: usize = 2;
 
 type Writing = Task<Result<(Slice, NewRun)>>;
 
+/// Which entries a flush moves. One that it leaves is like one that has changed since it was copied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Take {
+    All,
+    Tombstones,
+}
+
 /// Neighbouring leaves' entries, each as it was when its leaf was marked.
 struct Slice {
     tree: TreeId,
@@ -43,6 +50,7 @@ impl Compactor {
     /// The hub flushes for all, since it has most leaves, and rivals would undo each other's work.
     pub(crate) async fn keep_flushing(self) {
         let (database, budget) = (self.database(), Arc::new(Mutex::new(Budget::default())));
+        let shared = budget.clone();
         self.serve_reports(&budget);
         let pace = Pace::new(Pace::UNLIMITED);
         let mut flushing = BTreeMap::<TreeId, Task<()>>::new();
@@ -60,16 +68,27 @@ impl Compactor {
             let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
             let may = |tree| depth(tree) < self.settings.depth_max && !flushing.contains_key(&tree);
             if flushing.len() < FLUSHES_MAX
-                && let Some(tree) = budget.take_due(&self.settings, may)
+                && let Some((tree, take)) = self.next_flush(&mut budget, may)
             {
-                flushing.insert(
-                    tree,
-                    self.runtime().spawn_owned(self.clone().flush_or_rest(tree, pace.clone())),
-                );
+                let flush = self.clone().flush_or_rest(tree, take, pace.clone(), shared.clone());
+                flushing.insert(tree, self.runtime().spawn_owned(flush));
             }
             pace.set(budget.pace(&self.settings));
             database.slow_large_commits(budget.is_overdrawn(&self.settings));
         }
+    }
+
+    fn next_flush(
+        &self,
+        budget: &mut Budget,
+        may: impl Fn(TreeId) -> bool,
+    ) -> Option<(TreeId, Take)> {
+        if self.room.get().is_full
+            && let Some(tree) = budget.take_deleting(&may)
+        {
+            return Some((tree, Take::Tombstones));
+        }
+        budget.take_due(&self.settings, may).map(|tree| (tree, Take::All))
     }
 
     /// Returns whether the hub's flushes are behind. A report that is lost only puts one off.
@@ -92,23 +111,28 @@ impl Compactor {
         });
     }
 
-    async fn flush_or_rest(self, tree: TreeId, pace: Pace) {
+    async fn flush_or_rest(self, tree: TreeId, take: Take, pace: Pace, budget: Arc<Mutex<Budget>>) {
         let began = self.runtime().now();
-        match self.flush_at(tree, pace).await {
+        match self.flush_at(tree, take, pace).await {
             Ok(()) => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")
             }
-            Err(error) => self.rest_after(&error, "a flush", tree).await,
+            Err(error) => {
+                self.rest_after(&error, "a flush", tree).await;
+                // It may have tombstones, which full disks must not forget.
+                let growth = Growth { tombstones: 1, ..Growth::default() };
+                budget.lock().add([(tree, growth)], &self.settings);
+            }
         }
     }
 
     /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
     pub async fn flush(&self, tree: TreeId) -> Result<()> {
-        self.flush_at(tree, Pace::new(Pace::UNLIMITED)).await
+        self.flush_at(tree, Take::All, Pace::new(Pace::UNLIMITED)).await
     }
 
     /// One slice is copied and written while the one before is published and trimmed.
-    async fn flush_at(&self, tree: TreeId, pace: Pace) -> Result<()> {
+    async fn flush_at(&self, tree: TreeId, take: Take, pace: Pace) -> Result<()> {
         assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
         let (written, mut to_publish) = mpsc::channel::<Writing>(1);
         let publish_all = async {
@@ -120,12 +144,14 @@ impl Compactor {
             }
             Ok(())
         };
-        tokio::try_join!(biased; publish_all, self.write_slices(tree, pace, written)).map(drop)
+        tokio::try_join!(biased; publish_all, self.write_slices(tree, take, pace, written))
+            .map(drop)
     }
 
     async fn write_slices(
         &self,
         tree: TreeId,
+        take: Take,
         pace: Pace,
         written: mpsc::Sender<Writing>,
     ) -> Result<()> {
@@ -135,10 +161,10 @@ impl Compactor {
         let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
         while let Some(low) = next.filter(|_| is_in_place()) {
             let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
-            let slice = self.copy(tree, flush, low, pace.clone()).await?;
+            let slice = self.copy(tree, flush, low, take, pace.clone()).await?;
             next = slice.high.clone();
             if !slice.entries.is_empty() {
-                place.send(self.runtime().spawn_owned(self.clone().write(slice)));
+                place.send(self.runtime().spawn_owned(self.clone().write(slice, take)));
                 flush = flush.next();
             }
         }
@@ -150,13 +176,16 @@ impl Compactor {
         tree: TreeId,
         flush: Generation,
         low: Vec<u8>,
+        take: Take,
         pace: Pace,
     ) -> Result<Slice> {
         let forest = self.database().forest();
         let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low, &pace));
         while let Some(key) = walk.next(self).await? {
             let copy = |leaf: &Leaf| {
-                let rest = leaf.range(&key, None);
+                let rest = leaf
+                    .range(&key, None)
+                    .filter(|&(_, value)| take == Take::All || unless_tombstone(value).is_none());
                 rest.for_each(|(key, value)| entries.push_parts(key.prefix, key.suffix, value));
             };
             walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
@@ -172,11 +201,15 @@ impl Compactor {
         Ok(Slice { tree, flush, low, high: walk.step.next, entries, pace })
     }
 
-    async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
+    async fn write(self, slice: Slice, take: Take) -> Result<(Slice, NewRun)> {
         let prefixer = (self.prefixers)(slice.tree).await;
         let expected_bytes = slice.entries.memory_bytes() as u64 * 5 / 8;
         let mut writer =
             self.database().runs().writer(prefixer, expected_bytes).paced(slice.pace.clone());
+        if take == Take::Tombstones {
+            self.runtime().probe("flush: only tombstones were taken");
+            writer = writer.for_purpose(Purpose::FlushingDeletes);
+        }
         for (index, (key, stored)) in slice.entries.iter().enumerate() {
             writer.push(key, unless_tombstone(stored));
             if index % ROWS_PER_TURN == 0 {

@@ -7,6 +7,7 @@
 //! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
 //! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
+//! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
 //! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
 //! | `check` | whoever is asked | verify the listed runs, and the leaves' marks |
 //!
@@ -21,12 +22,15 @@
 //!    it, or has been evicted, is settled before the manifests are read.
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
 //!    While flushes are behind, large commits are slowed, and small ones never.
+//! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
+//!    time as the disk group's headroom can take.
 
 mod budget;
 mod check;
 mod compact;
 mod flush;
 mod memory;
+mod room;
 mod sweep;
 
 use std::sync::Arc;
@@ -36,7 +40,7 @@ use std::time::Duration;
 use conclave_cluster::Membership;
 use conclave_routing::Router;
 use conclave_runs::Prefixer;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Runtime, Watched};
 use conclave_transaction::{Database, TreeId};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -148,17 +152,19 @@ pub struct Compactor {
     prefixers: Prefixers,
     settings: Arc<Settings>,
     counters: Arc<Counters>,
+    room: Watched<room::Room>,
 }
 
 impl Compactor {
     /// Once for each database. Its tasks run in the database's scope.
     pub fn start(router: &Router, prefixers: Prefixers, settings: Settings) -> Self {
-        let (settings, counters) = (settings.into(), Arc::default());
-        let compactor = Self { router: router.clone(), prefixers, settings, counters };
+        let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
+        let compactor = Self { router: router.clone(), prefixers, settings, counters, room };
         compactor.runtime().spawn(compactor.clone().keep_flushing());
         compactor.runtime().spawn(compactor.clone().keep_compacting());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
         compactor.runtime().spawn(compactor.clone().keep_sharing_memory());
+        compactor.runtime().spawn(compactor.clone().keep_measuring_room());
         compactor
     }
 

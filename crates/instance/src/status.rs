@@ -45,6 +45,10 @@ pub struct Status {
     pub rebalancing: Option<Rebalancing>,
     /// Absent unless the control node answered.
     pub scrub: Option<Scrub>,
+    /// Absent unless a serving instance answered.
+    pub runs: Option<Runs>,
+    /// Over the last second, if anything was committed in it.
+    pub ios_per_commit: Option<f64>,
     /// The recent epochs, oldest first.
     pub history: Vec<EpochStatus>,
 }
@@ -73,11 +77,42 @@ pub struct InstanceStatus {
 pub struct Activity {
     pub pages: conclave_pages::Statistics,
     pub transactions: conclave_routing::Statistics,
+    pub runs: conclave_compaction::Statistics,
 }
 
 impl Activity {
     pub(crate) fn of(stack: &Stack) -> Self {
-        Self { pages: stack.pages.statistics(), transactions: stack.router.statistics() }
+        Self {
+            pages: stack.pages.statistics(),
+            transactions: stack.router.statistics(),
+            runs: stack.compactor.statistics(),
+        }
+    }
+}
+
+/// The runs of all trees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Runs {
+    pub count: u64,
+    /// Of one copy.
+    pub bytes: u64,
+    /// The most runs that a look-up in any tree has to consider.
+    pub depth: u64,
+    /// What waits to be compacted.
+    pub debt_bytes: u64,
+}
+
+impl Runs {
+    /// Each instance knows them all, but for one that has only just started.
+    fn of(instances: &[InstanceStatus]) -> Option<Self> {
+        let known = instances.iter().filter_map(|it| Some(&it.activity.as_ref()?.runs));
+        let most = known.max_by_key(|runs| runs.run_bytes)?;
+        Some(Self {
+            count: most.runs,
+            bytes: most.run_bytes,
+            depth: most.depth,
+            debt_bytes: most.debt_bytes,
+        })
     }
 }
 
@@ -110,6 +145,8 @@ pub struct DiskStatus {
     pub unreachable: Option<String>,
     pub capacity_bytes: u64,
     pub used_bytes: Option<u64>,
+    /// Its share of the free space that only deleting and compacting may use.
+    pub headroom_bytes: u64,
     pub resync: Option<ResyncProgress>,
     /// For how long its device has had work and finished none.
     pub stalled_ms: f64,
@@ -165,6 +202,8 @@ impl Status {
             formatted,
             serving: takes_work && seen.has_vote_majority && lost_mirror_sets.is_empty(),
             stalled: progress_of(&instances).is_stalled(),
+            runs: Runs::of(&instances),
+            ios_per_commit: progress_of(&instances).ios_per_commit(),
             lost_mirror_sets,
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
@@ -318,6 +357,7 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         capacity_bytes: answer
             .map_or(recorded.map_or(0, |it| it.capacity), |header| header.capacity),
         used_bytes: usage.map(|usage| usage.used_bytes),
+        headroom_bytes: usage.map_or(0, |usage| usage.headroom_bytes),
         resync: usage.and_then(|usage| usage.resync),
         stalled_ms: answer.map_or(0.0, |header| milliseconds(header.stalled_for)),
         counters: answer.map(|header| header.counters).unwrap_or_default(),

@@ -1,7 +1,7 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
 use bytes::Bytes;
-use conclave_storage::{Copies, DiskGroup, File, Options, Priority};
+use conclave_storage::{Copies, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
 
 use crate::context::Context;
@@ -103,26 +103,26 @@ impl DataFile {
         self.file.size() > ample.next_multiple_of(self.group.extent_size())
     }
 
-    pub async fn ensure_capacity(&self, page_count: u64) -> Result<(), Error> {
+    pub async fn ensure_capacity(&self, page_count: u64, purpose: Purpose) -> Result<(), Error> {
         let needed = offset_of(PageId(page_count));
         if needed <= self.file.size() {
             return Ok(());
         }
-        self.context.unless_blocked(self.grow_file(needed)).await
+        self.context.unless_blocked(self.grow_file(needed, purpose)).await
     }
 
     fn ample_size(&self, needed: u64) -> u64 {
         needed + (needed / 4).min(self.context.settings.growth_bytes)
     }
 
-    async fn grow_file(&self, needed: u64) -> Result<(), Error> {
+    async fn grow_file(&self, needed: u64, purpose: Purpose) -> Result<(), Error> {
         let _alone = self.growing.lock().await;
-        for size in [self.ample_size(needed), needed] {
+        for (size, purpose) in [(self.ample_size(needed), Purpose::Growth), (needed, purpose)] {
             if needed <= self.file.size() {
                 return Ok(());
             }
             let size = size.next_multiple_of(self.group.extent_size());
-            match self.group.extend(DATA_FILE, size).await {
+            match self.group.for_purpose(purpose).extend(DATA_FILE, size).await {
                 // Another instance may have been quicker, or a smaller step may still fit.
                 Ok(_) | Err(conclave_storage::Error::WouldShrink { .. }) => {}
                 Err(conclave_storage::Error::NoSpace { .. }) => {}

@@ -10,9 +10,6 @@ use conclave_types::BLOCK_SIZE;
 use crate::layout::{FORMAT, RunId, Section};
 use crate::{Error, Result};
 
-/// Begins the name of every file that holds a run.
-pub const RUN_FILE_PREFIX: &str = "db/runs/";
-
 pub(crate) const PAYLOAD_SIZE: usize = BLOCK_SIZE - size_of::<u32>();
 
 const BLOCK: u64 = BLOCK_SIZE as u64;

@@ -11,10 +11,11 @@
 use std::fmt;
 use std::ops::{AddAssign, Range};
 
+use conclave_storage::RUN_FILE_PREFIX;
 use conclave_types::{Incarnation, KeyRange, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::file::{PAYLOAD_SIZE, RUN_FILE_PREFIX};
+use crate::file::PAYLOAD_SIZE;
 use crate::filter::{self, KeyHash};
 
 /// The version of every layout in this crate.

@@ -50,8 +50,9 @@ mod writer;
 
 use std::time::Duration;
 
+pub use conclave_storage::Purpose;
 pub use ends::Prefixer;
-pub use file::{Flaws, RUN_FILE_PREFIX, verify_block};
+pub use file::{Flaws, verify_block};
 pub use layout::{Digest, FORMAT, RunId, RunMeta};
 pub use levels::{Edit, Levels, Listed, Rank};
 pub use pace::Pace;

@@ -1,7 +1,7 @@
 //! Carrying out a compaction.
 
 use conclave_runtime::Bug;
-use conclave_storage::Priority;
+use conclave_storage::{Priority, Purpose};
 use conclave_types::{Direction, KeyRange};
 
 use crate::filter::KeyHash;
@@ -14,17 +14,36 @@ const ENTRIES_PER_TURN: usize = 512;
 impl Compaction {
     /// Writes the runs that are to replace the inputs.
     pub async fn merge(&self, prefixer: Option<Prefixer>, pace: Pace) -> Result<Vec<NewRun>> {
+        let (mut outputs, mut dropped) = (Vec::new(), Digest::default());
+        let edges = self.cuts.iter().map(|cut| &cut[..]);
+        let edges = Vec::from_iter([&[][..]].into_iter().chain(edges).chain([KeyRange::END]));
+        for part in edges.windows(2).map(|pair| KeyRange::new(pair[0], pair[1])) {
+            dropped += self.merge_part(part, &prefixer, &pace, &mut outputs).await?;
+        }
+        self.require_balance(&outputs, dropped)?;
+        Ok(outputs)
+    }
+
+    /// Adds to `outputs`, and returns what it has left out of them.
+    async fn merge_part(
+        &self,
+        part: KeyRange,
+        prefixer: &Option<Prefixer>,
+        pace: &Pace,
+        outputs: &mut Vec<NewRun>,
+    ) -> Result<Digest> {
         let (store, run_bytes) = (&self.levels.store, self.run_bytes());
         let reading = (Priority::Background, usize::MAX);
-        let mut scan =
-            Scan::new(&self.input_layers(), KeyRange::all(), Direction::Forward, reading);
-        let (mut outputs, mut dropped, mut written) = (Vec::new(), Digest::default(), 0);
+        let mut scan = Scan::new(&self.input_layers(), part, Direction::Forward, reading);
+        let mut dropped = Digest::default();
+        let mut written: u64 = outputs.iter().map(|run| run.meta.bytes()).sum();
         while !scan.rest().is_empty() {
             // A remainder too small for a run of its own joins the one before.
             let left = self.input_bytes().saturating_sub(written);
             let is_last = left < run_bytes * 3 / 2;
-            let writer = store.writer(prefixer.clone(), if is_last { left } else { run_bytes });
-            let mut writer = writer.paced(pace.clone());
+            let expected = if is_last { left } else { run_bytes } / (1 + self.cuts.len() as u64);
+            let writer = store.writer(prefixer.clone(), expected).paced(pace.clone());
+            let mut writer = writer.for_purpose(Purpose::Compacting);
             // The last segment's filter and the directory must still fit the file.
             let full = if is_last { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
             while !scan.rest().is_empty() && writer.bytes() < full {
@@ -37,8 +56,7 @@ impl Compaction {
             outputs.extend(writer.finish().await?);
         }
         dropped += scan.hidden();
-        self.require_balance(&outputs, dropped)?;
-        Ok(outputs)
+        Ok(dropped)
     }
 
     fn copy_some(&self, scan: &mut Scan, writer: &mut Writer, dropped: &mut Digest) {

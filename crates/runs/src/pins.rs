@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::{Error, Result, RunId, Store};
 
-/// Pins give way when less than one part in so many of the disk group is free.
+/// Pins give way when less than one part in so many of the disk group is free, beside its headroom.
 const CAPACITY_PER_FREE_BYTE: u64 = 8;
 
 /// When each pin lapses.
@@ -30,9 +30,8 @@ impl Store {
         if self.pins().0.lock().get(&run).is_none_or(|&until| until <= self.runtime().now()) {
             return Ok(false);
         }
-        let disks = self.group().status().await.map_err(Error::Storage)?.disks;
-        let capacity: u64 = disks.iter().map(|disk| disk.capacity_bytes).sum();
-        let used: u64 = disks.iter().map(|disk| disk.used_bytes).sum();
-        Ok(capacity.saturating_sub(used) >= capacity / CAPACITY_PER_FREE_BYTE)
+        let status = self.group().status().await.map_err(Error::Storage)?;
+        let capacity: u64 = status.disks.iter().map(|disk| disk.capacity_bytes).sum();
+        Ok(status.free_bytes() >= status.headroom_bytes() + capacity / CAPACITY_PER_FREE_BYTE)
     }
 }

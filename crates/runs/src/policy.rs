@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_types::KeyRange;
+use conclave_types::{KeyBuffer, KeyRange};
 
 use crate::layout::RunId;
 use crate::levels::{Edit, Layer, Listed, Rank, into_layers};
@@ -24,6 +24,8 @@ pub struct Compaction {
     /// In the order of `Levels::runs`.
     pub(crate) inputs: Vec<(Rank, Arc<Run>)>,
     pub(crate) target: Rank,
+    /// No output reaches across one of these.
+    pub(crate) cuts: Vec<KeyBuffer>,
 }
 
 type Ranked<'a> = (Rank, &'a Arc<Run>);
@@ -51,13 +53,25 @@ impl Levels {
             Some(rank) => self.cheapest_first(rank).map(|run| self.push_down(run)).find(is_free),
             None => Some(self.merge_flushed()).filter(is_free),
         };
-        due.into_iter().find_map(relieve).or_else(|| {
-            let tombs = self.runs().filter(|&(rank, run)| rank > Rank::BOTTOM && is_tomb(run));
-            let sink = |run: Ranked| match run.0.is_flushed() {
-                true => self.merge_flushed(),
-                false => self.push_down(run),
-            };
-            tombs.map(sink).find(is_free)
+        due.into_iter().find_map(relieve).or_else(|| self.sinking(is_tomb).find(is_free))
+    }
+
+    /// For full disks: a compaction that takes any tombstones towards the rows that they delete.
+    pub fn next_purge(self: &Arc<Self>, busy: &BTreeSet<RunId>) -> Option<Compaction> {
+        let mut purges = self.sinking(|run| run.meta().digest.tombstones > 0);
+        purges.find(|compaction| compaction.input_ids().all(|id| !busy.contains(&id)))
+    }
+
+    /// Compactions that move the chosen runs down, the lowest first, as those free space soonest.
+    fn sinking(self: &Arc<Self>, is_chosen: fn(&Run) -> bool) -> impl Iterator<Item = Compaction> {
+        let runs = self
+            .runs
+            .iter()
+            .rev()
+            .filter(move |(rank, run)| *rank > Rank::BOTTOM && is_chosen(run));
+        runs.map(|(rank, run)| match rank.is_flushed() {
+            true => self.merge_flushed(),
+            false => self.push_down((*rank, run)),
         })
     }
 
@@ -129,7 +143,7 @@ impl Levels {
         let (low, high) = span.expect("a compaction has an input");
         let below = self.overlapping(target, &KeyRange::new(low, high));
         inputs.extend_from_slice(below);
-        Compaction { levels: self.clone(), inputs, target }
+        Compaction { levels: self.clone(), inputs, target, cuts: Vec::new() }
     }
 }
 
@@ -155,6 +169,34 @@ impl Compaction {
         bytes_of(self.inputs.iter().map(|(rank, run)| (*rank, run)))
     }
 
+    /// This, if it needs room for about `bytes` at most. Otherwise one that only cuts the newer inputs
+    /// into pieces that lie over few older runs, and that can go down one at a time.
+    pub fn within(mut self, bytes: u64) -> Self {
+        if self.input_bytes() <= bytes || self.as_move().is_some() {
+            return self;
+        }
+        let newer = self.inputs.partition_point(|(rank, _)| *rank > self.target);
+        let (mut cuts, mut taken) = (Vec::new(), 0);
+        for meta in self.inputs[newer..].iter().map(|(_, run)| run.meta()) {
+            if taken > 0 && taken + meta.bytes() > bytes / 2 {
+                cuts.push(meta.keys.low.clone());
+                taken = 0;
+            }
+            taken += meta.bytes();
+        }
+        // Of many flushed runs, the oldest may go without the others.
+        let mut sums = self.inputs[..newer].iter().rev().scan(0, |sum, (_, run)| {
+            *sum += run.meta().bytes();
+            Some(*sum)
+        });
+        let fitting = sums.position(|sum| sum > bytes / 2).unwrap_or(newer).max(1);
+        let inputs = self.inputs.drain(newer - fitting..newer).collect();
+        match cuts.is_empty() || self.target.next().is_flushed() {
+            true => self.levels.compaction(inputs, self.target),
+            false => Self { inputs, target: self.target.next(), cuts, ..self },
+        }
+    }
+
     /// The edit that moves the inputs as they are, if there is nothing to merge or to drop.
     pub fn as_move(&self) -> Option<Edit> {
         let mut metas = Vec::from_iter(self.inputs.iter().map(|(_, run)| run.meta()));
@@ -165,7 +207,8 @@ impl Compaction {
         let are_tiny =
             metas.len() > 1 && self.input_bytes() / (metas.len() as u64) < self.run_bytes() / 8;
         let listed = metas.into_iter().map(|meta| Listed { rank: self.target, meta: meta.clone() });
-        (is_disjoint && !has_tombstones && !are_tiny).then(|| self.edit_adding(listed.collect()))
+        (is_disjoint && !has_tombstones && !are_tiny && self.cuts.is_empty())
+            .then(|| self.edit_adding(listed.collect()))
     }
 
     /// The edit that puts `outputs` in the place of the inputs.

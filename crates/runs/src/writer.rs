@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Task};
-use conclave_storage::{File, Options, Priority};
+use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, codec, common_prefix_length, key_after};
 
 use crate::ends::{EndsBuilder, Prefixer};
@@ -59,6 +59,7 @@ struct Output {
     blocks: u64,
     expected_bytes: u64,
     pace: Pace,
+    purpose: Purpose,
     writing: Option<Task<Result<File>>>,
 }
 
@@ -75,7 +76,15 @@ impl Store {
             segments: Vec::new(),
             last_key: Vec::new(),
             digest: Digest::default(),
-            output: Output { id, buffer, blocks: 0, expected_bytes, pace, writing: None },
+            output: Output {
+                id,
+                buffer,
+                blocks: 0,
+                expected_bytes,
+                pace,
+                purpose: Purpose::Growth,
+                writing: None,
+            },
         }
     }
 }
@@ -84,6 +93,13 @@ impl Writer {
     #[must_use]
     pub fn paced(mut self, pace: Pace) -> Self {
         self.output.pace = pace;
+        self
+    }
+
+    /// Lets the run have some of the disk group's headroom.
+    #[must_use]
+    pub fn for_purpose(mut self, purpose: Purpose) -> Self {
+        self.output.purpose = purpose;
         self
     }
 
@@ -195,9 +211,10 @@ impl Output {
         let (its_store, unlisted, expected) =
             (store.clone(), unlisted.clone(), self.expected_bytes);
         let pace = self.pace.clone();
+        let group = store.group().for_purpose(self.purpose);
         self.writing = Some(store.runtime().spawn_owned(async move {
             let write = async {
-                let file = make_room(&its_store, unlisted.id, file, end, expected).await?;
+                let file = make_room(&group, unlisted.id, file, end, expected).await?;
                 its_store.runtime().probe("runs: a write began");
                 write_in_pieces(&its_store, &file, (end - bytes.len() as u64, bytes), pace).await?;
                 Ok(file)
@@ -228,21 +245,21 @@ impl Output {
 }
 
 async fn make_room(
-    store: &Store,
+    group: &DiskGroup,
     id: RunId,
     file: Option<File>,
     end: u64,
     expected_bytes: u64,
 ) -> Result<File, conclave_storage::Error> {
-    let rounded = |size: u64| size.next_multiple_of(store.group().extent_size());
+    let rounded = |size: u64| size.next_multiple_of(group.extent_size());
     match file {
         None => {
             let size = rounded(end.max(expected_bytes));
-            store.group().create(&id.file_name(), size, Options::database()).await
+            group.create(&id.file_name(), size, Options::database()).await
         }
         Some(file) if file.size() < end => {
             let slack = if expected_bytes > 0 { end / 4 } else { 0 };
-            store.group().extend(file.name(), rounded(end + slack)).await.map(|()| file)
+            group.extend(file.name(), rounded(end + slack)).await.map(|()| file)
         }
         Some(file) => Ok(file),
     }

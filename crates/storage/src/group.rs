@@ -12,8 +12,8 @@ use crate::metadata::layout::{Geometry, Root};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
 use crate::{
-    CheckReport, Error, Extent, File, FileMap, Options, Problem, Reshape, Settings, Status, check,
-    service,
+    CheckReport, Error, Extent, File, FileMap, Options, Problem, Purpose, Reshape, Settings,
+    Status, check, service,
 };
 
 /// Makes an empty disk group of the cluster's disks, and opens it. No other member may exist yet.
@@ -38,7 +38,7 @@ pub async fn format(
     Log::format(&node).await?;
     // The root comes last: whoever finds it also finds a checkpoint.
     propose(membership, Change::SetStorageRoot { expected: Bytes::new(), new }).await?;
-    Ok(DiskGroup { node })
+    Ok(DiskGroup { node, purpose: Purpose::Growth })
 }
 
 async fn propose(membership: &Membership, change: Change) -> Result<(), Error> {
@@ -56,6 +56,7 @@ async fn propose(membership: &Membership, change: Change) -> Result<(), Error> {
 #[derive(Clone)]
 pub struct DiskGroup {
     node: Arc<Node>,
+    purpose: Purpose,
 }
 
 impl DiskGroup {
@@ -67,11 +68,24 @@ impl DiskGroup {
         settings: Settings,
     ) -> Result<Self, Error> {
         let (root, metadata) = Root::decode(&membership.view().storage_root)?;
-        let group = Self { node: Node::start(runtime, membership, settings, root, metadata)? };
+        let group = Self {
+            node: Node::start(runtime, membership, settings, root, metadata)?,
+            purpose: Purpose::Growth,
+        };
         service::start(&group.node);
         // Damaged metadata is reported here rather than by the first use.
         group.status().await?;
         Ok(group)
+    }
+
+    /// A handle that may take some of the headroom when it makes or extends a file.
+    pub fn for_purpose(&self, purpose: Purpose) -> Self {
+        Self { node: self.node.clone(), purpose }
+    }
+
+    /// This member's reads and writes so far, counting each copy.
+    pub fn ios(&self) -> u64 {
+        self.node.disks.ios.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// The unit in which files are given space.
@@ -91,13 +105,14 @@ impl DiskGroup {
 
     /// Makes a file of `size` zero bytes.
     pub async fn create(&self, name: &str, size: u64, options: Options) -> Result<File, Error> {
-        let state = self.change(name, FileChange::Create { size, options }).await?;
+        let state =
+            self.change(name, FileChange::Create { size, options, purpose: self.purpose }).await?;
         File::from_state(&self.node, state).await
     }
 
     /// Grows a file to `size` with zeros. I/O to it goes on meanwhile.
     pub async fn extend(&self, name: &str, size: u64) -> Result<(), Error> {
-        self.change(name, FileChange::Extend { size }).await.map(drop)
+        self.change(name, FileChange::Extend { size, purpose: self.purpose }).await.map(drop)
     }
 
     /// Shrinks a file to `size`. On return the space is free, and no member can write to it.

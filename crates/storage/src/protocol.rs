@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
 use crate::mirror::{Bequest, Chunks};
-use crate::{Rebalancing, Reshape};
+use crate::{Purpose, Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -42,8 +42,8 @@ pub(crate) enum ControlRequest {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum FileChange {
-    Create { size: u64, options: Options },
-    Extend { size: u64 },
+    Create { size: u64, options: Options, purpose: Purpose },
+    Extend { size: u64, purpose: Purpose },
     Truncate { size: u64 },
     Delete,
 }
@@ -91,11 +91,24 @@ pub struct Status {
     pub rebalancing: Option<Rebalancing>,
 }
 
+/// These count all disks together.
+impl Status {
+    pub fn free_bytes(&self) -> u64 {
+        self.disks.iter().map(|disk| disk.capacity_bytes.saturating_sub(disk.used_bytes)).sum()
+    }
+
+    pub fn headroom_bytes(&self) -> u64 {
+        self.disks.iter().map(|disk| disk.headroom_bytes).sum()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskUsage {
     pub disk: DiskId,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    /// Its share of the space that is kept for deleting and compacting.
+    pub headroom_bytes: u64,
     /// Present from when a resync knows how much it has to do until it ends.
     pub resync: Option<ResyncProgress>,
 }

@@ -367,6 +367,9 @@ impl Transaction {
                 Write { want, key: write.key, value: write.value.or_else(tombstone) }
             })
             .collect();
+        if self.attempt.writes.iter().all(|write| write.value.is_none()) {
+            supplies.note_only_deletes();
+        }
         let rows = self.attempt.writes.iter().map(|write| (write.tree, write.key));
         let logged = |position| shared.last_writes.note(rows, position);
         let position = latched.apply_and_tell(&writes, note, supplies, logged);

@@ -17,6 +17,8 @@ const ENTRY_OVERHEAD: usize = 6;
 pub struct Growth {
     /// New rows and tombstones.
     pub added: u64,
+    /// Of those, the tombstones.
+    pub tombstones: u64,
     /// Rows of the runs that were updated, and so are in the leaves again.
     pub promoted: u64,
     /// Rows that were deleted without a tombstone.
@@ -33,6 +35,7 @@ pub(crate) struct GrowthMeter {
 impl std::ops::AddAssign for Growth {
     fn add_assign(&mut self, other: Self) {
         self.added += other.added;
+        self.tombstones += other.tombstones;
         self.promoted += other.promoted;
         self.removed += other.removed;
     }
@@ -49,7 +52,9 @@ impl Growth {
         let bytes = |value: &[u8]| weight * (ENTRY_OVERHEAD + write.key.len() + value.len()) as u64;
         let (nothing, keeps_tombstones) = (Self::default(), leaf.marks().copied.0 > 0);
         match (Entry::of(leaf, write.key), write.value) {
-            (_, None) if keeps_tombstones => Self { added: bytes(&[]), ..nothing },
+            (_, None) if keeps_tombstones => {
+                Self { added: bytes(&[]), tombstones: bytes(&[]), ..nothing }
+            }
             (Entry::Decided(Some(old)), None) => Self { removed: bytes(old), ..nothing },
             (_, None) | (Entry::Decided(Some(_)), Some(_)) => nothing,
             (Entry::InRuns(_), Some(new)) if is_in_runs() => {

@@ -40,6 +40,14 @@ pub struct Needs {
 pub struct Supplies {
     pub(crate) spares: Spares,
     reservation: Option<Reservation>,
+    only_deletes: bool,
+}
+
+impl Supplies {
+    /// Says that the commit only deletes, so that its tombstones may have pages of the reserve.
+    pub fn note_only_deletes(&mut self) {
+        self.only_deletes = true;
+    }
 }
 
 /// The leaves of a list of wants, all held at once. It must not be kept across an `await`.
@@ -180,8 +188,11 @@ impl Latched<'_> {
         let is_vital = |(page, _): &(PageId, _)| {
             TreeId::FIXED.contains(&Node::new(self.latches.body(*page)).tree())
         };
-        supplies.spares.allowance =
-            if splits.iter().all(is_vital) { Allowance::Reserve } else { Allowance::Ordinary };
+        supplies.spares.allowance = if supplies.only_deletes || splits.iter().all(is_vital) {
+            Allowance::Reserve
+        } else {
+            Allowance::Ordinary
+        };
         let spares = forest.latch_spares(&mut supplies.spares, spare_pages);
         let spares = spares.ok_or(Needs { spare_pages, log_bytes: 0 })?;
         let mut new_pages = spares.iter().map(|latch| latch.page());

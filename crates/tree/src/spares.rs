@@ -388,7 +388,7 @@ impl Forest {
                 Taken::NeedsTrunk(trunk) => pages = vec![pages[0], pages[1], trunk],
                 Taken::NeedsCapacity(capacity) => {
                     claim.release();
-                    self.pages().ensure_capacity(capacity).await?;
+                    self.grow_to(capacity).await?;
                     filler.capacity = capacity;
                     self.grow_ahead_of(capacity);
                 }
@@ -444,6 +444,19 @@ impl Forest {
         space.write(SPACE_PAGE, changes);
         ledger.write(Ledger::page(node), changes);
         Taken::Batch(batch, pages)
+    }
+
+    async fn grow_to(&self, page_count: u64) -> Result<(), PagesError> {
+        let frees_space = |waiter: &Waiter| waiter.allowance == Allowance::Reserve;
+        match self.pages().ensure_capacity(page_count).await {
+            Err(PagesError::NoSpace)
+                if self.0.pool.state.lock().waiters.iter().any(frees_space) =>
+            {
+                self.0.runtime.probe("tree: the reserve ran out, and the headroom was asked");
+                self.pages().ensure_capacity_for_deletes(page_count).await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Growing a file takes a while, so it is done long before the space is needed.

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use conclave_cluster::Slowness;
+use conclave_instance::config::ByteSize;
 use conclave_instance::monitor::Progress;
 use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
 use conclave_types::DiskId;
@@ -12,6 +13,8 @@ use super::{age, since};
 const SLOW_HEARTBEAT_MS: f64 = 250.0;
 const STUCK_DEVICE_MS: f64 = 1000.0;
 const FULL_DISK: f64 = 0.85;
+/// As in the alert. A tree whose runs lie a little deeper is no longer flushed.
+const DEEP_RUNS: u64 = 20;
 const FULL_LOG: f64 = 0.9;
 
 /// An eviction is pointed out for this long, even if the instance is back.
@@ -96,7 +99,7 @@ fn about_lost_mirrors(set: &[DiskId]) -> String {
 }
 
 fn about_stall(status: &Status) -> Option<String> {
-    let Progress { commits, blocked, refused } = status.progress();
+    let Progress { commits, blocked, refused, .. } = status.progress();
     status.stalled.then(|| {
         format!(
             "Work is not getting done: {blocked} requests are blocked, and in the last second {refused} were \
@@ -181,14 +184,22 @@ fn lasting_troubles(status: &Status) -> Vec<String> {
         format!("Disk {id}'s device has failed {errors} times. See its log, and replace it.")
     });
     let fullness = |disk: &DiskStatus| {
-        Some((disk.used_bytes? as f64 / disk.capacity_bytes.max(1) as f64, disk.id))
+        let usable = disk.capacity_bytes.saturating_sub(disk.headroom_bytes).max(1);
+        Some(((disk.used_bytes? as f64 / usable as f64).min(1.0), disk.id))
     };
     let answering = status.disks.iter().filter(|disk| disk.unreachable.is_none());
     let fullest = answering.filter_map(fullness).max_by(|a, b| a.0.total_cmp(&b.0));
     let full = fullest.filter(|&(part, _)| part > FULL_DISK).map(|(part, id)| {
         format!("Disk {id} is {:.0}% full. Make room with `conclave disks add`.", 100.0 * part)
     });
-    failing.chain(full).collect()
+    let behind = status.runs.filter(|runs| runs.depth >= DEEP_RUNS).map(|runs| {
+        format!(
+            "Compaction is behind: runs lie {} deep, and {:#} wait. Look for slow or full disks in `conclave top`.",
+            runs.depth,
+            ByteSize(runs.debt_bytes)
+        )
+    });
+    failing.chain(full).chain(behind).collect()
 }
 
 fn about_evictions(status: &Status, now: SystemTime) -> Option<String> {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use conclave_instance::config::ByteSize;
-use conclave_instance::status::{DiskStatus, EpochStatus, InstanceStatus, Status};
+use conclave_instance::status::{DiskStatus, EpochStatus, InstanceStatus, Runs, Status};
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::Runtime;
 
@@ -53,7 +53,12 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     let advice = advice::advice(status, now).into_iter().map(|line| format!("- {line}\n"));
     let instances = status.instances.iter().map(|instance| instance_row(status, instance));
     [
-        format!("{}\n{}", headline(status), advice.collect::<String>()),
+        format!(
+            "{}\n{}{}",
+            headline(status),
+            advice.collect::<String>(),
+            storage_line(status.runs, status.ios_per_commit)
+        ),
         table(["INSTANCE", "STATE", "INCARNATION", "SQL", "HEARTBEAT", "PID"], instances),
         table(
             ["DISK", "STATE", "VOTE", "GROUP", "ADDRESS", "USED", "SIZE", "REFUSED WRITES", "PID"],
@@ -61,6 +66,18 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         ),
     ]
     .join("\n")
+}
+
+/// It is empty while there are neither runs nor commits.
+pub fn storage_line(runs: Option<Runs>, ios_per_commit: Option<f64>) -> String {
+    let runs =
+        runs.filter(|runs| runs.count > 0).map(|Runs { count, bytes, depth, debt_bytes }| {
+            let (bytes, debt) = (ByteSize(bytes), ByteSize(debt_bytes));
+            format!("{count} runs of {bytes:#}, {depth} deep; compaction debt {debt:#}")
+        });
+    let ios = ios_per_commit.map(|ios| format!("{ios:.2} disk I/Os for each commit"));
+    let parts = Vec::from_iter(runs.into_iter().chain(ios));
+    if parts.is_empty() { String::new() } else { parts.join("; ") + "\n" }
 }
 
 fn instance_row(status: &Status, instance: &InstanceStatus) -> [String; 6] {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use conclave_instance::monitor::{Histogram, Life, PerWait, Pid, Rates, Reading, Report, Wait};
-use conclave_instance::status::{DiskState, DiskStatus, InstanceStatus, unix_ms};
+use conclave_instance::status::{DiskState, DiskStatus, InstanceStatus, Runs, unix_ms};
 use conclave_types::{DiskId, NodeId};
 use serde::Serialize;
 
@@ -22,6 +22,9 @@ pub struct Frame {
     /// The first line of `conclave status`.
     pub health: String,
     pub total: Work,
+    pub runs: Option<Runs>,
+    /// All reads and writes that the disks counted, which includes every copy, redo and compaction.
+    pub ios_per_commit: Option<f64>,
     /// Where the time of all clients' requests went, the largest part first. The hub's part of a
     /// forwarded one is under its own headings, so `forwarding` is only the way there and back.
     pub waits: Vec<Share>,
@@ -81,6 +84,14 @@ pub struct Work {
     pub forwarded: f64,
     pub pages_received: f64,
     pub pages_read: f64,
+    /// Reads of runs from the disks, for any purpose.
+    pub run_reads: f64,
+    /// Looks into a run's block for a key that a filter could not rule out.
+    pub false_positives: f64,
+    pub flushed_bytes: f64,
+    pub compacted_bytes: f64,
+    /// Not a rate: the filters and prefix ends that are in memory.
+    pub filter_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -159,7 +170,11 @@ impl Frame {
             let work = before.and_then(|before| DiskWork::between(before, status, seconds));
             Disk { id: status.id, state: status.state, work }
         };
+        let disks = Vec::from_iter(later.status.disks.iter().map(disk));
+        let ios: f64 = disks.iter().flat_map(|it| &it.work).map(|it| it.reads + it.writes).sum();
         Self {
+            runs: later.status.runs,
+            ios_per_commit: (total.work.commits > 0.0).then(|| ios / total.work.commits),
             unix_ms: unix_ms(now),
             seconds,
             health: crate::status::headline(&later.status),
@@ -169,7 +184,7 @@ impl Frame {
             tables: busiest(&lives, false, TABLES_NAMED),
             keys: busiest(&lives, true, KEYS_NAMED),
             statements: statements(&lives),
-            disks: later.status.disks.iter().map(disk).collect(),
+            disks,
         }
     }
 }
@@ -193,6 +208,11 @@ impl Change {
             forwarded: counted(|it| it.activity.transactions.forwarded),
             pages_received: counted(|it| it.activity.pages.transfers_in),
             pages_read: counted(|it| it.activity.pages.pages_read),
+            run_reads: counted(|it| it.activity.runs.store.reads),
+            false_positives: counted(|it| it.activity.runs.store.false_positives),
+            flushed_bytes: counted(|it| it.activity.runs.flushed_bytes),
+            compacted_bytes: counted(|it| it.activity.runs.compacted_bytes),
+            filter_bytes: after.activity.runs.store.resident_bytes,
             ..refusing
         };
         Some(Self {
@@ -213,6 +233,11 @@ impl Change {
         sum.forwarded += work.forwarded;
         sum.pages_received += work.pages_received;
         sum.pages_read += work.pages_read;
+        sum.run_reads += work.run_reads;
+        sum.false_positives += work.false_positives;
+        sum.flushed_bytes += work.flushed_bytes;
+        sum.compacted_bytes += work.compacted_bytes;
+        sum.filter_bytes += work.filter_bytes;
         self.latency.add(&other.latency);
         self.own = self.own.plus(other.own);
         self.for_others = self.for_others.plus(other.for_others);

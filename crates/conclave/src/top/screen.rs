@@ -14,8 +14,9 @@ pub fn draw(frame: &Frame) -> String {
     let mut parts = vec![
         format!(
             "{}\n{commits:.0} commits/s, {requests:.0} requests/s, {errors:.0} errors/s, \
-             {connections} connections; p50 {p50}, p99 {p99}, p99.9 {p999} ms\n",
-            frame.health
+             {connections} connections; p50 {p50}, p99 {p99}, p99.9 {p999} ms\n{}",
+            frame.health,
+            crate::status::storage_line(frame.runs, frame.ios_per_commit)
         ),
         instances(&frame.instances),
     ];
@@ -27,6 +28,9 @@ pub fn draw(frame: &Frame) -> String {
     }
     if !frame.tables.is_empty() {
         parts.push(beside(&busiest("TABLE", &frame.tables), &busiest("KEY", &frame.keys)));
+    }
+    if frame.runs.is_some_and(|runs| runs.count > 0) {
+        parts.push(runs(&frame.instances));
     }
     parts.push(disks(&frame.disks));
     parts.join("\n")
@@ -82,6 +86,23 @@ fn instances(instances: &[Instance]) -> String {
         "HEARTBEAT",
     ];
     table(headings, instances.iter().map(row))
+}
+
+fn runs(instances: &[Instance]) -> String {
+    let row = |it: &Instance| {
+        let work = it.work.as_ref()?;
+        Some([
+            it.id.to_string(),
+            format!("{:.0}", work.run_reads),
+            format!("{:.0}", work.false_positives),
+            format!("{:.1}", work.filter_bytes as f64 / 1e6),
+            format!("{:.1}", work.flushed_bytes / 1e6),
+            format!("{:.1}", work.compacted_bytes / 1e6),
+        ])
+    };
+    let headings =
+        ["RUNS ON", "READ/S", "FALSE POSITIVE/S", "FILTER MB", "MB/S FLUSHED", "MB/S COMPACTED"];
+    table(headings, instances.iter().filter_map(row))
 }
 
 fn waits(shares: &[Share]) -> String {

@@ -37,6 +37,12 @@ impl Subject for Vitals {
         requests(&mut page, &stack.profiler.profile());
         transactions(&mut page, &stack);
         pages(&mut page, &stack.pages.statistics());
+        runs(&mut page, &stack.compactor.statistics());
+        page.one(
+            "conclave_instance_disk_ios_total",
+            "Its reads and writes of the disks, counting each copy.",
+            stack.group.ios(),
+        );
         let view = stack.membership.view();
         if view.control == stack.membership.me() && stack.membership.in_contact() {
             cluster(&mut page, &view);
@@ -117,6 +123,25 @@ fn pages(page: &mut Exposition, pages: &conclave_pages::Statistics) {
 }
 
 #[rustfmt::skip]
+fn runs(page: &mut Exposition, runs: &conclave_compaction::Statistics) {
+    let store = &runs.store;
+    page.one("conclave_runs", "The runs of all trees.", runs.runs);
+    page.one("conclave_runs_bytes", "Their size, in one copy.", runs.run_bytes);
+    page.one("conclave_runs_depth", "The most runs that a look-up in any tree has to consider.", runs.depth);
+    page.one("conclave_compaction_debt_bytes", "What waits to be compacted, in all trees.", runs.debt_bytes);
+    page.one("conclave_flushes_total", "Runs that it has made of leaves.", runs.flushes);
+    page.one("conclave_flushed_bytes_total", "Their size.", runs.flushed_bytes);
+    page.one("conclave_compactions_total", "Compactions that it has published.", runs.compactions);
+    page.one("conclave_compacted_bytes_total", "What its compactions have written.", runs.compacted_bytes);
+    page.one("conclave_compaction_failures_total", "Its flushes and compactions that ended in an error.", runs.failures);
+    page.one("conclave_run_reads_total", "Its reads of runs from the disks.", store.reads);
+    page.one("conclave_run_read_bytes_total", "Their size.", store.read_bytes);
+    page.one("conclave_filter_false_positives_total", "Looks into a run's block for a key that was not there.", store.false_positives);
+    page.one("conclave_filter_memory_bytes", "Filters and prefix ends in its memory.", store.resident_bytes);
+    page.one("conclave_run_cache_used_bytes", "Blocks of runs in its memory.", store.cached_bytes);
+}
+
+#[rustfmt::skip]
 fn cluster(page: &mut Exposition, view: &View) {
     let states = view.disks.iter().flat_map(|(id, disk)| {
         [DiskState::Online, DiskState::Resyncing, DiskState::Offline].map(|state| {
@@ -156,5 +181,6 @@ fn space(page: &mut Exposition, usage: &conclave_storage::Status) {
     let each = |value: fn(&conclave_storage::DiskUsage) -> u64| usage.disks.iter().map(move |disk| (label("disk", disk.disk), value(disk)));
     page.each("conclave_cluster_disk_capacity_bytes", "Room for extents on each disk.", each(|disk| disk.capacity_bytes));
     page.each("conclave_cluster_disk_used_bytes", "Extents that belong to files.", each(|disk| disk.used_bytes));
+    page.each("conclave_cluster_disk_headroom_bytes", "Each disk's share of the room that only deleting and compacting may use.", each(|disk| disk.headroom_bytes));
     page.each("conclave_cluster_disk_resync_remaining_bytes", "What a resync has yet to copy.", each(|disk| disk.resync.map_or(0, |it| it.total_bytes.saturating_sub(it.done_bytes))));
 }

@@ -23,12 +23,18 @@ pub struct Progress {
     pub blocked: u64,
     /// Its clients' requests that failed through no fault of theirs.
     pub refused: u64,
+    /// Its reads and writes of the disks, for any purpose and counting each copy.
+    pub disk_ios: u64,
 }
 
 impl Progress {
     /// Of a whole cluster: whether more requests got nowhere than were committed.
     pub fn is_stalled(&self) -> bool {
         self.blocked + self.refused > self.commits
+    }
+
+    pub fn ios_per_commit(&self) -> Option<f64> {
+        (self.commits > 0).then(|| self.disk_ios as f64 / self.commits as f64)
     }
 }
 
@@ -38,23 +44,26 @@ impl std::iter::Sum for Progress {
             commits: sum.commits + part.commits,
             blocked: sum.blocked + part.blocked,
             refused: sum.refused + part.refused,
+            disk_ios: sum.disk_ios + part.disk_ios,
         })
     }
 }
 
 pub(crate) async fn track(vitals: Vitals) {
-    let (mut commits_before, mut refused_before) = (0, 0);
+    let (mut commits_before, mut refused_before, mut ios_before) = (0, 0, 0);
     loop {
         vitals.runtime.sleep(PERIOD).await;
         let stack = vitals.stack();
         let commits = stack.as_ref().map_or(0, |stack| stack.database.counts().commits);
+        let ios = stack.as_ref().map_or(0, |stack| stack.group.ios());
         let refused = REFUSALS.into_iter().map(|kind| vitals.clients.errors(kind)).sum();
         vitals.progress.set(Progress {
             // A new incarnation counts from nothing.
             commits: commits.checked_sub(commits_before).unwrap_or(commits),
             blocked: stack.map_or(0, |stack| stack.engine.blocked_requests()),
             refused: refused - refused_before,
+            disk_ios: ios.checked_sub(ios_before).unwrap_or(ios),
         });
-        (commits_before, refused_before) = (commits, refused);
+        (commits_before, refused_before, ios_before) = (commits, refused, ios);
     }
 }

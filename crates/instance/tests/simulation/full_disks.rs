@@ -36,7 +36,11 @@ async fn fill(connections: &mut [Connection], first: i64) -> i64 {
 
 /// `empty` gives the statements that remove so many rows.
 async fn is_emptied_by(world: World, empty: fn(i64) -> Vec<String>) {
-    let mut settings = Settings::varied(&world, 256);
+    let settings = Settings::varied(&world, 256);
+    is_emptied_with(world, settings, empty).await;
+}
+
+async fn is_emptied_with(world: World, mut settings: Settings, empty: fn(i64) -> Vec<String>) {
     settings.pages.redo.capacity_bytes = 512 << 10;
     settings.sql.load_threshold_bytes = 64 << 10;
     settings.sql.small_table_bytes = 32 << 10;
@@ -95,4 +99,42 @@ fn deletes_that_fit_the_cache_work() {
         Vec::from_iter((0..rows).step_by(50).map(delete))
     };
     simulate(0..2, |world| is_emptied_by(world, deletes));
+}
+
+/// Nearly all rows lie in runs, and the headroom is a small part of those.
+fn with_runs(world: &World) -> Settings {
+    let mut settings = Settings::varied(world, 256);
+    settings.storage.extent_size = 64 << 10;
+    settings.pages.growth_bytes = 64 << 10;
+    settings.compaction.delta_bytes = 256 << 10;
+    settings.compaction.slice_bytes = 512 << 10;
+    settings.transaction.runs.run_bytes = 512 << 10;
+    settings.transaction.runs.level_bytes = 1 << 20;
+    settings
+}
+
+#[test]
+fn truncate_and_a_delete_of_all_rows_give_runs_back() {
+    simulate(0..4, |world| {
+        let empty: fn(i64) -> Vec<String> = match world.seed() / 2 % 2 {
+            0 => |_| vec!["TRUNCATE bulk".into()],
+            _ => |_| vec!["DELETE FROM bulk".into()],
+        };
+        is_emptied_with(world.clone(), with_runs(&world), empty)
+    });
+}
+
+/// Each delete reaches over all of the table, so that no merge of all that it touches would fit.
+#[test]
+fn deletes_of_rows_in_runs_give_their_space_back() {
+    let deletes = |rows: i64| {
+        let step = rows / 50 + 1;
+        let delete = |first| {
+            let ids = Vec::from_iter((first..rows).step_by(step as usize).map(|id| id.to_string()));
+            format!("DELETE FROM bulk WHERE id IN ({})", ids.join(", "))
+        };
+        Vec::from_iter((0..step).map(delete))
+    };
+    simulate(0..2, |world| is_emptied_with(world.clone(), with_runs(&world), deletes))
+        .assert_reached(&["flush: only tombstones were taken"]);
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use conclave_cluster::Membership;
 use conclave_redo::{Lsn, Redo, Reservation};
 use conclave_runtime::Runtime;
-use conclave_storage::DiskGroup;
+use conclave_storage::{DiskGroup, Purpose};
 use conclave_types::BLOCK_SIZE;
 use conclave_types::Member;
 
@@ -297,7 +297,12 @@ impl Pages {
 
     /// Makes sure that the pages below `page_count` exist.
     pub async fn ensure_capacity(&self, page_count: u64) -> Result<(), Error> {
-        self.0.file.ensure_capacity(page_count).await
+        self.0.file.ensure_capacity(page_count, Purpose::Growth).await
+    }
+
+    /// The same from the disk group's headroom, for pages that lead to space being freed.
+    pub async fn ensure_capacity_for_deletes(&self, page_count: u64) -> Result<(), Error> {
+        self.0.file.ensure_capacity(page_count, Purpose::Deleting).await
     }
 }
 

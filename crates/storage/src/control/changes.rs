@@ -7,11 +7,12 @@ use conclave_runtime::Bug;
 use conclave_types::{BLOCK_SIZE, codec};
 
 use super::{Control, persist};
+use crate::headroom::leave_headroom;
 use crate::metadata::catalog::{Catalog, Record, RequestId};
 use crate::metadata::map::{ExtentMap, FileId, Kind, Options, Run};
 use crate::mirror::{Payload, Put};
 use crate::protocol::{FileChange, FileState, MemberRequest};
-use crate::{Error, File};
+use crate::{Error, File, Purpose};
 
 const NAME_LENGTH_MAX: usize = 255;
 
@@ -68,18 +69,18 @@ impl Control {
             }
         };
         match (change, file) {
-            (FileChange::Create { size, options }, None) => {
-                self.create(request, name, size, options).await
+            (FileChange::Create { size, options, purpose }, None) => {
+                self.create(request, name, size, (options, purpose)).await
             }
             (FileChange::Create { .. }, Some(_)) => Err(Error::AlreadyExists(name.to_owned())),
             (_, None) => Err(Error::NotFound(name.to_owned())),
-            (FileChange::Extend { size }, Some(file)) => {
+            (FileChange::Extend { size, purpose }, Some(file)) => {
                 check_size(name, file.options, size)?;
                 if size < file.size {
                     return Err(Error::WouldShrink { name: name.to_owned(), size: file.size });
                 }
                 let count = size.div_ceil(self.node.root.extent_size) - file.extents.len();
-                let extents = self.allocate(count, file.options.copies, 0).await?;
+                let extents = self.allocate(count, file.options.copies, 0, purpose).await?;
                 self.commit(Record::Extend { request, file: file.id, size, extents }).await?;
                 self.node.tell_all(
                     &self.node.disks.view()?,
@@ -105,7 +106,7 @@ impl Control {
         request: RequestId,
         name: &str,
         size: u64,
-        options: Options,
+        (options, purpose): (Options, Purpose),
     ) -> Result<FileId, Error> {
         check_name(name, options.kind)?;
         check_size(name, options, size)?;
@@ -113,7 +114,7 @@ impl Control {
             return Err(Error::BadCopies(options.copies));
         }
         let count = size.div_ceil(self.node.root.extent_size);
-        let extents = self.allocate(count, options.copies, name.len()).await?;
+        let extents = self.allocate(count, options.copies, name.len(), purpose).await?;
         self.commit(Record::Create { request, name: name.to_owned(), options, size, extents })
             .await?;
         Ok(self.catalog.read(|catalog| catalog.named(name).expect("it was just made").id))
@@ -126,10 +127,12 @@ impl Control {
         count: u64,
         copies: u8,
         name_length: usize,
+        purpose: Purpose,
     ) -> Result<ExtentMap, Error> {
         let geometry = self.geometry_to_fill()?;
         let extents = self.catalog.read(|catalog| {
             let extents = catalog.space().plan(&geometry, count, copies)?;
+            leave_headroom(catalog, &geometry, (count, copies), purpose)?;
             let needed = codec::encode(&(catalog.contents(), &extents)).len() + name_length;
             if needed <= self.contents_limit { Ok(extents) } else { Err(Error::MetadataFull) }
         })?;

@@ -20,6 +20,7 @@ use conclave_types::{DiskId, codec};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 pub(crate) use self::log::Log;
+use crate::headroom::headroom_bytes;
 use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
@@ -155,13 +156,16 @@ impl Control {
     }
 
     pub fn status(&self) -> Result<Status, Error> {
-        let Geometry { disks, extent_size, .. } = self.geometry()?;
+        let geometry = self.geometry()?;
+        let (extent_size, capacity) = (geometry.extent_size, geometry.capacity_bytes().max(1));
         let (resyncs, rebalancing) = (self.resyncs.lock().clone(), self.rebalancing());
         Ok(self.catalog.read(|catalog| {
-            let disks = disks.iter().map(|(disk, shape)| DiskUsage {
+            let kept = headroom_bytes(catalog, &geometry) as f64 / capacity as f64;
+            let disks = geometry.disks.iter().map(|(disk, shape)| DiskUsage {
                 disk: *disk,
                 capacity_bytes: u64::from(shape.extents) * extent_size,
                 used_bytes: u64::from(catalog.space().taken_on(*disk)) * extent_size,
+                headroom_bytes: (f64::from(shape.extents) * extent_size as f64 * kept) as u64,
                 resync: resyncs.get(disk).copied(),
             });
             let quarantined = catalog.contents().quarantine.values().flatten();

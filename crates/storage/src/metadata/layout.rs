@@ -94,6 +94,10 @@ pub(crate) struct DiskShape {
 }
 
 impl Geometry {
+    pub fn capacity_bytes(&self) -> u64 {
+        self.disks.values().map(|disk| u64::from(disk.extents) * self.extent_size).sum()
+    }
+
     pub fn of(view: &View, extent_size: u64) -> Self {
         let shape = |disk: &conclave_cluster::Disk| DiskShape {
             failure_group: disk.failure_group,

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -93,6 +94,10 @@ impl Disks {
         })
     }
 
+    pub(super) fn count_ios(&self, count: usize) {
+        self.ios.fetch_add(count as u64, Relaxed);
+    }
+
     /// Reads the first copy that is online.
     pub async fn read(&self, span: &Span, priority: Priority) -> Result<Bytes, Error> {
         'again: loop {
@@ -100,6 +105,7 @@ impl Disks {
             let mut unreadable = false;
             for copy in &span.mirrors {
                 let Some(client) = routes.online(copy.disk) else { continue };
+                self.count_ios(1);
                 match client.read(self.offset(*copy, span.bytes.start), span.len(), priority).await
                 {
                     Ok(data) => return Ok(data),
@@ -135,6 +141,7 @@ impl Disks {
                 let read = |copy: &Location| {
                     let (client, offset) =
                         (routes.online(copy.disk)?, self.offset(*copy, span.bytes.start));
+                    self.count_ios(1);
                     Some((client, client.read(offset, span.len(), priority)))
                 };
                 span.mirrors.iter().filter_map(read).collect()
@@ -213,6 +220,7 @@ impl Disks {
 
     /// This comes before the look at the routes, so a resync waits for any write that skips a disk.
     async fn track(&self, puts: &[Put]) -> Result<Few<TrackedWrite>, Error> {
+        self.count_ios(puts.len());
         let mut tracked = Few::new();
         for put in puts {
             tracked.push(self.tracker(put.disk).await?.begin(&self.runtime, put.bytes()).await);

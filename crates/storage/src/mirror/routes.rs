@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View};
@@ -27,6 +28,8 @@ pub(crate) struct Disks {
     pub grain: Grain,
     pub bequests: Bequests,
     pub(super) read_times: ReadTimes,
+    /// Reads and writes of files and metadata, one for each copy.
+    pub ios: AtomicU64,
     state: Watched<State>,
 }
 
@@ -122,6 +125,7 @@ impl Disks {
             grain,
             bequests: Bequests::default(),
             read_times: ReadTimes::new(),
+            ios: AtomicU64::default(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
     }

@@ -1,0 +1,69 @@
+//! The free space that is kept for freeing more.
+//!
+//! Rows in immutable files are deleted by writing: first tombstones, and then the files anew. So a group
+//! that has such files refuses to grow a little before it is full. Each step towards freeing space may go
+//! further into that headroom than the step before, and so can never block the next.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::metadata::catalog::Catalog;
+use crate::metadata::layout::Geometry;
+
+/// Begins the name of each file that is freed by being written anew.
+pub const RUN_FILE_PREFIX: &str = "db/runs/";
+
+/// What new extents are wanted for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Growth,
+    /// Pages for tombstones.
+    Deleting,
+    /// A run of tombstones.
+    FlushingDeletes,
+    /// Runs that take the place of others.
+    Compacting,
+}
+
+impl Purpose {
+    /// How much of `headroom` it must leave free.
+    fn leaves(self, headroom: u64) -> u64 {
+        match self {
+            Self::Growth => headroom,
+            Self::Deleting => headroom / 4 * 3,
+            Self::FlushingDeletes => headroom / 2,
+            Self::Compacting => 0,
+        }
+    }
+}
+
+/// In bytes of all disks together: an eighth of a small group, a sixty-fourth of a large one, and nothing
+/// of one without runs.
+pub(crate) fn headroom_bytes(catalog: &Catalog, geometry: &Geometry) -> u64 {
+    let runs = catalog.contents().files.values().filter(|it| it.name.starts_with(RUN_FILE_PREFIX));
+    let run_bytes: u64 = runs.map(|file| file.size * u64::from(file.options.copies)).sum();
+    let capacity = geometry.capacity_bytes();
+    (capacity / 8).min((4 << 30) + capacity / 64).min(8 * run_bytes)
+}
+
+/// Fails if taking `count` extents would leave too little. Only space that can be mirrored counts.
+pub(crate) fn leave_headroom(
+    catalog: &Catalog,
+    geometry: &Geometry,
+    (count, copies): (u64, u8),
+    purpose: Purpose,
+) -> Result<(), Error> {
+    let kept = purpose.leaves(headroom_bytes(catalog, geometry));
+    let pairs = (count * u64::from(copies) + kept / geometry.extent_size) / 2;
+    if count == 0 || kept == 0 {
+        return Ok(());
+    }
+    catalog.space().plan(geometry, pairs, 2).map(drop).map_err(|error| match error {
+        Error::NoSpace { free, .. } => {
+            let needed = count * geometry.extent_size;
+            Error::NoSpace { needed, copies, free: free.saturating_sub(kept) }
+        }
+        other => other,
+    })
+}
