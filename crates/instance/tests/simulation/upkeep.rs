@@ -56,7 +56,8 @@ async fn start(world: &World) -> (SimulatedCluster, Writer) {
         settings.storage.extent_size = 64 << 10;
     })
     .await;
-    let create = "CREATE TABLE notes (id int PRIMARY KEY, tag int UNIQUE, text text)";
+    let create =
+        "DROP TABLE counts; CREATE TABLE notes (id int PRIMARY KEY, tag int UNIQUE, text text)";
     assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), create).await.error, None);
     let writer = Writer::start(&cluster);
     world.sleep(3 * SECOND).await;
@@ -147,12 +148,13 @@ fn a_filter_that_lacks_a_key_is_found() {
         let (cluster, _) = start_at_rest(&world).await;
         let (_, run) = largest_run(&cluster).await;
         let file = cluster.stack(1).unwrap().group.open_file(&run.id.file_name()).await.unwrap();
-        // The last segment's filter lies before the directory.
-        let (place, payload) = (run.blocks - 2, BLOCK_SIZE - 4);
+        // The first segment's filter ends the block that follows its rows.
+        let (place, payload) =
+            (conclave_runs::Settings::small().segment_blocks as u64, BLOCK_SIZE - 4);
         let offset = place * BLOCK_SIZE as u64;
         let mut block = file.read(offset, payload + 4, Priority::Read).await.unwrap().to_vec();
         let end = block[..payload].iter().rposition(|&byte| byte != 0).unwrap();
-        block[end - 40..=end].iter_mut().for_each(|byte| *byte = !*byte);
+        block[end - 40..=end].iter_mut().for_each(|byte| *byte = world.random_in(0..256) as u8);
         let identity = [conclave_runs::FORMAT.into(), run.id.number, place].map(u64::to_le_bytes);
         let sum = crc32c::crc32c(&[identity.as_flattened(), &block[..payload]].concat());
         block[payload..].copy_from_slice(&sum.to_le_bytes());
