@@ -24,6 +24,10 @@ const AFTER_A_VAIN_HEDGE: f64 = 1.1;
 const AFTER_A_WRITE: f64 = 0.99;
 const STRETCH_MAX: f64 = 16.0;
 
+/// Each turn sends all that is awaited again. When the link itself is full that makes the next hedge
+/// log late too, so patience doubles with each turn in a row.
+const DOUBLINGS_MAX: u32 = 4;
+
 pub(crate) struct Hedge {
     /// The size of a hedge log, in blocks.
     length: u64,
@@ -44,6 +48,8 @@ struct UnderWay {
     /// The blocks before this one have been sent to it, or need not be.
     sent: u64,
     has_gained: bool,
+    /// How many hedge logs in a row were late too, just before this one.
+    late_before: u32,
 }
 
 impl Hedge {
@@ -65,7 +71,8 @@ impl Hedge {
         let patience =
             self.usual.mul_f64(LATE_AFTER).max(self.least_patience).mul_f64(self.stretch);
         let since = self.under_way.as_ref().map_or(since, |hedge| hedge.since.max(since));
-        since + patience.min(LONGEST_PATIENCE)
+        let doublings = self.under_way.as_ref().map_or(0, |hedge| hedge.late_before);
+        since + (patience * (1 << doublings)).min(LONGEST_PATIENCE)
     }
 
     /// Turns to a hedge log: to the last one, unless that is the one which is late.
@@ -74,7 +81,10 @@ impl Hedge {
             self.hedge_log = (self.hedge_log + 1) % HEDGE_LOGS;
         }
         let has_gained = self.under_way.as_ref().is_some_and(|hedge| hedge.has_gained);
-        self.under_way = Some(UnderWay { since: now, sent: 0, has_gained });
+        let just_before =
+            self.under_way.as_ref().filter(|hedge| now < hedge.since + LONGEST_PATIENCE);
+        let late_before = just_before.map_or(0, |hedge| (hedge.late_before + 1).min(DOUBLINGS_MAX));
+        self.under_way = Some(UnderWay { since: now, sent: 0, has_gained, late_before });
     }
 
     /// The first block that should go to the hedge log, if one is in use and may take another write.

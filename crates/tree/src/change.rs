@@ -113,7 +113,7 @@ pub(crate) fn update(index: usize, old: &[u8], new: &[u8], output: &mut Vec<u8>)
     put_bytes(&new[front..new.len() - back], output);
 }
 
-/// The left half of a split, which costs the log nothing for the entries that stay.
+/// Moves the high fence, which costs the log nothing for the entries that stay.
 pub(crate) fn truncate(kept: usize, high: &[u8], right: PageId, output: &mut Vec<u8>) {
     output.push(TRUNCATE);
     put_length(kept, output);

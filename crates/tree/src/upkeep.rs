@@ -235,7 +235,14 @@ impl<'a> Merge<'a> {
         if self.size < UNDERFULL_SIZE || entries.is_empty() {
             next.extend(Boundary::around(self.shape));
         }
-        changes.add(left, |output| change::image(self.shape, entries.into_iter(), output));
+        changes.add(left, |output| match self.shape.next {
+            // A flush leaves thousands of empty leaves, and an image for each would hold up commits.
+            Some((high, right)) if self.right.count() == 0 => {
+                change::truncate(entries.len(), high, right, output);
+                change::mark(self.shape.marks, output);
+            }
+            _ => change::image(self.shape, entries.into_iter(), output),
+        });
         if let Ok(index) = self.parent.search(self.right.low()) {
             changes.add(parent, |output| change::remove(index, output));
             if self.parent.size() < UNDERFULL_SIZE || self.parent.count() == 2 {
