@@ -96,7 +96,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         frame: &mut Frame,
         row: &mut Vec<Value>,
     ) -> Flow<bool> {
-        if !cursor.next(&query.node, self.executor, frame).await? {
+        if !cursor.next_inline(&query.node, self.executor, frame).await? {
             return Ok(false);
         }
         row.clear();

@@ -139,13 +139,29 @@ impl Accumulator {
     /// Skips nulls itself.
     #[inline]
     pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
+        match (self.aggregate.kind, arguments, &mut self.running) {
+            (Kind::Count, [], _) => {}
+            (Kind::Sum | Kind::Average, [Value::Int(integer)], _) => {
+                self.integer_sum += i128::from(*integer)
+            }
+            (Kind::Sum | Kind::Average, [Value::Numeric(more)], Value::Numeric(sum)) => {
+                *sum = sum.add(more)?
+            }
+            (Kind::Minimum, [Value::Int(integer)], Value::Int(least)) => {
+                *least = *integer.min(least)
+            }
+            (Kind::Maximum, [Value::Int(integer)], Value::Int(most)) => *most = *integer.max(most),
+            _ => return self.add_any(arguments),
+        }
+        self.count += 1;
+        Ok(())
+    }
+
+    fn add_any(&mut self, arguments: &[Value]) -> Result<()> {
         match (self.aggregate.kind, arguments) {
             (Kind::Collection | Kind::Pairs, _) => self.collect(arguments)?,
             (_, [Value::Null, ..]) => return Ok(()),
             (Kind::Count, _) => {}
-            (Kind::Sum | Kind::Average, [Value::Int(integer)]) => {
-                self.integer_sum += i128::from(*integer)
-            }
             (Kind::Spread { .. }, [value]) => self.add_with_square(value)?,
             (_, [value, ..]) if self.count == 0 => self.running = value.clone(),
             (Kind::Sum | Kind::Average, [value]) => self.running = sum(&self.running, value)?,

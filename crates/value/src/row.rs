@@ -143,10 +143,35 @@ pub fn decode(input: &mut &[u8]) -> Result<Value> {
     take_value(input, 0).ok_or_else(malformed)
 }
 
-/// The same, without the cost of making the value.
+/// The same, in place of another value. That is quickest if the two are of one kind.
+#[inline]
+pub fn decode_into(input: &mut &[u8], value: &mut Value) -> Result<()> {
+    match (input.first(), value) {
+        (Some(..=TINY_INTEGER_MAX | INTEGER..NULL), Value::Int(integer)) => {
+            *integer = take_integer(input).ok_or_else(malformed)?
+        }
+        (Some(&DATE), Value::Date(date)) => {
+            input.split_off_first();
+            *date = take_integer(input).and_then(|it| it.try_into().ok()).ok_or_else(malformed)?
+        }
+        (Some(&SMALL_NUMERIC), Value::Numeric(number)) => {
+            input.split_off_first();
+            *number = take_numeric(SMALL_NUMERIC, input).ok_or_else(malformed)?
+        }
+        (_, value) => *value = decode(input)?,
+    }
+    Ok(())
+}
+
+/// Like [`decode`], without the cost of making the value.
 #[inline]
 pub fn skip(input: &mut &[u8]) -> Result<()> {
     let skipped = match input.first() {
+        Some(..=TINY_INTEGER_MAX | INTEGER..NULL) => skip_integer(input).is_some(),
+        Some(&tag @ (DATE | TIMESTAMP | TIMESTAMP_TZ | SMALL_NUMERIC)) => {
+            input.split_off_first();
+            (tag != SMALL_NUMERIC || skip_integer(input).is_some()) && skip_integer(input).is_some()
+        }
         Some(&tag @ SHORT_TEXT..INTEGER) => {
             input.split_off(..=usize::from(tag - SHORT_TEXT)).is_some()
         }
@@ -223,6 +248,12 @@ fn take_rare(tag: u8, input: &mut &[u8], depth: usize) -> Option<Value> {
 fn take_integer(input: &mut &[u8]) -> Option<i64> {
     match *input.split_off_first()? {
         tag @ ..=TINY_INTEGER_MAX => Some(tag.into()),
+        // Reading a whole word and dropping its excess costs less than a loop.
+        tag @ INTEGER..NULL if let Some(&word) = input.first_chunk() => {
+            let length = usize::from(tag - INTEGER) + 1;
+            *input = &input[length..];
+            Some(i64::from_le_bytes(word) << (64 - 8 * length) >> (64 - 8 * length))
+        }
         tag @ INTEGER..NULL => {
             let (top, rest) = input.split_off(..=usize::from(tag - INTEGER))?.split_last()?;
             Some(
@@ -235,11 +266,22 @@ fn take_integer(input: &mut &[u8]) -> Option<i64> {
     }
 }
 
+#[inline]
+fn skip_integer(input: &mut &[u8]) -> Option<()> {
+    let length = match *input.first()? {
+        ..=TINY_INTEGER_MAX => 1,
+        tag @ INTEGER..NULL => usize::from(tag - INTEGER) + 2,
+        _ => return None,
+    };
+    input.split_off(..length).map(drop)
+}
+
 fn take_counted<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::try_from(take_integer(input)?).ok()?;
     input.split_off(..length)
 }
 
+#[inline]
 fn take_numeric(tag: u8, input: &mut &[u8]) -> Option<Numeric> {
     let scale = u16::try_from(take_integer(input)?)
         .ok()

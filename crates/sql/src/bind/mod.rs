@@ -247,7 +247,7 @@ impl<'a> Binder<'a> {
     /// Binds a query whose rows leave the statement.
     fn result(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
         let (Query { node, outputs }, fields) = self.logical(query)?;
-        Ok((Query { node: self.optimize(node, Some(&outputs), false)?, outputs }, fields))
+        Ok((Query { node: self.optimize(node, Some(&outputs), &[])?, outputs }, fields))
     }
 
     fn logical(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
@@ -284,19 +284,19 @@ impl<'a> Binder<'a> {
         prune(node, &|slot| used.contains(&slot));
     }
 
-    /// Unless `outputs` are given, any of its slots may be read. `is_correlated` if it is run often.
+    /// Unless `outputs` are given, any of its slots may be read.
     fn optimize(
         &mut self,
         node: Node,
         outputs: Option<&[Expression]>,
-        is_correlated: bool,
+        outer: &[Slot],
     ) -> Result<Node> {
         let needed = outputs.map(|outputs| {
             let mut slots = Vec::new();
             outputs.iter().for_each(|output| output.add_reads(&mut slots));
             slots
         });
-        let node = optimize(node, needed, is_correlated || self.variables.is_some());
+        let node = optimize(node, needed, outer, self.variables.is_some());
         if node.takes_rows_too_early(false, false) {
             unsupported!("NOWAIT or SKIP LOCKED with a limit, in an order that no index has,");
         }

@@ -41,7 +41,7 @@ impl Binder<'_> {
             modify.source = self.compute_subqueries(modify.source, values);
         }
         self.prune(&mut modify.source);
-        modify.source = self.optimize(modify.source, None, false)?;
+        modify.source = self.optimize(modify.source, None, &[])?;
         if !matches!(modify.action, Action::Insert { .. }) {
             modify.carried.extend(modify.source.slots());
         }

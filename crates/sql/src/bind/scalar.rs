@@ -347,7 +347,7 @@ impl Binder<'_> {
         outside.retain(|&slot| slot < first_slot);
         outside.sort_unstable();
         outside.dedup();
-        let node = self.optimize(logical.clone(), Some(&outputs), !outside.is_empty())?;
+        let node = self.optimize(logical.clone(), Some(&outputs), &outside)?;
         let logical = (logical, self.allocate(outputs.len().max(2)).start);
         let query = Bound { query: Query { node, outputs }, logical };
         let outside = outside.into_iter().map(|slot| Expression::slot(slot, Type::Void));

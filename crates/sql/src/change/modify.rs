@@ -71,7 +71,7 @@ impl Changer<'_, '_> {
     ) -> Flow<Outcome> {
         self.executor.refuse_if_read_only(modify.name())?;
         self.begin_writing(&modify.table).await?;
-        if !Cursor::Fresh.next(&modify.source, self.executor, frame).await? {
+        if !Cursor::Fresh.next_inline(&modify.source, self.executor, frame).await? {
             return Ok(modify.outcome(0));
         }
         self.work_out(modify, frame).await?;

@@ -54,7 +54,7 @@ const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-type MostlyReady<'a, T> = Either<Ready<Flow<T>>, BoxFuture<'a, Flow<T>>>;
+pub(crate) type MostlyReady<'a, T> = Either<Ready<Flow<T>>, BoxFuture<'a, Flow<T>>>;
 
 /// Calls a routine with arguments from the frame, and adds its result to the rows.
 pub(crate) type Caller = for<'s> fn(
@@ -309,7 +309,7 @@ impl<'a> Executor<'a> {
         enough: usize,
     ) -> Flow<u64> {
         let mut cursor = Cursor::Fresh;
-        while rows.len() < enough && cursor.next(&query.node, self, frame).await? {
+        while rows.len() < enough && cursor.next_inline(&query.node, self, frame).await? {
             self.add_row(&query.outputs, frame, rows).await?;
         }
         Ok(rows.len() as u64)
@@ -380,6 +380,11 @@ impl<'a> Executor<'a> {
 
     /// Accounts for the memory and the time that large values have taken.
     async fn weigh(&mut self, frame: &mut Frame, made_bytes: usize) -> Flow<()> {
+        self.charge_for(frame, made_bytes)?;
+        if self.effort_since_pause > EFFORT_PER_PAUSE { self.pause().await } else { Ok(()) }
+    }
+
+    fn charge_for(&mut self, frame: &mut Frame, made_bytes: usize) -> Flow<()> {
         self.made_since_tick += made_bytes;
         self.effort_since_pause += std::mem::take(&mut self.effort_since_weighing);
         if self.engine.role().is_some() {
@@ -387,7 +392,31 @@ impl<'a> Executor<'a> {
                 .charge
                 .resize(size_of_values(&frame.slots) + self.made_since_tick, self.engine)?;
         }
-        if self.effort_since_pause > EFFORT_PER_PAUSE { self.pause().await } else { Ok(()) }
+        Ok(())
+    }
+
+    /// For an expression without tasks. If it was large, the next tick is a pause.
+    #[inline]
+    fn value_now(&mut self, expression: &Expression, frame: &mut Frame) -> Flow<Value> {
+        let value = self.evaluate(expression, frame, &[]).map_err(|halt| match halt {
+            Halt::Error(error) => self.stop_for(error),
+            Halt::Needs(..) => unreachable!("it has no task"),
+        })?;
+        if self.effort_since_weighing > GRAIN {
+            self.charge_for(frame, value.memory_size())?;
+            self.note_copied(self.effort_since_pause);
+        }
+        Ok(value)
+    }
+
+    #[inline]
+    fn all_hold_now(&mut self, conditions: &[Expression], frame: &mut Frame) -> Flow<bool> {
+        for condition in conditions {
+            if !self.value_now(condition, frame)?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn value_with_tasks<'s>(
@@ -450,6 +479,17 @@ impl<'a> Executor<'a> {
             true => Either::Right(Box::pin(self.pause())),
             false => Either::Left(ready(Ok(()))),
         }
+    }
+
+    /// The same, unless there would be more to do than to count.
+    #[inline]
+    fn try_tick(&mut self) -> bool {
+        let ticks = self.ticks.wrapping_add(1);
+        let is_plain = !ticks.is_multiple_of(TICKS_PER_PAUSE) && ticks != TICKS_OF_SHORT_REQUEST;
+        if is_plain {
+            (self.ticks, self.effort_since_tick, self.made_since_tick) = (ticks, 0, 0);
+        }
+        is_plain
     }
 
     async fn pause(&mut self) -> Flow<()> {

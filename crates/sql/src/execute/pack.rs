@@ -32,6 +32,25 @@ impl Executor<'_> {
         self.note_copied(payload.len());
     }
 
+    /// For expressions without tasks.
+    #[inline]
+    pub(super) fn encode_key_now(
+        &mut self,
+        expressions: &[Expression],
+        frame: &mut Frame,
+        output: &mut Vec<u8>,
+    ) -> Flow<()> {
+        output.clear();
+        for expression in expressions {
+            match expression.as_slot() {
+                Some(slot) => key::encode(&frame.slots[slot], output),
+                None => key::encode(&self.value_now(expression, frame)?, output),
+            }
+        }
+        self.note_copied(output.len());
+        Ok(())
+    }
+
     /// Returns whether there is a null among the values.
     #[inline]
     pub(super) async fn encode_key(

@@ -220,8 +220,12 @@ impl Planner<'_> {
         let is_null =
             |value: &Expression| Expression::condition(Operation::IsNull, vec![value.clone()]);
         let has_none = |conditions| {
-            let node =
-                optimize(candidate.logical.clone().filtered(conditions), Some(Vec::new()), false);
+            let node = optimize(
+                candidate.logical.clone().filtered(conditions),
+                Some(Vec::new()),
+                &[],
+                false,
+            );
             let (kind, query) = (SubqueryKind::Exists, Query { node, outputs: Vec::new() });
             let subquery =
                 Subquery { kind, query, logical: None, is_correlated: false, is_array: false };

@@ -38,6 +38,7 @@ pub(crate) struct Sizes {
     origins: HashMap<Slot, (Arc<Table>, Slot, usize)>,
     /// The slots that the query itself writes. The others keep the values that they have now.
     written: HashSet<Slot>,
+    outer: Vec<Slot>,
     slots: RefCell<Vec<Value>>,
     context: Context,
     /// For a condition, whether each row of its table's sample meets it.
@@ -49,7 +50,7 @@ pub(crate) struct Sizes {
 impl Sizes {
     /// `samples` must have one for each table that [`Node::visit`] finds.
     pub fn new(
-        logical: &Node,
+        query: &Adaptive,
         samples: HashMap<TreeId, Arc<Sample>>,
         slots: &[Value],
         context: &Context,
@@ -57,20 +58,34 @@ impl Sizes {
     ) -> Self {
         let (mut origins, mut written, mut copies) =
             (HashMap::default(), HashSet::default(), Vec::new());
-        logical.visit(&mut |node| {
+        query.logical.visit(&mut |node| {
             written.extend(node.slots());
+            for expression in node.expressions() {
+                expression.visit(&mut |part| {
+                    let Some(Subquery { query, logical: Some((_, spare)), .. }) =
+                        part.as_subquery()
+                    else {
+                        return;
+                    };
+                    written.extend(*spare..spare + query.outputs.len().max(2));
+                    copies.extend((*spare..).zip(&query.outputs));
+                });
+            }
             match node {
                 Node::Scan(scan) => origins.extend(
                     scan.row()
                         .map(|slot| (slot, (scan.table.clone(), scan.base, slot - scan.base))),
                 ),
-                Node::Project { assignments, .. } => copies.extend(assignments),
+                Node::Recursion(recursion) => written.extend(recursion.current.clone()),
+                Node::Project { assignments, .. } => {
+                    copies.extend(assignments.iter().map(|(slot, value)| (*slot, value)))
+                }
                 _ => {}
             }
         });
         for (slot, value) in copies.into_iter().rev() {
             let origin = value.as_slot().and_then(|source| origins.get(&source)).cloned();
-            origins.extend(origin.map(|origin| (*slot, origin)));
+            origins.extend(origin.map(|origin| (slot, origin)));
         }
         let (slots, context, parallel_rows) =
             (RefCell::new(slots.to_vec()), context.clone(), parallel_rows as f64);
@@ -78,11 +93,19 @@ impl Sizes {
             samples,
             origins,
             written,
+            outer: query.outer.clone(),
             slots,
             context,
             trials: RefCell::default(),
             parallel_rows,
         }
+    }
+
+    /// Of an operation on constants, or of a slot that keeps its value throughout the statement.
+    pub(super) fn value_of(&self, expression: &Expression) -> Option<Value> {
+        let is_fixed =
+            !expression.reads(|slot| self.written.contains(&slot) || self.outer.contains(&slot));
+        is_fixed.then(|| expression.evaluate(&self.slots.borrow(), &self.context).ok())?
     }
 
     pub(super) fn row_count(&self, table: &Table) -> f64 {

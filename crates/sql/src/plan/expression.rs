@@ -296,6 +296,56 @@ impl Expression {
         }
     }
 
+    /// Whether it only compares slots and constants, so that [`Self::test`] can judge it.
+    pub fn is_test(&self) -> bool {
+        // What has no fixed size may be long, and then the evaluator must count it.
+        let is_short = |it: &Self| match &it.operation {
+            Operation::Constant(value) => !super::effort::is_long(value),
+            _ => false,
+        };
+        let is_fixed = |it: &Self| {
+            it.as_slot().is_some()
+                && (it.base().is_integer()
+                    || matches!(
+                        it.base(),
+                        Type::Date | Type::Timestamp | Type::TimestampTz | Type::Numeric
+                    ))
+        };
+        let are_plain = |operands: &[Self]| {
+            operands.iter().all(|it| it.as_slot().is_some() || is_short(it))
+                && operands.iter().filter(|it| !is_short(it) && !is_fixed(it)).count() <= 1
+        };
+        match &self.operation {
+            Operation::And | Operation::Or => self.operands.iter().all(Self::is_test),
+            Operation::In | Operation::IsNull => are_plain(&self.operands),
+            _ => self.as_comparison().is_some() && are_plain(&self.operands),
+        }
+    }
+
+    /// Whether it is true, without a copy of any value.
+    #[inline]
+    pub fn test(&self, slots: &[Value]) -> bool {
+        fn value<'v>(operand: &'v Expression, slots: &'v [Value]) -> Option<&'v Value> {
+            let value =
+                operand.as_slot().map(|slot| &slots[slot]).or_else(|| operand.as_constant());
+            value.filter(|value| !value.is_null())
+        }
+        match (&self.operation, &self.operands[..]) {
+            (Operation::Function(function), [left, right]) => {
+                let pair = value(left, slots).zip(value(right, slots));
+                pair.zip(function.comparison()).is_some_and(|((a, b), it)| it.holds(a.cmp(b)))
+            }
+            (Operation::In, [sought, list @ ..]) => {
+                let sought = value(sought, slots);
+                sought.is_some() && list.iter().any(|item| value(item, slots) == sought)
+            }
+            (Operation::IsNull, [operand]) => value(operand, slots).is_none(),
+            (Operation::And, all) => all.iter().all(|it| it.test(slots)),
+            (Operation::Or, all) => all.iter().any(|it| it.test(slots)),
+            _ => unreachable!("it is not a test"),
+        }
+    }
+
     /// Evaluates an expression that has no tasks.
     pub fn evaluate(&self, slots: &[Value], context: &Context) -> Result<Value, SqlError> {
         let evaluator = Evaluator { slots, context, performed: &[], effort: Effort::default() };

@@ -11,6 +11,7 @@ pub(crate) mod effort;
 mod estimate;
 mod explain;
 mod expression;
+mod fold;
 mod join;
 mod node;
 mod optimize;

@@ -86,6 +86,8 @@ pub(crate) struct Adaptive {
     pub logical: Node,
     /// The slots of its rows that anything reads.
     pub needed: Vec<Slot>,
+    /// The slots from outside that change from one run of it to the next.
+    pub outer: Vec<Slot>,
 }
 
 #[derive(Clone, Serialize)]

@@ -24,21 +24,27 @@ pub(super) struct Planner<'a> {
     pub may_divide: bool,
 }
 
-/// Plans by rules. `needed` are the slots that are read from its rows, if not all are.
-pub(crate) fn optimize(logical: Node, needed: Option<Vec<Slot>>, is_repeated: bool) -> Node {
+/// Plans by rules. `needed` are the slots that are read from its rows, if not all are, and
+/// `outer` those that it reads of another query's row.
+pub(crate) fn optimize(
+    logical: Node,
+    needed: Option<Vec<Slot>>,
+    outer: &[Slot],
+    is_in_routine: bool,
+) -> Node {
     let planner = Planner { is_steady: logical.is_steady(), ..Planner::BY_RULES };
     let mut by_rules = planner.whole(logical.clone());
     let needed = needed.unwrap_or_else(|| by_rules.slots());
     by_rules.trim(&needed);
     let is_changed_by_key = matches!(&by_rules, Node::Scan(scan) if scan.intent == Intent::Write);
-    let may_be_long = match is_repeated {
+    let may_be_long = match is_in_routine || !outer.is_empty() {
         true => by_rules.reads_a_whole_table(),
         false => by_rules.has_range_scan() || by_rules.any(&|node| matches!(node, Node::Join(_))),
     };
     if !may_be_long || is_changed_by_key || !by_rules.any_scan(&|_| true) {
         return by_rules;
     }
-    Node::Adaptive(Box::new(Adaptive { by_rules, logical, needed }))
+    Node::Adaptive(Box::new(Adaptive { by_rules, logical, needed, outer: outer.to_vec() }))
 }
 
 pub(crate) fn plan_by_cost(query: &Adaptive, sizes: &Sizes) -> Node {
@@ -71,6 +77,7 @@ impl Planner<'_> {
 
     pub fn whole(self, mut node: Node) -> Node {
         self.decorrelate(&mut node);
+        self.sizes.filter(|_| self.is_steady).inspect(|sizes| node.fold(sizes));
         self.plain(node, Vec::new())
     }
 

@@ -85,7 +85,9 @@ pub(crate) fn pack(slots: &[Slot], values: &[Value], payload: &mut Vec<u8>) {
 /// The reverse of [`pack`].
 #[inline]
 pub(crate) fn unpack(slots: &[Slot], mut payload: &[u8], values: &mut [Value]) {
-    slots.iter().for_each(|&slot| values[slot] = take_value(&mut payload));
+    for &slot in slots {
+        row::decode_into(&mut payload, &mut values[slot]).expect("we encoded it");
+    }
 }
 
 #[inline]

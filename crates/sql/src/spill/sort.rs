@@ -174,6 +174,18 @@ impl Merger {
         self.readers[self.heap[0] as u32 as usize].record()
     }
 
+    /// Moves to the next record if that is at hand.
+    #[inline]
+    pub fn try_advance(&mut self) -> bool {
+        let top = self.heap.first().map(|&entry| entry as u32 as usize);
+        let Some(number) = top.filter(|&number| self.readers[number].try_advance()) else {
+            return false;
+        };
+        self.heap[0] = self.entry(number);
+        self.sift_down(0);
+        true
+    }
+
     /// Moves to the next record, if there is one.
     #[inline]
     pub async fn advance(&mut self) -> Flow<bool> {

@@ -50,6 +50,7 @@ const QUERIES: &[&str] = &[
     "SELECT k, (SELECT max(t) FROM b WHERE b.g = a.g), (SELECT count(*) FROM b WHERE b.t = a.t) FROM a ORDER BY g, k",
     "SELECT k, (SELECT t FROM b WHERE b.g = a.g ORDER BY v, k LIMIT 1) FROM a WHERE g < 12 ORDER BY k",
     "SELECT k, CASE WHEN g = 9999 THEN (SELECT t FROM b WHERE b.g = a.g) END FROM a ORDER BY k",
+    "WITH RECURSIVE r (n) AS (SELECT min(k) FROM a UNION SELECT k * 3 FROM r JOIN a ON k = r.n + 1) SELECT n FROM r ORDER BY 1",
     "SELECT t FROM b WHERE k IN (SELECT v FROM a) AND v > (SELECT avg(v) FROM a) ORDER BY k",
 ];
 

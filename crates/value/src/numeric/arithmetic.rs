@@ -31,7 +31,15 @@ fn divide(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
 }
 
 impl Numeric {
+    #[inline]
     pub fn add(&self, other: &Self) -> Result<Self> {
+        match self.aligned(other) {
+            Some((a, b, scale)) => Ok(Self::new(a + b, scale)),
+            None => self.add_any(other),
+        }
+    }
+
+    fn add_any(&self, other: &Self) -> Result<Self> {
         if self.is_nan() || other.is_nan() {
             return Ok(Self::NAN);
         }

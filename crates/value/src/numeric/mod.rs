@@ -46,6 +46,7 @@ impl Numeric {
     pub const NAN: Self = Self(Form::NaN);
 
     /// `coefficient / 10^scale`.
+    #[inline]
     pub fn new(coefficient: i128, scale: u16) -> Self {
         assert!(u32::from(scale) <= SCALE_MAX);
         Self(match i64::try_from(coefficient) {
@@ -126,6 +127,17 @@ impl Numeric {
         Some(i128::from(self.small_coefficient()?) * i128::from(factor))
     }
 
+    /// Both coefficients and their scale, if they are small and have the same.
+    #[inline]
+    fn aligned(&self, other: &Self) -> Option<(i128, i128, u16)> {
+        match (&self.0, &other.0) {
+            (&Form::Small(a, scale), &Form::Small(b, same)) if scale == same => {
+                Some((a.into(), b.into(), scale))
+            }
+            _ => None,
+        }
+    }
+
     pub(crate) fn scientific(&self) -> Scientific {
         let mut digits = match self.small_coefficient() {
             Some(small) => itoa::Buffer::new().format(small.unsigned_abs()).into(),
@@ -178,7 +190,11 @@ impl From<i64> for Numeric {
 }
 
 impl Ord for Numeric {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
+        if let Some((a, b, _)) = self.aligned(other) {
+            return a.cmp(&b);
+        }
         if self.is_nan() || other.is_nan() {
             return self.is_nan().cmp(&other.is_nan());
         }

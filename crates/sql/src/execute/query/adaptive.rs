@@ -16,6 +16,17 @@ pub(crate) struct AdaptiveState {
     by_cost: Option<Arc<Node>>,
 }
 
+impl AdaptiveState {
+    pub(super) fn try_next(
+        &mut self,
+        query: &Adaptive,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        self.cursor.try_next(self.by_cost.as_deref().unwrap_or(&query.by_rules), executor, frame)
+    }
+}
+
 pub(super) async fn next_of_adaptive(
     executor: &mut Executor<'_>,
     (node, query): (&Node, &Adaptive),
@@ -80,10 +91,7 @@ async fn plan(executor: &mut Executor<'_>, query: &Adaptive, frame: &Frame) -> F
     }
     let (context, parallel_rows) = (&executor.work.context, engine.settings().parallel_rows);
     let plan = async {
-        plan_by_cost(
-            query,
-            &Sizes::new(&query.logical, samples, &frame.slots, context, parallel_rows),
-        )
+        plan_by_cost(query, &Sizes::new(query, samples, &frame.slots, context, parallel_rows))
     };
     // It may take some milliseconds.
     Ok(engine.runtime().aside(plan).await)

@@ -102,6 +102,23 @@ pub(super) async fn group_key(
     Ok(())
 }
 
+/// Like [`accumulate`], if there is nothing to evaluate.
+#[inline]
+pub(super) fn add_at_once(
+    call: &AggregateCall,
+    accumulator: &mut Accumulator,
+    frame: &Frame,
+) -> Flow<bool> {
+    match (&call.filter, &call.arguments[..]) {
+        (None, []) => accumulator.add(&[])?,
+        (None, [only]) if let Some(slot) = only.as_slot() => {
+            accumulator.add(std::slice::from_ref(&frame.slots[slot]))?
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
 /// Adds the current row to an aggregate that has neither `DISTINCT` nor `ORDER BY`.
 #[inline]
 pub(super) async fn accumulate(
@@ -115,7 +132,6 @@ pub(super) async fn accumulate(
     }
     Ok(match &call.arguments[..] {
         [] => accumulator.add(&[]),
-        [only] if let Some(slot) = only.as_slot() => accumulator.add(&frame.slots[slot..=slot]),
         [only] => accumulator.add(&[executor.value(only, frame).await?]),
         several => accumulator.add(&Box::pin(executor.values(several, frame)).await?),
     }?)
@@ -195,7 +211,9 @@ impl Groups {
                     state.sorter.get_or_insert_with(|| Box::new(Sorter::new(pool, usize::MAX)));
                 Box::pin(put_off(executor, call, sorter, frame)).await?;
             } else if call.function.is_divisible() {
-                accumulate(executor, call, &mut state.accumulator, frame).await?;
+                if !add_at_once(call, &mut state.accumulator, frame)? {
+                    accumulate(executor, call, &mut state.accumulator, frame).await?;
+                }
             } else {
                 let before = state.accumulator.memory_size();
                 Box::pin(accumulate(executor, call, &mut state.accumulator, frame)).await?;

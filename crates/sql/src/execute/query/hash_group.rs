@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Accumulator, Context};
+use conclave_value::{Accumulator, Context, Type};
 
 use super::Cursor;
-use super::group::{accumulate, group_key};
+use super::group::{accumulate, add_at_once, group_key};
 use super::parallel::{Sink, consume};
 use crate::execute::{Executor, Frame};
-use crate::plan::{Grouping, Node, Slot};
+use crate::plan::{Expression, Grouping, Node, Slot};
 use crate::spill::{
     KeyTable, LEVEL_MAX, Lease, Partitioner, Pool, Record, Spool, hash, merge_partitions,
     take_value, unpack,
@@ -144,7 +144,12 @@ impl GroupTable {
         Ok(())
     }
 
-    fn give(&mut self, grouping: &Grouping, context: &Context, frame: &mut Frame) -> Flow<bool> {
+    pub(super) fn give(
+        &mut self,
+        grouping: &Grouping,
+        context: &Context,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
         if self.given == self.keys.len() {
             return Ok(false);
         }
@@ -156,6 +161,13 @@ impl GroupTable {
         self.given += 1;
         Ok(true)
     }
+}
+
+fn is_small(argument: &Expression) -> bool {
+    let is_bounded = argument.base() == Type::Numeric && argument.declared != Type::Numeric.into();
+    is_bounded
+        || argument.base().is_integer()
+        || matches!(argument.base(), Type::Date | Type::TimestampTz | Type::Timestamp)
 }
 
 impl Sink for GroupTable {
@@ -173,6 +185,7 @@ impl Sink for GroupTable {
         frame: &mut Frame,
     ) -> Flow<()> {
         let (mut key, mut payload, width) = (Vec::new(), Vec::new(), grouping.calls.len());
+        let may_grow = grouping.calls.iter().any(|call| !call.arguments.iter().all(is_small));
         if grouping.keys.is_empty() && self.keys.len() == 0 {
             executor.pack(&self.kept_slots, frame, &mut payload);
             self.insert(grouping, hash(&[]), Record { key: &[], payload: &payload });
@@ -190,11 +203,15 @@ impl Sink for GroupTable {
             for (call, accumulator) in
                 grouping.calls.iter().zip(&mut self.accumulators[number * width..])
             {
-                let before = accumulator.memory_size();
-                accumulate(executor, call, accumulator, frame).await?;
-                self.heap_bytes += accumulator.memory_size().saturating_sub(before);
+                let before = if may_grow { accumulator.memory_size() } else { 0 };
+                if !add_at_once(call, accumulator, frame)? {
+                    accumulate(executor, call, accumulator, frame).await?;
+                }
+                if may_grow {
+                    self.heap_bytes += accumulator.memory_size().saturating_sub(before);
+                }
             }
-            if self.is_full()? {
+            if (may_grow || number + 1 == self.keys.len()) && self.is_full()? {
                 Box::pin(self.flush(executor, width)).await?;
             }
         }

@@ -2,12 +2,14 @@
 
 mod adaptive;
 mod copy;
+mod decode;
 mod group;
 mod hash_group;
 mod hash_join;
 mod join;
 mod parallel;
 mod partition;
+mod ready;
 mod recursion;
 mod rows;
 mod scan;

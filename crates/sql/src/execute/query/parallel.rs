@@ -311,6 +311,10 @@ async fn some_rows(
 }
 
 impl Gather {
+    pub fn try_next(&mut self, frame: &mut Frame) -> bool {
+        self.current.try_next(frame)
+    }
+
     pub async fn next(&mut self, executor: &mut Executor<'_>, frame: &mut Frame) -> Flow<bool> {
         while !self.current.next(frame).await? {
             let Some(part) = self.parts.front_mut() else { return Ok(false) };

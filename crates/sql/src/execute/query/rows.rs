@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_value::{Interval, Type, Value};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 
 use super::adaptive::{AdaptiveState, next_of_adaptive};
 use super::copy::{CopyState, next_of_copy};
@@ -19,8 +20,8 @@ use super::recursion::{RecursionState, next_of_recursion};
 use super::scan::{ScanState, next_of_scan};
 use super::sort::{Sorted, next_sorted};
 use super::window::{WindowState, next_of_window};
-use crate::execute::{Executor, Frame, RowStore};
-use crate::plan::{Call, Expression, Limit, Method, Node, Series, Slot, address};
+use crate::execute::{Executor, Frame, MostlyReady, RowStore};
+use crate::plan::{Call, Expression, Limit, Method, Node, Series, Slot};
 use crate::spill::{self, Pool, Reader, Record, Spool};
 use crate::stop::{Flow, fail};
 
@@ -67,6 +68,12 @@ pub(crate) struct Replay {
     slots: Arc<[Slot]>,
 }
 
+impl Chain {
+    pub fn first(&mut self) -> Option<&mut Cursor> {
+        self.0.front_mut()
+    }
+}
+
 impl Replay {
     pub fn new(rows: Spool, slots: Arc<[Slot]>) -> Self {
         Self { reader: rows.into_reader(), slots }
@@ -89,6 +96,14 @@ impl Replay {
     }
 
     #[inline]
+    pub fn try_next(&mut self, frame: &mut Frame) -> bool {
+        let has_row = self.reader.try_advance();
+        if has_row {
+            spill::unpack(&self.slots, self.reader.record().payload, &mut frame.slots);
+        }
+        has_row
+    }
+
     pub async fn next(&mut self, frame: &mut Frame) -> Flow<bool> {
         let has_row = self.reader.advance().await?;
         if has_row {
@@ -353,22 +368,62 @@ impl Cursor {
 
     /// Writes the node's next row to its slots, or returns false if there is none.
     #[inline]
-    pub async fn next(
+    pub fn next<'s>(
+        &'s mut self,
+        node: &'s Node,
+        executor: &'s mut Executor<'_>,
+        frame: &'s mut Frame,
+    ) -> MostlyReady<'s, bool> {
+        match self.try_next(node, executor, frame) {
+            Ok(false) => Either::Right(self.next_boxed(node, executor, frame)),
+            outcome => Either::Left(ready(outcome)),
+        }
+    }
+
+    #[inline(never)]
+    fn next_boxed<'s>(
+        &'s mut self,
+        node: &'s Node,
+        executor: &'s mut Executor<'_>,
+        frame: &'s mut Frame,
+    ) -> BoxFuture<'s, Flow<bool>> {
+        // The future of a scan is much the larger.
+        if let Node::Scan(_) | Node::Once = node {
+            return Box::pin(self.next_inline(node, executor, frame));
+        }
+        Box::pin(async {
+            let has_row = self.pull_other(node, executor, frame).await?;
+            self.count(has_row, node, executor);
+            Ok(has_row)
+        })
+    }
+
+    /// The same without an allocation, for a statement that most likely reads one row by its key.
+    #[inline]
+    pub async fn next_inline(
         &mut self,
         node: &Node,
         executor: &mut Executor<'_>,
         frame: &mut Frame,
     ) -> Flow<bool> {
-        let has_row = self.pull(node, executor, frame).await?;
-        if let Some(counts) = executor.counts.as_mut().filter(|_| has_row && !self.is_second_hand())
-        {
-            *counts.rows.entry(address(node)).or_default() += 1;
-        }
+        let has_row = match (node, &*self) {
+            (Node::Once, Self::Fresh) => {
+                *self = Self::Done;
+                true
+            }
+            (Node::Scan(scan), Self::Fresh | Self::Scan(_)) => {
+                next_of_scan(executor, scan, self, frame).await?
+            }
+            _ => {
+                self.try_pull(node, executor, frame)?
+                    || self.pull_other(node, executor, frame).await?
+            }
+        };
+        self.count(has_row, node, executor);
         Ok(has_row)
     }
 
-    /// The same, for a node whose rows are counted by another of its cursors.
-    #[inline]
+    /// Like [`Self::next`], for a node whose rows are counted by another of its cursors.
     pub(super) async fn pull(
         &mut self,
         node: &Node,
@@ -376,26 +431,35 @@ impl Cursor {
         frame: &mut Frame,
     ) -> Flow<bool> {
         match (node, &*self) {
-            (_, Self::Done) => Ok(false),
             (Node::Once, Self::Fresh) => {
                 *self = Self::Done;
                 Ok(true)
             }
             (Node::Scan(scan), Self::Fresh | Self::Scan(_)) => {
-                next_of_scan(executor, scan, self, frame).await
+                Box::pin(next_of_scan(executor, scan, self, frame)).await
             }
-            _ => {
-                executor.tick().await?;
-                let has_row = next_of_other(executor, node, self, frame).await?;
-                if !has_row {
-                    *self = Self::Done;
-                }
-                Ok(has_row)
-            }
+            _ => self.pull_other(node, executor, frame).await,
         }
     }
 
-    fn is_second_hand(&self) -> bool {
+    async fn pull_other(
+        &mut self,
+        node: &Node,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        if let Self::Done = self {
+            return Ok(false);
+        }
+        executor.tick().await?;
+        let has_row = next_of_other(executor, node, self, frame).await?;
+        if !has_row {
+            *self = Self::Done;
+        }
+        Ok(has_row)
+    }
+
+    pub(super) fn is_second_hand(&self) -> bool {
         match self {
             Self::Chain(chain) => chain.0.front().is_some_and(Self::is_second_hand),
             other => matches!(other, Self::Replay(_) | Self::Gather(_) | Self::Merged(_)),

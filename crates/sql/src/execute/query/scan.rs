@@ -10,18 +10,21 @@ use conclave_transaction::{
 use conclave_value::{Value, key};
 
 use super::Cursor;
+use super::decode::Decoder;
 use super::rows::rows_needed;
 use super::rows::state;
 use super::subquery::members;
 use super::sweep::{Entries, KeyRange, Sweep};
 use crate::catalog::{Path, Table};
 use crate::execute::{Executor, Frame, RowStore};
-use crate::plan::{Choices, Scan, Slot};
+use crate::plan::{Choices, Expression, Scan, Slot};
 use crate::stop::{Flow, fail};
 
 /// All that a batch holds counts as read, so they start small and grow.
 const FIRST_BATCH: usize = 32;
 const LAST_BATCH: usize = 2048;
+/// A scan that gets this far into a batch is worth a [`Decoder`].
+const PLAIN_FROM: usize = 16;
 /// So many leaves are fetched in one wave for a transaction that is not on a snapshot.
 const WAVE: usize = 256;
 /// Parts are not equal, so each worker should get several.
@@ -63,6 +66,34 @@ pub(crate) struct ScanState {
     batch_size: usize,
     /// All its rows, if they had to be read at once.
     stored: Option<RowStore>,
+    /// Once it has proved long, if its rows need nothing that may wait.
+    decoder: Option<Decoder>,
+}
+
+impl ScanState {
+    #[inline]
+    pub(super) fn try_next(
+        &mut self,
+        scan: &Scan,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let Some(decoder) = &self.decoder else { return Ok(false) };
+        'rows: while let Some(entry) = self.batch.get(self.position).filter(|_| executor.try_tick())
+        {
+            self.position += 1;
+            if !decoder.decode(&scan.filter, entry, &mut frame.slots)? {
+                continue;
+            }
+            for &position in &decoder.others {
+                if !executor.value_now(&scan.filter[position], frame)?.is_true() {
+                    continue 'rows;
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
 }
 
 /// Reads a table outside any plan. The frame is just the row.
@@ -102,6 +133,16 @@ pub(super) async fn next_of_scan(
     }
     let state = state!(cursor, Scan, Box::pin(open(executor, scan, frame)).await?);
     loop {
+        if state.position == PLAIN_FROM
+            && state.decoder.is_none()
+            && is_plain(scan)
+            && state.stored.is_none()
+        {
+            state.decoder = Some(Decoder::new(scan));
+        }
+        if state.try_next(scan, executor, frame)? {
+            return Ok(true);
+        }
         executor.tick().await?;
         let is_ready = scan.access.path == Path::Primary && state.stored.is_none();
         if is_ready && let Some((key, value)) = state.batch.get(state.position) {
@@ -116,6 +157,12 @@ pub(super) async fn next_of_scan(
             return Ok(true);
         }
     }
+}
+
+fn is_plain(scan: &Scan) -> bool {
+    scan.access.path == Path::Primary
+        && !scan.queues
+        && !scan.filter.iter().any(Expression::has_task)
 }
 
 async fn read_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<bool> {

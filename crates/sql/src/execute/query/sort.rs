@@ -18,6 +18,15 @@ impl Sorted {
         Self { rows, slots }
     }
 
+    #[inline]
+    pub fn try_next(&mut self, frame: &mut Frame) -> bool {
+        let has_row = self.rows.try_advance();
+        if has_row {
+            unpack(&self.slots, self.rows.record().payload, &mut frame.slots);
+        }
+        has_row
+    }
+
     pub async fn next(&mut self, frame: &mut Frame) -> Flow<bool> {
         let has_row = self.rows.advance().await?;
         if has_row {

@@ -32,6 +32,10 @@ impl Batches {
             .into_cursor()
     }
 
+    pub(super) fn joined(&mut self) -> &mut Cursor {
+        &mut self.joined
+    }
+
     pub(super) async fn next(
         &mut self,
         executor: &mut Executor<'_>,

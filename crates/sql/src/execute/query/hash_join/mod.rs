@@ -18,7 +18,7 @@ use super::join::gives_row;
 use super::rows::Replay;
 use super::{Cursor, parallel};
 use crate::execute::{Executor, Frame};
-use crate::plan::{Apply, Join, JoinKind, Method, Node, Slot};
+use crate::plan::{Apply, Expression, Join, JoinKind, Method, Node, Slot};
 use crate::spill::{JoinTable, Reader, hash, unpack};
 use crate::stop::{Flow, Stop};
 
@@ -48,6 +48,8 @@ pub(crate) struct Probe {
     /// Whether there is a current left row, and if so whether it has found a partner.
     is_matched: Option<bool>,
     remembered: HashMap<Vec<u8>, Value>,
+    /// Except for its left side.
+    never_waits: bool,
 }
 
 pub(crate) enum HashState {
@@ -59,6 +61,21 @@ pub(crate) enum HashState {
 }
 
 impl HashState {
+    #[inline]
+    pub(super) fn try_next(
+        &mut self,
+        (node, join): (&Node, &Join),
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        match self {
+            Self::Probing(probe) if probe.never_waits => probe.try_next(executor, join, frame),
+            Self::Batching(batches) => batches.joined().try_pull(node, executor, frame),
+            Self::Reordered(rows) => rows.try_pull(node, executor, frame),
+            Self::Probing(_) | Self::Waiting(_) => Ok(false),
+        }
+    }
+
     fn into_cursor(self) -> Cursor {
         Cursor::Hash(Box::new(self))
     }
@@ -80,11 +97,17 @@ impl Matches {
     /// Puts the next partner into its slots. No right row has a null in its key.
     #[inline]
     async fn next(&mut self, executor: &mut Executor<'_>, slots: &mut [Value]) -> Flow<bool> {
-        if let Table::Shards(shards) = &*self.table {
-            let payload = shards[self.shard].next_match(&mut self.bucket, &self.key);
-            return Ok(payload.map(|payload| unpack(&self.slots, payload, slots)).is_some());
+        match self.next_in_memory(slots) {
+            Some(has_row) => Ok(has_row),
+            None => Box::pin(self.next_on_disk(executor, slots)).await,
         }
-        Box::pin(self.next_on_disk(executor, slots)).await
+    }
+
+    #[inline]
+    fn next_in_memory(&mut self, slots: &mut [Value]) -> Option<bool> {
+        let Table::Shards(shards) = &*self.table else { return None };
+        let payload = shards[self.shard].next_match(&mut self.bucket, &self.key);
+        Some(payload.map(|payload| unpack(&self.slots, payload, slots)).is_some())
     }
 
     async fn next_on_disk(
@@ -116,9 +139,18 @@ pub(super) async fn next_match(
 impl Probe {
     fn cursor(join: &Join, left: Cursor, table: Arc<Table>) -> Cursor {
         let (slots, (key, shard, bucket, reader)) = (join.carried[1].clone(), Default::default());
+        let never_waits = matches!(*table, Table::Shards(_))
+            && !matches!(join.kind, JoinKind::Apply(_))
+            && !join.keys[0].iter().chain(&join.conditions).any(Expression::has_task);
         let matches = Some(Box::new(Matches { table, slots, key, shard, bucket, reader }));
-        HashState::Probing(Self { left, matches, is_matched: None, remembered: HashMap::default() })
-            .into_cursor()
+        HashState::Probing(Self {
+            left,
+            matches,
+            is_matched: None,
+            never_waits,
+            remembered: HashMap::default(),
+        })
+        .into_cursor()
     }
 
     async fn next(
@@ -143,6 +175,34 @@ impl Probe {
             executor.tick().await?;
             let has_right = matches.next(executor, &mut frame.slots).await?;
             if (!has_right || executor.all_hold(&join.conditions, frame).await?)
+                && gives_row(join, has_right, &mut self.is_matched, frame)
+            {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn try_next(
+        &mut self,
+        executor: &mut Executor<'_>,
+        join: &Join,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let matches = self.matches.as_mut().expect("they are lent only to a subquery");
+        loop {
+            if self.is_matched.is_none() {
+                if !self.left.try_next(&join.left, executor, frame)? {
+                    return Ok(false);
+                }
+                executor.encode_key_now(&join.keys[0], frame, &mut matches.key)?;
+                matches.seek();
+                self.is_matched = Some(false);
+            }
+            if !executor.try_tick() {
+                return Ok(false);
+            }
+            let has_right = matches.next_in_memory(&mut frame.slots).expect("it never waits");
+            if (!has_right || executor.all_hold_now(&join.conditions, frame)?)
                 && gives_row(join, has_right, &mut self.is_matched, frame)
             {
                 return Ok(true);
