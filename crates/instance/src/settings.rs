@@ -74,6 +74,12 @@ impl Settings {
         if let Some(memory) = tuning.snapshot_memory {
             settings.transaction.snapshot_memory_bytes = memory.0 as usize;
         }
+        let clients = (instance.cache.0 / 16) as usize;
+        let sql = &mut settings.sql;
+        sql.client_memory_bytes = sql.client_memory_bytes.max(clients);
+        sql.operator_memory_bytes = (clients / 3).clamp(sql.operator_memory_bytes, 1 << 30);
+        let disks: u64 = config.disks.iter().map(|disk| disk.size.0).sum();
+        sql.spill_bytes = tuning.spill.map_or(disks / 16, |size| size.0) as usize;
         // A hedge does more work to spare one machine, and so needs another.
         let is_here = |address: &Address| address.shares_a_machine_with(&instance.sql);
         if config.disks.iter().all(|disk| is_here(&disk.address)) {

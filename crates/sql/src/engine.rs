@@ -25,6 +25,8 @@ pub struct Settings {
     pub administrator: String,
     /// What one sort or hash table may hold before it spills, and a stored result before it fails.
     pub operator_memory_bytes: usize,
+    /// What all of them may have spilled at a time. The disks must keep room for payments.
+    pub spill_bytes: usize,
     /// A scan of so many rows of a snapshot is divided among workers.
     pub parallel_rows: usize,
     /// What they may hold together with all else that clients make an instance keep.
@@ -65,6 +67,7 @@ impl Default for Settings {
         Self {
             administrator: "conclave".to_owned(),
             operator_memory_bytes: 160 << 20,
+            spill_bytes: 1 << 30,
             parallel_rows: 30_000,
             client_memory_bytes: 384 << 20,
             batch_rows: 24,
@@ -110,6 +113,7 @@ struct Shared {
     batch_turns: Semaphore,
     pulse: Pulse,
     budget: Arc<Budget>,
+    spill_budget: Arc<Budget>,
     samples: Samples,
     /// The threads on which the workers of long queries may compute: half of all.
     worker_threads: Semaphore,
@@ -122,6 +126,7 @@ impl Engine {
         let batch_turns = Semaphore::new(runtime.parallelism().div_ceil(2).max(2));
         let engine = Self(
             Arc::new(Shared {
+                spill_budget: Budget::new(settings.spill_bytes),
                 samples: Samples::default(),
                 worker_threads: Semaphore::new((runtime.parallelism() / 2).max(1)),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
@@ -220,6 +225,10 @@ impl Engine {
 
     pub(crate) fn hosted_sessions(&self) -> &HostedSessions {
         &self.0.hosted_sessions
+    }
+
+    pub(crate) fn spill_budget(&self) -> &Arc<Budget> {
+        &self.0.spill_budget
     }
 
     pub(crate) fn samples(&self) -> &Samples {

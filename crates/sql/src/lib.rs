@@ -4,7 +4,7 @@
 //! each instance (`statement`), bound to a catalog (`bind`, `catalog`) to make a plan (`plan`), and
 //! run on a transaction of the layer below. Of the modules that run it, each uses only those before
 //! it: `execute` (expressions and queries), `change` (rows), `define` (the schema), `routine`
-//! (PL/pgSQL) and `respond` (answers).
+//! (PL/pgSQL) and `respond` (answers). What an operator holds is in `spill`.
 //!
 //! # Invariants
 //!

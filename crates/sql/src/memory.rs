@@ -63,6 +63,19 @@ impl Reservation {
         }
     }
 
+    /// Of the disks' space, which is shared out in the same way.
+    pub fn on_disk(bytes: usize, engine: &Engine) -> Result<Self> {
+        let budget = engine.spill_budget();
+        let mut reservation =
+            Self { budget: budget.clone(), owner: engine.role().cloned(), bytes: 0, room: 0 };
+        reservation.resize(bytes).map(|()| reservation).map_err(|_| {
+            error!(CONFIGURATION_LIMIT_EXCEEDED, "the query spills too much to disk").with_detail(format!(
+                "The queries of an instance share {} MiB, and a role may hold as much as it leaves free.",
+                budget.limit >> 20
+            ))
+        })
+    }
+
     /// Always takes effect. It fails if it has grown beyond the budget: the caller must then let go.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
         let before = std::mem::replace(&mut self.bytes, bytes);

@@ -31,7 +31,7 @@ const PREAMBLE: &str = "\
 # A Conclave cluster. This file and secrets/ are the same on every host.
 # An instance may also have `threads = N`, and a disk `path = \"/dev/...\"`.
 # A [tuning] table may set redo_target, checkpoint_interval_seconds,
-# standby, slow_instance_ms, snapshot_memory, delta, scrub_interval_hours and scrub_rate.
+# standby, slow_instance_ms, snapshot_memory, spill, delta, scrub_interval_hours and scrub_rate.
 
 ";
 
@@ -71,6 +71,8 @@ pub struct Tuning {
     pub slow_instance_ms: Option<u32>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
+    /// What the sorts, groups and joins of each instance may have on the disks at a time.
+    pub spill: Option<ByteSize>,
     /// How much the tables grow before rows are flushed into runs. The sizes of runs follow it.
     pub delta: Option<ByteSize>,
     /// From the start of one scrub to the start of the next. Zero leaves only `conclave scrub`.

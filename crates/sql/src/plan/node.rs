@@ -390,7 +390,7 @@ impl Scan {
         self.access.path == Path::Primary && self.is_single()
     }
 
-    fn is_single(&self) -> bool {
+    pub fn is_single(&self) -> bool {
         let is_one = |choices| matches!(choices, &Choices::One(_));
         self.has_whole_keys() && self.access.equal.iter().all(is_one)
     }

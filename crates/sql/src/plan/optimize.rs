@@ -39,7 +39,10 @@ pub(crate) fn optimize(
     let is_changed_by_key = matches!(&by_rules, Node::Scan(scan) if scan.intent == Intent::Write);
     let may_be_long = match is_in_routine || !outer.is_empty() {
         true => by_rules.reads_a_whole_table(),
-        false => by_rules.has_range_scan() || by_rules.any(&|node| matches!(node, Node::Join(_))),
+        false => {
+            by_rules.any_scan(&|scan| !scan.is_single() && scan.enough.is_none())
+                || by_rules.any(&|node| matches!(node, Node::Join(_)))
+        }
     };
     if !may_be_long || is_changed_by_key || !by_rules.any_scan(&|_| true) {
         return by_rules;

@@ -8,6 +8,7 @@ use conclave_transaction::{Cursor, Direction, FreshTree, Intent};
 use conclave_value::Result;
 
 use super::{Lease, Pool, Record};
+use crate::memory::Reservation;
 use crate::stop::{Flow, fail};
 
 /// Blocks grow with their spool, so that many short spools waste little.
@@ -27,7 +28,13 @@ struct Block {
 enum Chunk {
     Memory(Arc<Block>),
     /// Records end to end, cut into the rows of a tree that have these numbers.
-    Disk(Pool, FreshTree, Range<u32>),
+    Disk(Arc<Scratch>, Range<u32>),
+}
+
+struct Scratch {
+    tree: FreshTree,
+    pool: Pool,
+    _space: Reservation,
 }
 
 #[derive(Default)]
@@ -126,6 +133,7 @@ pub(crate) async fn spill(spools: &mut [Spool], pool: &Pool) -> Flow<()> {
     let engine = pool.engine();
     engine.runtime().probe("sql: an operator spilled");
     let (mut load, mut next, mut places) = (engine.database().bulk_load(), 0u32, Vec::new());
+    let _space = Reservation::on_disk(spools.iter().map(Spool::memory_bytes).sum(), engine)?;
     let mut pending = Vec::new();
     for spool in spools.iter_mut() {
         spool.close();
@@ -148,9 +156,9 @@ pub(crate) async fn spill(spools: &mut [Spool], pool: &Pool) -> Flow<()> {
         spool.memory_bytes = 0;
         places.push(first..next);
     }
-    let tree = load.finish().await?;
+    let scratch = Arc::new(Scratch { tree: load.finish().await?, pool: pool.clone(), _space });
     for (spool, pieces) in spools.iter_mut().zip(places).filter(|(_, pieces)| !pieces.is_empty()) {
-        spool.chunks.push(Chunk::Disk(pool.clone(), tree.clone(), pieces));
+        spool.chunks.push(Chunk::Disk(scratch.clone(), pieces));
     }
     Ok(())
 }
@@ -189,15 +197,14 @@ impl Reader {
             match self.chunks.pop_front() {
                 None => return Ok(false),
                 Some(Chunk::Memory(block)) => (self.block, self.end) = (Some(block), 0),
-                Some(Chunk::Disk(pool, tree, pieces)) => {
-                    Box::pin(self.fetch(pool, tree, pieces)).await?
-                }
+                Some(Chunk::Disk(scratch, pieces)) => Box::pin(self.fetch(scratch, pieces)).await?,
             }
         }
         Ok(true)
     }
 
-    async fn fetch(&mut self, pool: Pool, tree: FreshTree, pieces: Range<u32>) -> Flow<()> {
+    async fn fetch(&mut self, scratch: Arc<Scratch>, pieces: Range<u32>) -> Flow<()> {
+        let Scratch { tree, pool, .. } = &*scratch;
         // A record that is longer than a read must not be copied once for each.
         let mut bytes = self.bytes()[self.end..].to_vec();
         let count = PIECES_PER_READ.max((bytes.len() / PIECE_BYTES) as u32);
@@ -219,7 +226,7 @@ impl Reader {
         lease.resize(bytes.len())?;
         (self.block, self.end) = (Some(Arc::new(Block { bytes, _lease: Some(lease) })), 0);
         if end < pieces.end {
-            self.chunks.push_front(Chunk::Disk(pool, tree, end..pieces.end));
+            self.chunks.push_front(Chunk::Disk(scratch, end..pieces.end));
         }
         Ok(())
     }

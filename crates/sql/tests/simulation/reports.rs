@@ -62,6 +62,7 @@ async fn start(world: &World) -> (Cluster<Engine>, Connection, Connection) {
             _ => Settings {
                 operator_memory_bytes: 128 << 10,
                 parallel_rows: 100,
+                spill_bytes: 8 << 20,
                 ..Settings::default()
             },
         };
@@ -145,6 +146,43 @@ fn a_cancelled_report_gives_back_what_it_has_spilled() {
         assert!(world.probe_count("transaction: a tree was reclaimed") + 8 >= spills.max(9));
         world.sleep(Duration::from_secs(30)).await;
         assert_eq!(world.probe_count("sql: an operator spilled"), spills);
+    });
+}
+
+#[test]
+fn a_report_cannot_fill_the_disks() {
+    simulate(0..1, |world| async move {
+        let (_cluster, _, mut tight) = start(&world).await;
+        let sorted = |count| {
+            format!(
+                "SELECT count(*) FROM (SELECT DISTINCT repeat(t, 20) || i FROM a, generate_series(1, {count}) i) s"
+            )
+        };
+        assert_eq!(tight.refusal(&sorted(100)).await, "53400");
+        assert_eq!(tight.run(&sorted(1)).await, "900");
+    });
+}
+
+#[test]
+fn what_a_dead_instance_has_spilled_is_reclaimed() {
+    simulate(0..3, |world| async move {
+        let (cluster, mut other, mut tight) = start(&world).await;
+        let report = "SELECT count(*) FROM (SELECT DISTINCT a.t, b.t FROM a, b) pairs";
+        let reclaimed = || world.probe_count("transaction: a tree was reclaimed");
+        let kill = async {
+            while world.probe_count("sql: an operator spilled") < 12 {
+                world.sleep(Duration::from_millis(1)).await;
+            }
+            cluster.node(2).kill();
+        };
+        tokio::select! {
+            biased;
+            _ = tight.query(report) => panic!("it ended too soon"),
+            () = kill => {}
+        }
+        world.sleep(Duration::from_secs(40)).await;
+        assert!(reclaimed() >= 4, "{}", reclaimed());
+        assert_eq!(other.run("SELECT count(*) FROM a").await, "1500");
     });
 }
 

@@ -61,6 +61,11 @@ impl Cursor {
             (Self::Branch(branch), Node::Append(branches)) => {
                 branch.0.try_next(&branches[branch.1], executor, frame)
             }
+            (Self::Counted(state), Node::Limit { input, .. }) if state.1 > 0 => {
+                let has_row = state.0.try_next(input, executor, frame)?;
+                state.1 -= u64::from(has_row);
+                Ok(has_row)
+            }
             (_, Node::Filter { input, conditions })
                 if !conditions.iter().any(Expression::has_task) =>
             {

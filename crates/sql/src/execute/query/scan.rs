@@ -24,7 +24,7 @@ use crate::stop::{Flow, fail};
 const FIRST_BATCH: usize = 32;
 const LAST_BATCH: usize = 2048;
 /// A scan that gets this far into a batch is worth a [`Decoder`].
-const PLAIN_FROM: usize = 16;
+const FEW_ROWS: usize = 16;
 /// So many leaves are fetched in one wave for a transaction that is not on a snapshot.
 const WAVE: usize = 256;
 /// Parts are not equal, so each worker should get several.
@@ -66,7 +66,9 @@ pub(crate) struct ScanState {
     batch_size: usize,
     /// All its rows, if they had to be read at once.
     stored: Option<RowStore>,
-    /// Once it has proved long, if its rows need nothing that may wait.
+    /// Its rows need nothing that may wait.
+    is_plain: bool,
+    /// Once it has proved long.
     decoder: Option<Decoder>,
 }
 
@@ -78,7 +80,9 @@ impl ScanState {
         executor: &mut Executor<'_>,
         frame: &mut Frame,
     ) -> Flow<bool> {
-        let Some(decoder) = &self.decoder else { return Ok(false) };
+        let Some(decoder) = &self.decoder else {
+            return self.try_one_of_few(scan, executor, frame);
+        };
         'rows: while let Some(entry) = self.batch.get(self.position).filter(|_| executor.try_tick())
         {
             self.position += 1;
@@ -91,6 +95,28 @@ impl ScanState {
                 }
             }
             return Ok(true);
+        }
+        Ok(false)
+    }
+
+    fn try_one_of_few(
+        &mut self,
+        scan: &Scan,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        while let Some((key, value)) = self.batch.get(self.position).filter(|_| self.is_plain) {
+            if self.position == FEW_ROWS {
+                self.decoder = Some(Decoder::new(scan));
+                return self.try_next(scan, executor, frame);
+            } else if !executor.try_tick() {
+                break;
+            }
+            self.position += 1;
+            scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+            if executor.all_hold_now(&scan.filter, frame)? {
+                return Ok(true);
+            }
         }
         Ok(false)
     }
@@ -133,13 +159,6 @@ pub(super) async fn next_of_scan(
     }
     let state = state!(cursor, Scan, Box::pin(open(executor, scan, frame)).await?);
     loop {
-        if state.position == PLAIN_FROM
-            && state.decoder.is_none()
-            && is_plain(scan)
-            && state.stored.is_none()
-        {
-            state.decoder = Some(Decoder::new(scan));
-        }
         if state.try_next(scan, executor, frame)? {
             return Ok(true);
         }
@@ -271,6 +290,7 @@ pub(super) async fn divide(
         Cursor::Scan(Box::new(ScanState {
             stretches,
             batch_size: LAST_BATCH,
+            is_plain: is_plain(scan),
             ..ScanState::default()
         }))
     };
@@ -308,6 +328,7 @@ async fn start(
     let needed = rows_needed(executor, scan.enough.as_ref(), frame).await?;
     let mut state = ScanState {
         stretches: stretches(executor, scan, prefixes, frame).await?,
+        is_plain: is_plain(scan),
         batch_size: needed.unwrap_or(FIRST_BATCH).clamp(1, LAST_BATCH),
         ..ScanState::default()
     };
