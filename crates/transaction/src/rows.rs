@@ -45,6 +45,7 @@ impl Rows {
         self.ends.is_empty()
     }
 
+    #[inline]
     pub fn get(&self, index: usize) -> Option<(&[u8], &[u8])> {
         (index < self.len()).then(|| self.row(index))
     }
@@ -53,6 +54,7 @@ impl Rows {
         (0..self.len()).map(|index| self.row(index))
     }
 
+    #[inline]
     pub fn row(&self, index: usize) -> (&[u8], &[u8]) {
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before].1);
         let (middle, end) = self.ends[index];
@@ -117,7 +119,9 @@ impl Rows {
         if self.is_empty() {
             *self = more;
         } else {
-            more.iter().for_each(|(key, value)| self.push(key, value));
+            let start = u32::try_from(self.bytes.len()).expect("a batch is far smaller than 4 GiB");
+            self.bytes.extend_from_slice(&more.bytes);
+            self.ends.extend(more.ends.iter().map(|(key, value)| (start + key, start + value)));
         }
     }
 
@@ -198,6 +202,11 @@ impl Cursor {
         Self::new(tree, prefix, Some(&end_of_prefix(prefix)), direction, intent)
     }
 
+    /// For a scan that will read all of a long range: it fetches whole batches from the start.
+    pub fn long(self) -> Self {
+        Self { read_ahead: self.max_read_ahead, ..self }
+    }
+
     /// Hides the transaction's writes since the savepoint, if one is given.
     pub fn as_of(self, as_of: Option<Savepoint>) -> Self {
         Self { as_of, ..self }
@@ -241,6 +250,9 @@ impl Cursor {
     /// rather than tombstones. Returns them, and the range that they are all of.
     pub(crate) fn copy_from(&self, leaf: &Leaf, limit: usize) -> (Rows, KeyRange) {
         let (mut entries, mut left, mut rows) = (Rows::default(), self.rest.clone(), 0);
+        if limit == usize::MAX && self.read_ahead == self.max_read_ahead {
+            entries.reserve(256, 2 * conclave_types::BLOCK_SIZE);
+        }
         let push = |(key, value): (conclave_tree::Key, &[u8])| {
             entries.push_parts(key.prefix, key.suffix, value);
             rows += usize::from(unless_tombstone(value).is_some());

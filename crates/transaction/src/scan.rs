@@ -343,7 +343,13 @@ fn copy_batch(database: Database, mut cursor: Cursor) -> BoxFuture<'static, Resu
                     slice.read_beneath(&database, &findings, &mut cursor, portion).await?;
                 room = room.saturating_sub(cold.rows.memory_bytes().max(1));
             }
+            let is_first = rows.is_empty();
             rows.append(slice.over(cold.rows, &range, &mut cursor));
+            if is_first {
+                // The other leaves are likely to be like this one.
+                let (count, others) = (rows.len(), cursor.copies.len().saturating_sub(1));
+                rows.reserve(count.min(256) * others, BLOCK_SIZE * others * 9 / 8);
+            }
             cursor.drop_passed_copies();
         }
         assert!(cursor.rest != before, "the first leaf borrowed holds the first key asked for");

@@ -376,7 +376,7 @@ pub(crate) struct Evaluator<'a> {
 }
 
 impl Evaluator<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn evaluate<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
         let value = match &expression.operation {
             Operation::Slot(slot) => self.slots[*slot].clone(),

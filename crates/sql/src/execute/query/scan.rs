@@ -3,9 +3,11 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use conclave_runtime::Task;
 use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
-    self as transaction, AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, prefix_end,
+    self as transaction, AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, Transaction,
+    prefix_end,
 };
 use conclave_value::{Value, key};
 
@@ -34,6 +36,24 @@ enum Stretch {
     Key(Vec<u8>),
     Range(Box<transaction::Cursor>),
     Sweep(Box<Sweep>),
+    /// One worker's part of a long scan.
+    Part(Box<transaction::Cursor>),
+    /// The same, whose next batch is being read while the worker is busy with the last.
+    Ahead(Task<transaction::Result<(Box<PartReader>, Rows)>>),
+}
+
+struct PartReader {
+    snapshot: Transaction,
+    cursor: transaction::Cursor,
+}
+
+impl PartReader {
+    fn read_ahead(mut self: Box<Self>, executor: &Executor) -> Stretch {
+        Stretch::Ahead(executor.engine.runtime().spawn_owned(async {
+            let rows = self.snapshot.scan(&mut self.cursor, usize::MAX).await?;
+            Ok((self, rows))
+        }))
+    }
 }
 
 enum Batch {
@@ -286,10 +306,10 @@ pub(super) async fn divide(
     let part = |high: Option<Vec<u8>>| {
         let range =
             KeyRange { low: std::mem::replace(&mut low, high.clone().unwrap_or_default()), high };
-        let stretches = vec![Stretch::Range(Box::new(cursor_over(scan, &range)))];
+        let stretches = vec![Stretch::Part(Box::new(cursor_over(scan, &range).long()))];
         Cursor::Scan(Box::new(ScanState {
             stretches,
-            batch_size: LAST_BATCH,
+
             is_plain: is_plain(scan),
             ..ScanState::default()
         }))
@@ -457,6 +477,17 @@ async fn advance(
                 state.stretches.extend((!rows.is_empty()).then_some(Stretch::Range(cursor)));
                 (state.batch, state.position) = (Batch::Rows(rows), 0);
                 state.batch_size = LAST_BATCH.min(state.batch_size * 4);
+            }
+            Some(Stretch::Part(cursor)) => {
+                let reader =
+                    PartReader { snapshot: executor.work.transaction.fork(), cursor: *cursor };
+                state.stretches.push(Box::new(reader).read_ahead(executor));
+            }
+            Some(Stretch::Ahead(reading)) => {
+                let outcome = executor.await_workers(reading).await?;
+                let (reader, rows) = outcome.map_err(|_| transaction::Error::Unavailable)??;
+                state.stretches.extend((!rows.is_empty()).then(|| reader.read_ahead(executor)));
+                (state.batch, state.position) = (Batch::Rows(rows), 0);
             }
             Some(Stretch::Sweep(mut sweep)) => {
                 let Some(entries) = Box::pin(sweep.next(executor)).await? else { return Ok(false) };
