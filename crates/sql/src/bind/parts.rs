@@ -182,13 +182,11 @@ impl Binder<'_> {
             return Ok(Expression::condition(operation, vec![left, array]));
         }
         let tests = vec![resolve_operator("=", Some(left.base()), left.base())?.function];
-        let subquery = Subquery {
-            kind: SubqueryKind::Quantified { tests, all: false },
-            query: Query { node: Node::Once, outputs: vec![array] },
-            logical: None,
-            is_correlated: false,
-            is_array: true,
-        };
+        let (kind, query) = (
+            SubqueryKind::Quantified { tests, all: false },
+            Query { node: Node::Once, outputs: vec![array] },
+        );
+        let subquery = Subquery { is_array: true, ..Subquery::new(kind, query, false) };
         self.uses.has_subqueries = true;
         let is_member = Expression::task(Task::Subquery(subquery), vec![left], Type::Bool);
         Ok(if all { is_member.negated() } else { is_member })

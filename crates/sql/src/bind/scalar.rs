@@ -428,13 +428,8 @@ pub(super) fn subquery_task(
     outside: Vec<Expression>,
     declared: DeclaredType,
 ) -> Expression {
-    let subquery = Subquery {
-        kind,
-        query,
-        logical: Some(logical),
-        is_correlated: !outside.is_empty(),
-        is_array: false,
-    };
+    let subquery =
+        Subquery { logical: Some(logical), ..Subquery::new(kind, query, !outside.is_empty()) };
     operands.extend(outside);
     Expression::task(Task::Subquery(subquery), operands, declared)
 }

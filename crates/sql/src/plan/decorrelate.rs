@@ -28,7 +28,8 @@ struct Candidate<'e> {
 }
 
 impl<'e> Candidate<'e> {
-    fn of(expression: &'e Expression) -> Option<Self> {
+    fn of(expression: &'e Expression, planner: Planner) -> Option<Self> {
+        planner.joins_left.filter(|left| left.get() > 0)?;
         let subquery = expression.as_subquery()?;
         let (logical, spare) = subquery.logical.as_ref()?;
         let count = match &subquery.kind {
@@ -136,14 +137,15 @@ impl Planner<'_> {
         conditions: Vec<Expression>,
         kind: JoinKind,
     ) {
+        self.joins_left.inspect(|left| left.set(left.get() - 1));
         self.decorrelate(&mut right);
         *input = Node::Join(Box::new(Join::new(take(input), right, conditions, kind)));
     }
 
     /// Makes an uncorrelated `IN` one more input of an inner join, which may then lead it.
     fn join_members(self, condition: &Expression, input: &mut Node) -> Option<()> {
-        let candidate =
-            Candidate::of(condition).filter(|it| self.sizes.is_some() && it.outer.is_empty())?;
+        let candidate = Candidate::of(condition, self)
+            .filter(|it| self.sizes.is_some() && it.outer.is_empty())?;
         let (rows, conditions) = candidate.as_distinct_rows().filter(|_| !input.is_sorted())?;
         let is_key = |scan: &Scan| {
             let leads = |path| scan.table.columns_of(path).first().map(|column| scan.base + column);
@@ -176,7 +178,8 @@ impl Planner<'_> {
         added: &mut Vec<Expression>,
     ) -> Option<()> {
         let is_negated = matches!(condition.operation, Operation::Not);
-        let candidate = Candidate::of(if is_negated { &condition.operands[0] } else { condition })?;
+        let candidate =
+            Candidate::of(if is_negated { &condition.operands[0] } else { condition }, self)?;
         let is_set_better =
             candidate.outer.is_empty() && (is_negated || picks_rows(condition, input));
         if self.sizes.is_none() && (is_set_better || candidate.is_by_key()) {
@@ -227,8 +230,7 @@ impl Planner<'_> {
                 false,
             );
             let (kind, query) = (SubqueryKind::Exists, Query { node, outputs: Vec::new() });
-            let subquery =
-                Subquery { kind, query, logical: None, is_correlated: false, is_array: false };
+            let subquery = Subquery::new(kind, query, false);
             Expression::task(Task::Subquery(subquery), Vec::new(), Type::Bool).negated()
         };
         let is_comparable = vec![is_null(operand).negated(), has_none(Vec::new())];
@@ -250,7 +252,7 @@ impl Planner<'_> {
     /// Returns the slot in which a join now leaves the subquery's value.
     fn apply(self, expression: &Expression, input: &mut Node) -> Option<Slot> {
         let candidate =
-            Candidate::of(expression).filter(|it| self.sizes.is_some() || !it.is_by_key())?;
+            Candidate::of(expression, self).filter(|it| self.sizes.is_some() || !it.is_by_key())?;
         let (mut node, left_slots) = (candidate.logical.clone(), input.slots());
         let mut source = &mut node;
         while !matches!(source, Node::Filter { input, .. } if !input.reads_any(&candidate.outer)) {
@@ -274,8 +276,7 @@ impl Planner<'_> {
         outputs.iter().for_each(|output| output.add_reads(&mut needed));
         node.trim(&needed);
         let (kind, query) = (kind.clone(), Query { node, outputs: outputs.clone() });
-        let subquery =
-            Subquery { kind, query, logical: None, is_correlated: true, is_array: false };
+        let subquery = Subquery::new(kind, query, true);
         let apply = Apply {
             subquery: Expression::task(
                 Task::Subquery(subquery),

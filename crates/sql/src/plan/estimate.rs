@@ -43,6 +43,7 @@ pub(crate) struct Sizes {
     context: Context,
     /// For a condition, whether each row of its table's sample meets it.
     trials: RefCell<Vec<(Expression, Vec<bool>)>>,
+    subqueries: RefCell<HashMap<usize, Estimate>>,
     /// A scan of fewer rows is not worth dividing.
     parallel_rows: f64,
 }
@@ -83,7 +84,9 @@ impl Sizes {
                 _ => {}
             }
         });
-        for (slot, value) in copies.into_iter().rev() {
+        // A copy is made after what it copies, and so has the later slot.
+        copies.sort_by_key(|(slot, _)| *slot);
+        for (slot, value) in copies {
             let origin = value.as_slot().and_then(|source| origins.get(&source)).cloned();
             origins.extend(origin.map(|origin| (slot, origin)));
         }
@@ -97,6 +100,7 @@ impl Sizes {
             slots,
             context,
             trials: RefCell::default(),
+            subqueries: RefCell::default(),
             parallel_rows,
         }
     }
@@ -272,7 +276,12 @@ impl Sizes {
         };
         let planner =
             super::optimize::Planner { sizes: Some(self), ..super::optimize::Planner::BY_RULES };
-        self.estimate(&planner.plain(logical.clone(), Vec::new()))
+        if let Some(&known) = self.subqueries.borrow().get(&address(logical)) {
+            return known;
+        }
+        let estimate = self.estimate(&planner.plain(logical.clone(), Vec::new()));
+        self.subqueries.borrow_mut().insert(address(logical), estimate);
+        estimate
     }
 
     /// Of a node that has been planned.

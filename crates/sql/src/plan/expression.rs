@@ -90,13 +90,15 @@ pub(crate) enum Builtin {
     TerminateBackend,
 }
 
-#[derive(Serialize)]
 pub(crate) struct Subquery {
     pub kind: SubqueryKind,
     pub query: Query,
     /// Its rows as the binder made them, for a join to take over, and slots for that join to use:
     /// two at least, and one for each output.
     pub logical: Option<(Node, Slot)>,
+    /// As for nodes. Copies share a subquery, so asking each again could take exponential time.
+    pub is_steady: bool,
+    pub is_portable: bool,
     /// If not, it is run once for the whole statement.
     pub is_correlated: bool,
     /// The query gives one array, whose elements are the rows.
@@ -113,6 +115,25 @@ pub(crate) enum SubqueryKind {
         tests: Vec<&'static Function>,
         all: bool,
     },
+}
+
+impl Subquery {
+    pub fn new(kind: SubqueryKind, query: Query, is_correlated: bool) -> Self {
+        let is_steady = query.node.is_steady() && query.outputs.iter().all(Expression::is_steady);
+        let is_portable =
+            query.node.is_portable() && query.outputs.iter().all(Expression::is_portable);
+        Self { kind, query, logical: None, is_steady, is_portable, is_correlated, is_array: false }
+    }
+}
+
+/// Its plan follows from what the binder made, and holds the subqueries within it many times over.
+impl Serialize for Subquery {
+    fn serialize<S: serde::Serializer>(&self, encoder: S) -> Result<S::Ok, S::Error> {
+        let Self { kind, query, logical, is_steady: _, is_portable: _, is_correlated, is_array } =
+            self;
+        let node = logical.as_ref().map_or(&query.node, |(node, _)| node);
+        (kind, node, &query.outputs, is_correlated, is_array).serialize(encoder)
+    }
 }
 
 impl Task {

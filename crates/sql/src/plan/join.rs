@@ -196,8 +196,13 @@ impl Planner<'_> {
             let lookup = self.as_lookup(left, &join).filter(|it| it.right.is_single());
             return lookup.unwrap_or_else(|| self.as_loop(join));
         };
-        let by_loop = (matches!(join.right, Node::Scan(_)) || is_apply)
-            .then(|| Self { may_divide: false, ..self }.as_loop(join.clone()));
+        let by_loop = match (&join.kind, &join.right) {
+            (JoinKind::Apply(_), _) => {
+                Some(Join::new(Node::Once, Node::Once, Vec::new(), join.kind.clone()))
+            }
+            (_, Node::Scan(_)) => Some(Self { may_divide: false, ..self }.as_loop(join.clone())),
+            _ => None,
+        };
         let lookup = self.as_lookup(left, &join);
         let mut hash = self.as_hash(left, join, alone);
         let right = sizes.estimate(&hash.right);
@@ -427,6 +432,7 @@ fn factor_disjunctions(conditions: &mut Vec<Expression>, inputs: &[Node]) {
             condition.operands.iter().map(|it| it.clone().into_conjuncts()).collect();
         // A part that can fail may rely on the others to keep rows from it.
         branches.iter_mut().for_each(|branch| branch.retain(Expression::is_harmless));
+        branches.iter_mut().for_each(|branch| branch.truncate(BRANCHES_MAX));
         let mut common = branches[0].clone();
         common.retain(|part| branches.iter().all(|branch| branch.contains(part)));
         for own in &slots {

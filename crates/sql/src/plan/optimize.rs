@@ -7,12 +7,17 @@
 //! A statement's own plan goes by rules, so short work never changes its plan under a running
 //! system. Only a query that has proved long is planned again, from samples of its tables.
 
+use std::cell::Cell;
 use std::mem::take;
 
 use conclave_transaction::Intent;
 
 use super::access::Order;
 use super::*;
+
+/// Planning cannot be cancelled, so it takes on only so many subqueries, and by cost so many parts.
+const DECORRELATED_MAX: usize = 32;
+const COSTED_PARTS_MAX: usize = 8192;
 
 #[derive(Clone, Copy)]
 pub(super) struct Planner<'a> {
@@ -22,6 +27,8 @@ pub(super) struct Planner<'a> {
     pub is_steady: bool,
     /// Whether scans may be divided among workers.
     pub may_divide: bool,
+    /// How many more subqueries may become joins.
+    pub joins_left: Option<&'a Cell<usize>>,
 }
 
 /// Plans by rules. `needed` are the slots that are read from its rows, if not all are, and
@@ -44,7 +51,11 @@ pub(crate) fn optimize(
                 || by_rules.any(&|node| matches!(node, Node::Join(_)))
         }
     };
-    if !may_be_long || is_changed_by_key || !by_rules.any_scan(&|_| true) {
+    if !may_be_long
+        || is_changed_by_key
+        || !by_rules.any_scan(&|_| true)
+        || logical.size() > COSTED_PARTS_MAX
+    {
         return by_rules;
     }
     Node::Adaptive(Box::new(Adaptive { by_rules, logical, needed, outer: outer.to_vec() }))
@@ -52,8 +63,8 @@ pub(crate) fn optimize(
 
 pub(crate) fn plan_by_cost(query: &Adaptive, sizes: &Sizes) -> Node {
     let (is_steady, may_divide) = (query.logical.is_steady(), query.logical.is_portable());
-    let mut node =
-        Planner { sizes: Some(sizes), is_steady, may_divide }.whole(query.logical.clone());
+    let mut node = Planner { sizes: Some(sizes), is_steady, may_divide, joins_left: None }
+        .whole(query.logical.clone());
     node.trim(&query.needed);
     node
 }
@@ -71,15 +82,16 @@ pub(crate) fn prune(node: &mut Node, is_used: &dyn Fn(Slot) -> bool) {
 }
 
 impl Planner<'_> {
-    pub const BY_RULES: Self = Self { sizes: None, is_steady: false, may_divide: false };
+    pub const BY_RULES: Self =
+        Self { sizes: None, is_steady: false, may_divide: false, joins_left: None };
 
     /// For what is run again and again, or only in part.
     pub fn by_rules(self) -> Self {
-        Self { is_steady: self.is_steady, ..Self::BY_RULES }
+        Self { sizes: None, may_divide: false, ..self }
     }
 
     pub fn whole(self, mut node: Node) -> Node {
-        self.decorrelate(&mut node);
+        Planner { joins_left: Some(&Cell::new(DECORRELATED_MAX)), ..self }.decorrelate(&mut node);
         self.sizes.filter(|_| self.is_steady).inspect(|sizes| node.fold(sizes));
         self.plain(node, Vec::new())
     }

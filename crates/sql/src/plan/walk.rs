@@ -98,14 +98,28 @@ impl Node {
 
     /// Visits it and all below it, and the same in the subqueries that a join could take over.
     pub fn visit<'n>(&'n self, visit: &mut dyn FnMut(&'n Self)) {
-        visit(self);
-        self.inputs().into_iter().for_each(|input| input.visit(visit));
-        for expression in self.expressions() {
-            expression.visit(&mut |part| {
-                let logical = part.as_subquery().and_then(|subquery| subquery.logical.as_ref());
-                logical.into_iter().for_each(|(node, _)| node.visit(visit));
-            });
+        let (mut pending, mut seen) = (vec![self], conclave_types::HashSet::default());
+        while let Some(node) = pending.pop() {
+            visit(node);
+            pending.extend(node.inputs());
+            for expression in node.expressions() {
+                expression.visit(&mut |part| {
+                    let logical = part.as_subquery().and_then(|subquery| subquery.logical.as_ref());
+                    pending.extend(
+                        logical.map(|(node, _)| node).filter(|node| seen.insert(address(node))),
+                    );
+                });
+            }
         }
+    }
+
+    /// How many parts the expressions of all that [`Self::visit`] finds have.
+    pub fn size(&self) -> usize {
+        let mut size = 0;
+        self.visit(&mut |node| {
+            node.expressions().iter().for_each(|it| it.visit(&mut |_| size += 1))
+        });
+        size
     }
 
     pub fn reads_any(&self, slots: &[Slot]) -> bool {
@@ -162,21 +176,13 @@ impl Expression {
         self.operands.iter().for_each(|operand| operand.visit(visit));
     }
 
-    fn is_steady(&self) -> bool {
-        let is_steady = |Subquery { query, .. }: &Subquery| {
-            query.node.is_steady() && query.outputs.iter().all(Self::is_steady)
-        };
-        !self.is_volatile()
-            && !self.any(&|part| part.as_subquery().is_some_and(|it| !is_steady(it)))
+    pub fn is_steady(&self) -> bool {
+        !self.is_volatile() && !self.any(&|part| part.as_subquery().is_some_and(|it| !it.is_steady))
     }
 
     pub fn is_portable(&self) -> bool {
-        !self.any(&|part| match part.as_subquery() {
-            Some(Subquery { query, .. }) => {
-                !query.node.is_portable() || !query.outputs.iter().all(Self::is_portable)
-            }
-            None => matches!(part.operation, Operation::Task(_)),
-        })
+        let is_task = |part: &Self| matches!(part.operation, Operation::Task(_));
+        !self.any(&|part| is_task(part) && part.as_subquery().is_none_or(|it| !it.is_portable))
     }
 
     pub fn add_reads(&self, slots: &mut Vec<Slot>) {

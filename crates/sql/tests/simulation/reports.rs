@@ -187,6 +187,26 @@ fn what_a_dead_instance_has_spilled_is_reclaimed() {
 }
 
 #[test]
+fn deep_subqueries_are_planned_at_once() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut roomy, _) = start(&world).await;
+        roomy.run("BEGIN READ ONLY").await;
+        for form in [
+            "(SELECT max(v) FROM b {in} WHERE {in}.t = {out}.t AND {in}.k < 0 AND nullif({rest}, 1) > 0)",
+            "(SELECT 1 FROM b {in} WHERE {in}.k < 0 AND {in}.v IN (SELECT {rest} FROM b WHERE k < 0))",
+        ] {
+            let nest = |rest: String, depth: usize| {
+                form.replace("{in}", &format!("x{}", depth + 1))
+                    .replace("{out}", &format!("x{depth}"))
+                    .replace("{rest}", &rest)
+            };
+            let nested = (0..14).rev().fold("1".to_owned(), nest);
+            assert_eq!(roomy.run(&format!("SELECT count({nested}) FROM b x0")).await, "0");
+        }
+    });
+}
+
+#[test]
 fn explain_analyze_counts_the_rows_of_all_workers() {
     simulate(0..1, |world| async move {
         let (_cluster, _, mut tight) = start(&world).await;

@@ -7,6 +7,8 @@ use conclave_value::{Result, Type, Value, key, row};
 
 use crate::plan::{Expression, Scan, Slot};
 
+const TESTS_MAX: usize = 32;
+
 enum Step {
     OpaqueKey(Slot),
     Key(Slot, Type),
@@ -52,14 +54,15 @@ impl Decoder {
         for (position, condition) in scan.filter.iter().enumerate().rev() {
             let is_read =
                 |step: &Step| step.slot().is_some_and(|slot| condition.reads_any(&[slot]));
-            match condition.is_test() {
+            match position < TESTS_MAX && condition.is_test() {
                 true => steps.insert(
                     steps.iter().rposition(is_read).map_or(0, |last| last + 1),
                     Step::Test(position),
                 ),
-                false => others.insert(0, position),
+                false => others.push(position),
             }
         }
+        others.reverse();
         Self { steps, others }
     }
 

@@ -63,14 +63,11 @@ pub(super) async fn next_group(
     frame: &mut Frame,
 ) -> Flow<bool> {
     if let Cursor::Fresh = cursor {
-        let is_shared = grouping.keys.is_empty()
-            && grouping.is_divisible()
-            && may_divide(executor, &grouping.input);
-        *cursor = match grouping.is_streamed && !is_shared {
+        *cursor = match grouping.is_streamed
+            && !(grouping.keys.is_empty() && may_divide(executor, &grouping.input))
+        {
             true => over(grouping, Cursor::Fresh),
-            false => {
-                Cursor::chain(Box::pin(hash_group::aggregate(executor, grouping, frame)).await?)
-            }
+            false => Box::pin(open(executor, grouping, frame)).await?,
         };
     }
     match cursor {
@@ -80,6 +77,14 @@ pub(super) async fn next_group(
         }
         _ => cursor.pull(node, executor, frame).await,
     }
+}
+
+async fn open(executor: &mut Executor<'_>, grouping: &Grouping, frame: &mut Frame) -> Flow<Cursor> {
+    if grouping.is_divisible() {
+        return hash_group::aggregate(executor, grouping, frame).await.map(Cursor::chain);
+    }
+    let input = parallel::gather(executor, &grouping.input, &grouping.input.slots(), frame).await?;
+    Ok(over(grouping, input))
 }
 
 /// Also leaves the keys that are computed in their slots.

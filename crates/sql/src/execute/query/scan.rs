@@ -37,7 +37,7 @@ enum Stretch {
     Range(Box<transaction::Cursor>),
     Sweep(Box<Sweep>),
     /// One worker's part of a long scan.
-    Part(Box<transaction::Cursor>),
+    Part(Box<PartReader>),
     /// The same, whose next batch is being read while the worker is busy with the last.
     Ahead(Task<transaction::Result<(Box<PartReader>, Rows)>>),
 }
@@ -306,7 +306,9 @@ pub(super) async fn divide(
     let part = |high: Option<Vec<u8>>| {
         let range =
             KeyRange { low: std::mem::replace(&mut low, high.clone().unwrap_or_default()), high };
-        let stretches = vec![Stretch::Part(Box::new(cursor_over(scan, &range).long()))];
+        let (snapshot, cursor) =
+            (executor.work.transaction.fork(), cursor_over(scan, &range).long());
+        let stretches = vec![Stretch::Part(Box::new(PartReader { snapshot, cursor }))];
         Cursor::Scan(Box::new(ScanState {
             stretches,
 
@@ -478,11 +480,7 @@ async fn advance(
                 (state.batch, state.position) = (Batch::Rows(rows), 0);
                 state.batch_size = LAST_BATCH.min(state.batch_size * 4);
             }
-            Some(Stretch::Part(cursor)) => {
-                let reader =
-                    PartReader { snapshot: executor.work.transaction.fork(), cursor: *cursor };
-                state.stretches.push(Box::new(reader).read_ahead(executor));
-            }
+            Some(Stretch::Part(reader)) => state.stretches.push(reader.read_ahead(executor)),
             Some(Stretch::Ahead(reading)) => {
                 let outcome = executor.await_workers(reading).await?;
                 let (reader, rows) = outcome.map_err(|_| transaction::Error::Unavailable)??;
