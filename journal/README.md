@@ -144,3 +144,4 @@ Entries stay as they were written, and many use words that the code has since gi
 - [169. A block that could be read, and was not durable](169-readable-but-not-durable.md)
 - [121. Serving while a fault lasts, and under any load](121-serving-while-a-fault-lasts.md)
 - [122. An instance that is slow rather than dead](122-slow-rather-than-dead.md)
+- [123. A disk that was away while an instance died](123-a-disk-that-missed-a-death.md)

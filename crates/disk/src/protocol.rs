@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use conclave_transport::Outbox;
 use conclave_types::codec::{self, Malformed};
-use conclave_types::{DiskId, Member, number_type};
+use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,11 @@ pub(crate) enum DataRequest {
     HoldsData {
         offset: u64,
         length: u64,
+    },
+    WrittenSince {
+        offset: u64,
+        length: u64,
+        epoch: Epoch,
     },
 }
 

@@ -19,8 +19,9 @@
 //!    last online disk of a mirror pair offline, and every extent's first two copies are on a pair.
 //! 4. **Only online disks are read, and a disk comes online only when it equals its mirrors.** Each
 //!    member remembers where it has written since it last raised the stamp, and a resync compares
-//!    those places. It compares everything if the disk is older than the stamp, or if a member has
-//!    left without handing that memory on, and may have written without the disk. A copy that a write may
+//!    those places, and those where the mirrors saw a member write that has died (`mirror::bequests`).
+//!    It compares everything if the disk is older than the stamp, or if a member has gone
+//!    without handing that memory on, and may have written without the disk. A copy that a write may
 //!    have raced with is done again. A block that is known to be current is not copied over, so
 //!    the rot of a source spreads only where the disk's own block could not be trusted either.
 //! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads go to the

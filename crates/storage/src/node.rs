@@ -113,6 +113,9 @@ impl Node {
         // for it: it cannot have missed that member, who needed maps from it to write at all.
         self.disks.adopt(view.clone(), members_left && view.control == self.membership.me())?;
         self.tell_all(view, MemberRequest::Adopted(view.epoch));
+        for (disk, bequest) in self.disks.make_wills()? {
+            self.tell_all(view, MemberRequest::Bequeath { disk, bequest });
+        }
         Ok(())
     }
 

@@ -63,7 +63,7 @@ pub(crate) enum MemberRequest {
     Watch { disk: DiskId, watch: WatchId, chunks: Chunks, hold: Duration },
     /// `Option<Chunks>`: those that were written. `None` if the watch has been replaced.
     Unwatch { disk: DiskId, watch: WatchId },
-    /// `()`. The sender is about to leave, and begins no more writes.
+    /// `()`. What the receiver is to answer for once the sender has gone.
     Bequeath { disk: DiskId, bequest: Bequest },
 }
 

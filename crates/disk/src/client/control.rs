@@ -109,7 +109,7 @@ impl ControlClient {
     }
 }
 
-fn decode<T: DeserializeOwned>(payload: Bytes) -> Result<T, Error> {
+pub(super) fn decode<T: DeserializeOwned>(payload: Bytes) -> Result<T, Error> {
     Ok(codec::decode(&payload).map_err(conclave_transport::Error::from)?)
 }
 

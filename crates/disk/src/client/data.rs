@@ -1,12 +1,13 @@
 //! The client for blocks.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Durability, Runtime, Task};
 use conclave_transport::{Connection, Credentials, Purpose};
-use conclave_types::{BLOCK_SIZE, DiskId, Member};
+use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Member};
 use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
@@ -109,6 +110,13 @@ impl DataClient {
     pub fn holds_data(&self, offset: u64, length: u64, priority: Priority) -> Pending<bool> {
         let request = DataRequest::HoldsData { offset, length };
         self.lane(priority).submit(request, Bytes::new(), |answer| Ok(answer[..] != [0]))
+    }
+
+    /// The parts of `bytes` that this boot may have written since it was fenced with `epoch`.
+    pub fn written_since(&self, bytes: Range<u64>, epoch: Epoch) -> Pending<Vec<Range<u64>>> {
+        let (offset, length) = (bytes.start, bytes.end - bytes.start);
+        let request = DataRequest::WrittenSince { offset, length, epoch };
+        self.lane(Priority::Background).submit(request, Bytes::new(), super::control::decode)
     }
 
     /// Waits until every request made before this call has ended, even those whose futures were

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_runtime::{Bug, Device, Durability, Runtime, Watched};
 use conclave_transport::{Connection, FrameReader, Outbox};
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, codec};
 use tokio::sync::Semaphore;
 
 use super::gate::{Access, Admission, Gate, Stopped};
 use super::pulse::Pulse;
 use super::superblock::Label;
+use super::written::Written;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Reply, RequestId};
 use crate::{Error, Priority, Settings, TRANSFER_MAX};
@@ -26,6 +27,9 @@ const PLACE_BYTES: u64 = 128 << 10;
 /// Zeroing passes the gate again after this much, so that a fence need not wait for all of it.
 const ZEROING_STEP_BYTES: u64 = 64 << 20;
 
+/// The most that is asked at once where it was written, which keeps the answer small.
+const QUESTION_BYTES_MAX: u64 = 1 << 30;
+
 pub(super) struct DataLane {
     runtime: Runtime,
     settings: Settings,
@@ -33,6 +37,7 @@ pub(super) struct DataLane {
     device: Device,
     gate: Gate,
     pulse: Arc<Pulse>,
+    written: Written,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -47,7 +52,7 @@ impl DataLane {
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        Self { runtime, settings, label, device, gate, pulse, places }
+        Self { runtime, settings, label, device, gate, pulse, written: Written::default(), places }
     }
 
     pub async fn serve(
@@ -100,6 +105,12 @@ impl DataLane {
                 (offset, payload.len() as u64 * u64::from(times))
             }
             DataRequest::Zero { offset, length } | DataRequest::HoldsData { offset, length } => {
+                return self.check_range(offset, length).map(|()| 0);
+            }
+            DataRequest::WrittenSince { length, .. } if length > QUESTION_BYTES_MAX => {
+                return Err(Error::too_large("a question", length, QUESTION_BYTES_MAX as usize));
+            }
+            DataRequest::WrittenSince { offset, length, .. } => {
                 return self.check_range(offset, length).map(|()| 0);
             }
             DataRequest::Flush => return Ok(0),
@@ -166,6 +177,11 @@ impl Session {
             DataRequest::HoldsData { offset, length } => {
                 self.holds_data(offset, length).await.map(|holds| vec![u8::from(holds)].into())
             }
+            DataRequest::WrittenSince { offset, length, epoch } => {
+                let written = |_| self.lane.written.since(offset..offset + length, epoch);
+                let parts = self.admission.enter(Access::Read { bytes: 0 }).map(written);
+                parts.map(|parts| codec::encode(&parts).into())
+            }
         };
         match outcome {
             Ok(data) => protocol::answer(&self.outbox, id, Ok(data)),
@@ -184,6 +200,7 @@ impl Session {
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
+        self.lane.written.note(offset..offset + length, in_flight.epoch);
         if self.lane.runtime.planted(Bug::SlowDevice)
             && (self.admission.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
         {
@@ -203,6 +220,7 @@ impl Session {
         for start in (offset..end).step_by(ZEROING_STEP_BYTES as usize) {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
+            self.lane.written.note(start..start + length, in_flight.epoch);
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
             if result.is_err() {

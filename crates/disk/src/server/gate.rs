@@ -295,7 +295,8 @@ impl Admission {
                 gate.progressed = entered;
             }
             gate.status.counters.in_flight += 1;
-            Ok(InFlight { gate: self.gate.clone(), session: self.id, access, entered })
+            let epoch = gate.epoch.unwrap_or_default();
+            Ok(InFlight { gate: self.gate.clone(), session: self.id, access, epoch, entered })
         })
     }
 
@@ -316,6 +317,8 @@ pub(super) struct InFlight {
     gate: Gate,
     session: SessionId,
     access: Access,
+    /// That of the fence which let it in.
+    pub epoch: Epoch,
     entered: Instant,
 }
 

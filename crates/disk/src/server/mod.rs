@@ -5,6 +5,7 @@ mod data;
 mod gate;
 mod pulse;
 mod superblock;
+mod written;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -103,7 +103,11 @@ impl Resync<'_> {
             true => "storage: a disk was compared in full",
             false => "storage: a disk was compared only where it was written",
         });
-        let suspects = self.suspects(&changes).await?;
+        let mut suspects = self.suspects(&changes).await?;
+        if let Some(epoch) = changes.mirrored_since {
+            node.runtime.probe("storage: mirrors told where a dead member had written");
+            suspects = self.with_writes_since(epoch, suspects).await?;
+        }
         let total_bytes = self.bytes_in(&suspects);
         tracing::info!(disk = %self.disk, full = changes.anywhere, total_bytes, "resyncing");
         self.report(0, total_bytes);
@@ -179,7 +183,7 @@ impl Resync<'_> {
             let everything = if is_in_full { node.disks.grain.whole_extent() } else { 0 };
             let found: Vec<_> = (map.extents.on_disk(self.disk))
                 .map(|(index, extent)| (index, extent, everything | changes.chunks.of(extent)))
-                .filter(|(_, _, chunks)| *chunks != 0)
+                .filter(|(_, _, chunks)| *chunks != 0 || changes.mirrored_since.is_some())
                 .collect();
             if !found.is_empty() {
                 let file = File::from_id(node, map.id).await?;
@@ -194,6 +198,28 @@ impl Resync<'_> {
             }
         }
         Ok(suspects)
+    }
+
+    /// Adds what the mirrors remember, and leaves out the extents that nobody has written.
+    async fn with_writes_since(
+        &self,
+        epoch: Epoch,
+        all: Vec<Suspect>,
+    ) -> Result<Vec<Suspect>, Stop> {
+        let (disks, any_block) = (&self.control.node.disks, &Arc::new(Blocks::ALL));
+        let widen = |mut suspect: Suspect| async move {
+            self.view()?;
+            let Some(access) = suspect.file.access().await else { return Ok(None) };
+            let Some(mirrors) = self.mirrors(&suspect, &access.map) else { return Ok(None) };
+            let written = disks.written_since(&mirrors, epoch).await?;
+            drop(access);
+            if written != 0 {
+                (suspect.chunks, suspect.blocks) = (suspect.chunks | written, any_block.clone());
+            }
+            Ok((suspect.chunks != 0).then_some(suspect))
+        };
+        let looked_at = stream::iter(all).map(widen).buffered(WINDOW_EXTENTS);
+        looked_at.try_filter_map(|suspect| std::future::ready(Ok(suspect))).try_collect().await
     }
 
     /// Leaves out the extents that were never written, which sparse disks know without reading.

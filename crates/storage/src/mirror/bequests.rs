@@ -1,8 +1,12 @@
-//! Handing on a member's memory of its writes when it leaves of its own accord. Without that, a disk
-//! that is away just then has to be compared in full.
+//! Handing on a member's memory of its writes. Without that, a disk that is away when the member goes
+//! has to be compared in full. The heirs keep it aside until then.
 //!
-//! The member first stops all new writes for good, so its bequest covers whatever it may yet put on
-//! any disk, or leave out of one. The heir keeps it aside until that member is gone.
+//! One that leaves of its own accord first stops all new writes for good, so its bequest covers whatever
+//! it may yet put on any disk, or leave out of one.
+//!
+//! Against its death, each member makes a *will* for a disk that is behind, whenever it adopts a view.
+//! That lists its writes so far. Its later ones reach the disk's mirrors under that view's fence or a
+//! later one, and the mirrors remember where. None reaches the disk itself unless that is fenced too.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +25,8 @@ pub(crate) struct Bequest {
     pub changes: Changes,
     /// A disk that holds this stamp lacks nothing else.
     pub relied_on: Stamp,
+    /// A will holds only while the disk stays as it was in this epoch.
+    pub made_in: Option<Epoch>,
 }
 
 /// Those that this member has been given.
@@ -39,12 +45,19 @@ impl Bequests {
         new: &View,
         disk: DiskId,
     ) -> Option<Vec<Bequest>> {
-        // Otherwise somebody may have come and gone unseen.
-        if new.members_since != old.epoch.next() || new.founded != old.founded {
+        let came_and_went = new.latest_lives.iter().any(|(node, &last)| {
+            let next = old.latest_lives.get(node).copied().unwrap_or_default().next();
+            last > next || last == next && new.member_on(*node).is_none()
+        });
+        // In its first view a member has heard from none of those before it.
+        if came_and_went || new.epoch == old.epoch || new.founded != old.founded {
             return None;
         }
         let (mut all, gone) = (self.0.lock(), old.members.iter().filter(|it| !new.contains(**it)));
-        let is_whole = |bequest: &Bequest| bequest.members_since == old.members_since;
+        let is_whole = |bequest: &Bequest| {
+            bequest.members_since >= old.members_since
+                && bequest.made_in.is_none_or(|epoch| new.disks[&disk].since <= epoch)
+        };
         gone.map(|&member| all.remove(&(member, disk)).filter(is_whole)).collect()
     }
 

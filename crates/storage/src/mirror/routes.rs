@@ -12,9 +12,11 @@ use conclave_runtime::{Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 use tokio::sync::Semaphore;
 
+use super::ChunkMask;
 use super::hedge::ReadTimes;
 use super::tracker::Tracker;
 use super::{Bequest, Bequests, Changes, Grain};
+use crate::Mirrors;
 use crate::{Error, Settings};
 
 /// How often disks are looked at for silence, and at most reported.
@@ -194,6 +196,31 @@ impl Disks {
         let bequest =
             |(id, link): (&DiskId, &Link)| (*id, link.tracker.bequeath(routes.view.members_since));
         Ok((routes.view.clone(), routes.links.iter().map(bequest).collect()))
+    }
+
+    /// For each disk that is behind in the view that has just been adopted.
+    pub fn make_wills(&self) -> Result<Vec<(DiskId, Bequest)>, Error> {
+        let routes = self.routes()?;
+        let behind = routes.links.iter().filter(|(_, link)| link.state != DiskState::Online);
+        Ok(behind.map(|(&disk, link)| (disk, link.tracker.make_will(&routes.view))).collect())
+    }
+
+    /// The chunks of an extent that were written from `epoch` on, by the word of a copy that has been
+    /// online ever since. Without one, all.
+    pub async fn written_since(&self, mirrors: &Mirrors, epoch: Epoch) -> Result<ChunkMask, Error> {
+        let routes = self.routes()?;
+        let witness = mirrors.iter().find_map(|copy| {
+            let client = routes.online(copy.disk)?;
+            (routes.links[&copy.disk].since <= epoch).then_some((client, self.offset(*copy, 0)))
+        });
+        let Some((client, start)) = witness else { return Ok(self.grain.whole_extent()) };
+        Ok(match client.written_since(start..start + self.grain.extent_size, epoch).await {
+            Ok(parts) => {
+                let touched = parts.into_iter().flat_map(|part| self.grain.touched(part));
+                touched.fold(0, |all, (_, chunks)| all | chunks)
+            }
+            Err(_) => self.grain.whole_extent(),
+        })
     }
 
     pub fn note_adoption(&self, member: Member, epoch: Epoch) {

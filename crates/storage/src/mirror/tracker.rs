@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use conclave_cluster::Stamp;
+use conclave_cluster::{Stamp, View};
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_types::Epoch;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub(crate) struct Changes {
     pub blocks: Blocks,
     /// There may have been writes that nobody remembers.
     pub anywhere: bool,
+    /// There may have been writes that only its mirrors remember: any from this epoch on.
+    pub mirrored_since: Option<Epoch>,
 }
 
 impl Changes {
@@ -29,6 +31,7 @@ impl Changes {
         self.chunks.merge(&other.chunks);
         self.blocks.merge(&other.blocks);
         self.anywhere |= other.anywhere;
+        self.mirrored_since = self.mirrored_since.into_iter().chain(other.mirrored_since).min();
     }
 
     fn add(&mut self, grain: Grain, bytes: Range<u64>) {
@@ -37,7 +40,7 @@ impl Changes {
     }
 
     fn is_empty(&self) -> bool {
-        self.chunks.is_empty() && !self.anywhere
+        self.chunks.is_empty() && !self.anywhere && self.mirrored_since.is_none()
     }
 }
 
@@ -79,6 +82,13 @@ pub(crate) struct TrackedWrite {
 }
 
 impl State {
+    fn bequest(&self, members_since: Epoch) -> Bequest {
+        let mut changes = self.older.clone();
+        changes.merge(&self.recent);
+        self.writes.iter().for_each(|(_, write)| changes.add(self.grain, write.bytes.clone()));
+        Bequest { members_since, changes, relied_on: self.relied_on, made_in: None }
+    }
+
     fn watch_over(&self, bytes: &Range<u64>) -> Option<&Watch> {
         let watch = self.watch.as_ref()?;
         watch.chunks.among(self.grain.touched(bytes.clone())).next().map(|_| watch)
@@ -147,14 +157,15 @@ impl Tracker {
     pub fn bequeath(&self, members_since: Epoch) -> Bequest {
         self.0.update(|state| {
             state.is_bequeathed = true;
-            let mut changes = state.older.clone();
-            changes.merge(&state.recent);
-            state
-                .writes
-                .iter()
-                .for_each(|(_, write)| changes.add(state.grain, write.bytes.clone()));
-            Bequest { members_since, changes, relied_on: state.relied_on }
+            state.bequest(members_since)
         })
+    }
+
+    /// The same in case of death, for a disk that is behind in `view`, by which all writes now go.
+    pub fn make_will(&self, view: &View) -> Bequest {
+        let mut will = self.0.read(|state| state.bequest(view.members_since));
+        will.changes.merge(&Changes { mirrored_since: Some(view.epoch), ..Changes::default() });
+        Bequest { made_in: Some(view.epoch), ..will }
     }
 
     pub fn inherit(&self, bequest: &Bequest) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_cluster::{Change, DiskState};
 use conclave_disk::Event;
-use conclave_simulator::{DeviceFailure, LinkQuality, Probe, World, simulate};
+use conclave_simulator::{DeviceFailure, LinkQuality, Probe, Process, World, simulate};
 use conclave_storage::Options;
 use conclave_types::DiskId;
 use futures::future::join_all;
@@ -14,6 +14,7 @@ use futures::future::join_all;
 use crate::*;
 
 const BLOCKS: u64 = 256;
+const IN_FULL: &str = "storage: a disk was compared in full";
 
 pub async fn cluster_with_file(world: &World, options: Options) -> (Cluster, File) {
     let cluster = Cluster::small(world, 3, 4).await;
@@ -260,16 +261,27 @@ fn a_disk_that_returns_old_or_blank_is_never_read_until_it_is_resynced() {
 
 #[test]
 fn a_stray_write_of_an_evicted_node_is_wiped_from_a_returning_disk() {
-    simulate(0..8, |world| async move {
+    simulate(0..24, |world| async move {
         let (cluster, file) = cluster_with_file(&world, Options::database()).await;
         let group = cluster.group(1).await;
-        let copy = map_of(&group, "file").await.unwrap().extents().next().unwrap()[0];
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let (copy, doomed) = (copies[0], cluster.file(3, "file").await);
         world.sleep(Duration::from_secs(12)).await;
+        // Node 3 writes this copy and not the other.
+        world.cut(&cluster.node(3), &cluster.disk(copies[1].disk.0));
+        let writer = cluster.next_life(3).await.runtime;
+        writer.spawn(async move { drop(write_block(&doomed, 0, 666).await) });
+        let stray = || cluster.drive(copy.disk.0).peek(device_offset(&group, copy), BLOCK_SIZE);
+        world.until(Duration::from_secs(1), || stray() == block_of(666)).await;
         cluster.disk(copy.disk.0).kill();
+        // It may never hear that the disk has gone, or die just as it does, or later.
+        if world.seed() % 3 == 0 {
+            cluster.node(3).pause();
+        }
         until_state(&cluster, copy.disk.0, DiskState::Offline, PATIENCE).await;
+        world.sleep(Duration::from_millis(world.seed() % 3 / 2 * 500)).await;
         cluster.node(3).kill();
-        // As if node 3 had written this copy and not the other.
-        cluster.drive(copy.disk.0).poke(device_offset(&group, copy), &block_of(666));
+        world.sleep(Duration::from_millis(100)).await;
         world.heal();
         assert_sound(&cluster).await;
         assert_filled(&file, 1).await;
@@ -412,5 +424,39 @@ fn what_a_resync_found_in_place_survives_a_power_cut() {
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         let file = cluster.file(1, "file").await;
         assert!(file.read_copies(0, 8 * BLOCK_SIZE, Priority::Read).await.unwrap().agree());
+    });
+}
+
+#[test]
+fn a_disk_that_was_away_while_members_died_catches_up_on_what_changed() {
+    simulate(0..24, |world| async move {
+        let cluster = Cluster::small(&world, 3, 4).await;
+        let blocks = 16 * BLOCKS;
+        let group = cluster.group(1).await;
+        let file = group.create("file", blocks * BLOCK, Options::database()).await.unwrap();
+        file.write(0, block_of(1).repeat(blocks as usize).into(), Priority::Read).await.unwrap();
+        world.sleep(Duration::from_secs(12)).await;
+        let write_some = async |value| {
+            for node in 1..=3 {
+                let file = cluster.file(node, "file").await;
+                write_block(&file, world.random_in(0..blocks), value).await;
+            }
+        };
+        let (disk, full) = (1 + world.seed() as u16 % 4, world.probe_count(IN_FULL));
+        world.choose(&[Process::kill, Process::cut_power, Process::pause])(&cluster.disk(disk));
+        write_some(2).await;
+        until_state(&cluster, disk, DiskState::Offline, PATIENCE).await;
+        for value in 3..6 {
+            world.sleep(Duration::from_secs(20)).await;
+            write_some(value).await;
+            // The control node among them, and later its heir.
+            cluster.node(1 + (value as u16 + world.seed() as u16) % 3).restart();
+        }
+        world.sleep(Duration::from_secs(1)).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(world.probe_count(IN_FULL), full);
+        let file = cluster.file(1, "file").await;
+        let copies = file.read_copies(0, (blocks * BLOCK) as usize, Priority::Read).await;
+        assert!(copies.unwrap().agree());
     });
 }

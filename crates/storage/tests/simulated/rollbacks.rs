@@ -202,7 +202,7 @@ fn a_disk_that_dies_just_after_a_member_is_compared_in_full_only_if_it_lacks_its
 
 /// Every member in turn writes a block of its own and is restarted.
 #[test]
-fn a_disk_that_is_away_while_members_leave_is_compared_in_full_only_if_one_of_them_died() {
+fn a_disk_that_is_away_while_members_leave_or_die_is_not_compared_in_full() {
     simulate(0..24, |world| async move {
         let (cluster, _) = cluster_with_file(&world, Options::database()).await;
         let (away, dies) = (first_mirrors(&cluster).await[0], world.seed() as u16 % 6);
@@ -235,7 +235,7 @@ fn a_disk_that_is_away_while_members_leave_is_compared_in_full_only_if_one_of_th
             Vec::from_iter(copies.current[0].chunks(BLOCK_SIZE).map(value_of)),
             [1, 2, 2, 2]
         );
-        assert_eq!(world.probe_count(IN_FULL) > 0, (1..=3).contains(&dies));
+        assert_eq!(world.probe_count(IN_FULL), 0);
     });
 }
 
