@@ -335,7 +335,12 @@ impl Pages {
     /// Follows `primary` from now on, or nobody. Returns whether this member is ready to take its
     /// place. A primary that has died or is draining is kept until its pages have been passed on.
     pub fn stand_by_for(&self, primary: Option<Member>) -> bool {
-        self.0.standby.stand_by_for(primary)
+        self.0.standby.stand_by_for(primary, false)
+    }
+
+    /// The same, but leaving a recovery to another standby if one is ready.
+    pub fn stand_second_for(&self, primary: Member) -> bool {
+        self.0.standby.stand_by_for(Some(primary), true)
     }
 
     /// Asks this member's standby, if it has one, to get ready as fast as it can.

@@ -52,20 +52,29 @@ number_type! {
 pub(crate) type Tally = Vec<(Section, u64)>;
 
 /// A standby's word that its standby copies stand for a dead member's log up to a position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cover {
     pub member: Member,
     pub until: Lsn,
+    /// Members that died earlier, whose logs they stand for entirely.
+    pub predecessors: Vec<Member>,
+    /// It is to recover only if no other standby offers to.
+    pub is_second: bool,
 }
 
 impl Cover {
-    /// Where the covered log begins.
-    pub fn start_among(self, logs: &[LogSpan]) -> Lsn {
-        logs.iter().find(|log| log.member == self.member).expect("it was offered for these").start
+    /// A standby copy stands for entries of `logs` only if it was seen after this; or, without it, any may.
+    pub fn start_among(&self, logs: &[LogSpan]) -> Option<Lsn> {
+        let own = logs.iter().find(|log| log.member == self.member);
+        let has_predecessor = logs.iter().any(|log| self.predecessors.contains(&log.member));
+        Some(own.expect("it was offered for these").start).filter(|_| !has_predecessor)
     }
 
     /// What is left to be read of `log`.
-    pub fn rest_of(self, log: LogSpan) -> LogSpan {
+    pub fn rest_of(&self, log: LogSpan) -> LogSpan {
+        if self.predecessors.contains(&log.member) {
+            return LogSpan { start: log.end, ..log };
+        }
         let is_covered = log.member == self.member;
         LogSpan { start: if is_covered { log.start.max(self.until) } else { log.start }, ..log }
     }

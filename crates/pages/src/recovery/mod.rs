@@ -127,23 +127,26 @@ impl Recovery {
         }
 
         let offer = self.standby.offer_cover(roster, &logs).await;
+        let mut has_stood_in = false;
         for pass in 0.. {
             let count = suspects.len().min(partitions_per_pass.max(1) as usize);
             let wanted: Vec<_> = suspects.drain(..count).collect();
             let partitions: Vec<Partition> =
                 wanted.iter().map(|&(partition, _)| partition).collect();
-            let cover = offer.as_ref().map(|&(_, cover)| cover);
+            let cover = offer.as_ref().map(|(_, cover)| cover.clone());
             let (all_wanted, needs_another, cover) =
                 self.agree_on_pass(roster, pass, wanted, !suspects.is_empty(), cover).await;
             if !all_wanted.is_empty() {
                 let asked = self.context.runtime.now() - started;
                 let plan = Plan { roster, pass, logs: &logs, partitions, all_wanted };
+                let standby = cover.as_ref().map(|&(node, _)| node);
+                has_stood_in |= standby == Some(self.context.me.node);
                 let lost_pages = match cover {
                     Some(cover) => self.recover_on_standby(plan, cover, &offer).await?,
                     None => self.recover_on_masters(plan).await?,
                 };
                 let (opened, standby) =
-                    (self.context.runtime.now() - started, cover.map(|it| it.0.0));
+                    (self.context.runtime.now() - started, standby.map(|it| it.0));
                 tracing::info!(pass, bytes, lost_pages, standby, ?asked, ?opened, "read the logs");
             }
             if !needs_another {
@@ -154,7 +157,7 @@ impl Recovery {
         }
         let sweep_pages = if offer.is_some() { GENTLE_SWEEP_PAGES } else { usize::MAX };
         drop(offer);
-        self.standby.end_replica_of_departed(roster);
+        self.standby.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
         self.last_opened.set(Some(roster.generation));
         self.locks.note_recovered();
         if !dead_logs.is_empty() {
@@ -183,7 +186,9 @@ impl Recovery {
         self.await_inbox(|it| it.passes.get(&pass).is_some_and(|it| it.asked == everyone)).await;
         self.inbox.update(|inbox| {
             let pass = inbox.pass(pass);
-            (std::mem::take(&mut pass.wanted), pass.needs_another, pass.covers.pop_first())
+            let covers = std::mem::take(&mut pass.covers).into_iter();
+            let cover = covers.min_by_key(|(node, cover)| (cover.is_second, *node));
+            (std::mem::take(&mut pass.wanted), pass.needs_another, cover)
         })
     }
 

@@ -38,7 +38,8 @@ impl StandbyCopy {
         copy.version = change.version;
         if change.is_image {
             image::unpack(change.bytes, &mut copy.body);
-            self.pending = Vec::new();
+            // What is pending may be of another log, and later.
+            self.absorb_pending(apply);
         } else {
             apply(&mut copy.body, change.bytes);
         }
@@ -47,9 +48,13 @@ impl StandbyCopy {
     fn seed(&mut self, apply: Apply, copy: PageCopy) {
         if copy.version > self.version() {
             self.copy = Some(copy);
-            let pending = std::mem::take(&mut self.pending);
-            entry::changes(&pending).for_each(|change| self.absorb(apply, change));
+            self.absorb_pending(apply);
         }
+    }
+
+    fn absorb_pending(&mut self, apply: Apply) {
+        let pending = std::mem::take(&mut self.pending);
+        entry::changes(&pending).for_each(|change| self.absorb(apply, change));
     }
 }
 
@@ -104,6 +109,12 @@ impl StandbyCopies {
         self.account(pending, 0);
     }
 
+    /// For following another log. Returns the pages that need a seed.
+    pub fn set_seen_at(&mut self, position: Lsn) -> impl Iterator<Item = PageId> {
+        self.all.values_mut().for_each(|it| Arc::make_mut(it).seen_at = position);
+        self.all.iter().filter(|(_, it)| !it.pending.is_empty()).map(|(&page, _)| page)
+    }
+
     /// Drops the standby copies whose entries all end by `position`.
     pub fn forget_until(&mut self, position: Lsn) {
         let old = self.all.iter().filter(|(_, standby_copy)| standby_copy.seen_at <= position);
@@ -143,6 +154,18 @@ mod tests {
         let mut copy = PageCopy::new(PAGE, Version(version.into()), &BLANK);
         copy.body[0] = version;
         standby_copies.seed(COUNT, copy)
+    }
+
+    #[test]
+    fn an_older_image_leaves_later_entries_pending() {
+        let (mut standby_copies, mut image, mut record) =
+            (StandbyCopies::default(), Vec::new(), Vec::new());
+        absorb(&mut standby_copies, 9);
+        image::append(&mut image, &BLANK);
+        entry::append_image(&mut record, PAGE, Version(5), &image);
+        standby_copies.absorb(COUNT, entry::changes(&record).next().unwrap(), Lsn(10));
+        assert!(!seed(&mut standby_copies, 8));
+        assert_eq!(standby_copies.all[&PAGE].version(), Version(9));
     }
 
     #[test]

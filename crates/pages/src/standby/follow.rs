@@ -53,6 +53,10 @@ impl Standby {
             let is_replaced =
                 |it: &Option<_>| it.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &replica));
             let work = async {
+                let legacy = self.legacy.lock().take();
+                if let Some(legacy) = legacy {
+                    self.inherit(&replica, legacy).await;
+                }
                 tokio::select! {
                     biased;
                     () = self.follow(&replica) => {}
@@ -70,19 +74,23 @@ impl Standby {
 
     /// Returns when the primary has gone.
     async fn follow(self: &Arc<Self>, replica: &Arc<Replica>) {
-        let mut is_first = true;
+        let mut first_start = None;
         while let Some(log_status) = self.ask_for_log_status(replica.primary).await {
             // Every page that a leaving primary changes after the last look has to be sent whole.
             let haste = if log_status.is_leaving { HASTE } else { 1 };
             let tick = self.context.runtime.sleep(self.context.settings.follow_interval / haste);
-            if std::mem::take(&mut is_first) {
+            if first_start.is_none() {
+                first_start = Some(log_status.durable.start);
                 // Every round that has already been let through began before this.
                 let mut state = replica.state.lock();
                 state.trusted_after = state.trusted_after.max(log_status.end);
                 state.watching_since = self.context.runtime.now();
             }
             let Some(behind) = self.read_on(replica, log_status).await else { return };
-            if !self.make_room(replica, log_status.durable.start) {
+            // The round that cuts this log further has retired those of its predecessors.
+            let is_cut_since = Some(log_status.durable.start) > first_start;
+            let may_forget = is_cut_since || replica.state.lock().predecessors.is_empty();
+            if !self.make_room(replica, may_forget.then_some(log_status.durable.start)) {
                 return self.rest_without_room(replica).await;
             }
             let (size, chunk_bytes) = (replica.size(), self.follow_chunk_bytes() as u64);
@@ -107,7 +115,7 @@ impl Standby {
         }
     }
 
-    fn follow_chunk_bytes(&self) -> usize {
+    pub(super) fn follow_chunk_bytes(&self) -> usize {
         self.context.settings.scan_chunk_bytes / 2
     }
 
@@ -153,7 +161,7 @@ impl Standby {
         Some(if chunks.next().is_some() { rest.bytes() } else { 0 })
     }
 
-    async fn absorb(
+    pub(super) async fn absorb(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         records: &Arc<Records>,
@@ -186,13 +194,14 @@ impl Standby {
 
     /// Standby copies get the memory of frames that have no body, less some for the cache and the runs to
     /// grow into. Those whose entries have been cut go first. Returns whether the rest fit.
-    fn make_room(&self, replica: &Replica, cut: Lsn) -> bool {
+    fn make_room(&self, replica: &Replica, cut: Option<Lsn>) -> bool {
         let room =
             self.cache.frames().bare_count().saturating_sub(self.cache.frames().capacity() / 8);
         let used = || replica.frames_taken();
         if used() <= room {
             return true;
         }
+        let Some(cut) = cut else { return false };
         self.context.runtime.probe("pages: old standby copies were dropped");
         Partition::all().for_each(|partition| replica.partition(partition).forget_until(cut));
         used() <= room - room / 16

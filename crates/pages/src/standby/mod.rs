@@ -10,6 +10,8 @@
 //! - When the primary has died, the standby copies stand for the part of its log that was followed. Only
 //!   the rest is read, and the standby inherits all lost pages instead of their lock masters.
 //!
+//! A second standby does the same, and is then ready at once for the next primary (`legacy`).
+//!
 //! # When a standby copy can replace the disk's copy
 //!
 //! Rebuilding needs every version after the one that it starts from. A page may have left the
@@ -20,6 +22,7 @@
 //! is still there. The other standby copies are merely compared with the disk's copy.
 
 mod follow;
+mod legacy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +32,7 @@ use conclave_runtime::{Bug, Instant, Watched};
 use conclave_types::{HashMap, HashSet, Member};
 use parking_lot::{Mutex, MutexGuard};
 
+use self::legacy::Legacy;
 use crate::cache::BufferCache;
 use crate::context::Context;
 use crate::locks::UnlockedCopies;
@@ -67,6 +71,9 @@ struct State {
     is_hurried: bool,
     /// How far the log had been followed when a recovery first asked.
     frozen_at: Option<Lsn>,
+    /// Earlier primaries, for whose whole logs the standby copies stand as well.
+    predecessors: Vec<Member>,
+    is_second: bool,
 }
 
 /// This member as a standby, and as a primary.
@@ -77,6 +84,7 @@ pub(crate) struct Standby {
     post: Arc<Post>,
     apply: Apply,
     replica: Watched<Option<Arc<Replica>>>,
+    legacy: Mutex<Option<Legacy>>,
     is_leaving: AtomicBool,
 }
 
@@ -88,7 +96,7 @@ impl Standby {
         post: &Arc<Post>,
         apply: Apply,
     ) -> Arc<Self> {
-        let (replica, is_leaving) = Default::default();
+        let (replica, legacy, is_leaving) = Default::default();
         Arc::new(Self {
             context: context.clone(),
             cache: cache.clone(),
@@ -96,16 +104,21 @@ impl Standby {
             post: post.clone(),
             apply,
             replica,
+            legacy,
             is_leaving,
         })
     }
 
-    pub fn stand_by_for(&self, primary: Option<Member>) -> bool {
+    pub fn stand_by_for(&self, primary: Option<Member>, is_second: bool) -> bool {
+        let lapsed = self.legacy.lock().take_if(|it| it.has_lapsed(self.context.runtime.now()));
+        lapsed.into_iter().for_each(|it| self.context.runtime.spawn(async move { drop(it) }));
         let (view, current) = (self.context.membership.view(), self.replica());
         let primary = primary.filter(|&it| it != self.context.me && view.is_on_duty(it));
         match current {
             Some(replica) if Some(replica.primary) == primary => {
-                return replica.state.lock().is_ready;
+                let mut state = replica.state.lock();
+                state.is_second = is_second;
+                return state.is_ready;
             }
             Some(replica) if !view.is_on_duty(replica.primary) => {}
             None if primary.is_none() => {}
@@ -144,7 +157,7 @@ impl Replica {
     }
 
     /// The lost pages of `partition` that the logs mention, with their redo. `found` is what the rest of
-    /// the logs holds, and the primary's begins at `start`.
+    /// the logs holds, and `start` is that of [`Cover::start_among`].
     ///
     /// A page that any member `claimed` to own in the reconfiguration is not lost, even if it has no owner by now.
     /// It may have been changed since the logs were measured, and only the disk would show that.
@@ -152,7 +165,7 @@ impl Replica {
         &self,
         (partition, suspects, claimed): (Partition, Selection, Vec<Holding>),
         found: Vec<(PageId, LostRedo)>,
-        start: Lsn,
+        start: Option<Lsn>,
     ) -> Vec<(PageId, LostRedo)> {
         let trusted_after = self.state.lock().trusted_after;
         let standby_copies = self.partition(partition);
@@ -170,7 +183,7 @@ impl Replica {
         let redo_of = |page| {
             let (found, standby_copy) = (found.remove(&page), standby_copies.all.get(&page));
             let is_mentioned =
-                standby_copy.is_some_and(|standby_copy| standby_copy.seen_at > start);
+                standby_copy.is_some_and(|standby_copy| Some(standby_copy.seen_at) > start);
             let redo = found.or_else(|| is_mentioned.then(|| nothing.clone()))?;
             let is_trusted =
                 standby_copy.is_some_and(|standby_copy| standby_copy.seen_at > trusted_after);
@@ -229,7 +242,12 @@ impl Standby {
         let followed_to = replica.followed_to.lock().await.take();
         let mut state = replica.state.lock();
         state.frozen_at = state.frozen_at.or(followed_to);
-        let cover = Cover { member: replica.primary, until: state.frozen_at? };
+        let cover = Cover {
+            member: replica.primary,
+            until: state.frozen_at?,
+            predecessors: state.predecessors.clone(),
+            is_second: state.is_second,
+        };
         let is_whole = !state.has_holes;
         let left: u64 = logs.iter().map(|&log| cover.rest_of(log).bytes()).sum();
         let saves_time = state.is_ready && left <= self.context.settings.recovery_bytes / 2;
@@ -239,12 +257,15 @@ impl Standby {
         (is_whole && is_offered).then_some((replica, cover))
     }
 
-    /// Frees the standby copies of a primary whose pages have been recovered.
-    pub fn end_replica_of_departed(&self, roster: &Roster) {
+    /// Ends the following of a primary whose pages have been recovered. With `dead_logs`, which is
+    /// when they were not recovered here, its standby copies are kept for its successor.
+    pub fn end_replica_of_departed(&self, roster: &Roster, dead_logs: Option<&[LogSpan]>) {
         let view = self.context.membership.view();
         let has_departed =
             |it: &Arc<Replica>| !roster.contains(it.primary) && view.has_evicted(it.primary);
-        if self.replica().filter(has_departed).is_some() {
+        if let Some(replica) = self.replica().filter(has_departed) {
+            let now = self.context.runtime.now();
+            *self.legacy.lock() = dead_logs.and_then(|logs| Legacy::of(replica, logs, now));
             self.set_replica(None);
         }
     }

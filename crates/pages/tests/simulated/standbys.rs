@@ -159,3 +159,54 @@ fn a_standby_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
     });
     coverage.assert_reached(&["pages: a standby skipped to the end of the log"]);
 }
+
+/// Node 2 takes the place of node 3, changes some pages, and dies before any checkpoint.
+#[test]
+fn a_second_standby_is_ready_for_the_next_primary() {
+    simulate(0..8, |world| async move {
+        let rig = rehearsed(&world).await;
+        let [second, first, primary] = [1, 2, 3].map(|node| rig.life(node).layers);
+        world.until(5 * SECOND, || second.stand_second_for(primary.membership().me())).await;
+        // The end of this is in no standby copy yet.
+        change_all(&rig, 3).await;
+        rig.cluster.node(3).kill();
+        world.sleep(SECOND / 4).await;
+        world.until(3 * SECOND, || second.stand_by_for(Some(first.membership().me()))).await;
+        assert_eq!(world.probe_count("pages: a standby kept its copies for the next primary"), 1);
+        if world.seed() % 2 == 0 {
+            change_all(&rig, 2).await;
+        }
+        rig.cluster.node(2).kill();
+        world.sleep(SECOND).await;
+        assert_eq!(world.probe_count("pages: a standby recovered its primary"), 2);
+        rig.verify_on(1).await;
+    });
+}
+
+/// All follow the control node, which dies again and again, so standby copies outlive many logs.
+#[test]
+fn standby_copies_pass_from_primary_to_primary_and_lose_nothing() {
+    let coverage = simulate(0..24, |world| async move {
+        let mut setup = Setup::varied(&world, 1000);
+        setup.pages.follow_interval = Duration::from_millis(5);
+        let workload = Workload::new(*world.choose(&[12, 60, 300]), 1, 5, *world.choose(&[0, 200]));
+        let rig = Rig::start(&world, Shape::new(4, 3), setup, workload).await;
+        rig.run_clients();
+        for _ in 0..8 {
+            let mut control = 1;
+            for _ in 0..world.random_in(4..20) {
+                for life in (1..=4).filter_map(|it| rig.cluster.life(it)) {
+                    let primary = life.membership.view().control;
+                    control = primary.node.0;
+                    life.runtime.clone().spawn(async move {
+                        life.layers.stand_second_for(primary);
+                    });
+                }
+                world.sleep(SECOND / 10).await;
+            }
+            rig.cluster.node(control).restart();
+        }
+        rig.heal_and_verify().await;
+    });
+    coverage.assert_reached(&["pages: a standby kept its copies for the next primary"]);
+}

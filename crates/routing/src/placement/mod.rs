@@ -33,7 +33,7 @@ use smallvec::SmallVec;
 
 use self::hot::{HeatMap, Verdict};
 use self::spread::{LeafHeat, Spread};
-use self::succession::{Load, Standby, Succession, better_hub, successor};
+use self::succession::{Load, Standbys, Succession, better_hub, successor};
 use self::traffic::{Demand, Traffic};
 use crate::Settings;
 use crate::forward::Forwarder;
@@ -70,7 +70,7 @@ struct Routes {
     trees: Verdict,
     /// The part of the transactions that the rule judges by their leaves.
     spread: f64,
-    standby: Option<Standby>,
+    standbys: Standbys,
 }
 
 /// What only the hub knows.
@@ -193,7 +193,9 @@ impl Placement {
         let is_hot = access_set.wants().any(|want| trees.is_hot(want.tree))
             || missed.iter().any(is_presumed_hot);
         // After a start of the whole cluster, a new member's guess is who will be the hub.
-        let hub = || hub.unwrap_or_else(|| successor(&self.membership.view(), None)).member;
+        let hub = || {
+            hub.unwrap_or_else(|| successor(&self.membership.view(), Standbys::default())).member
+        };
         is_hot.then(hub).filter(|&hub| hub != me)
     }
 
@@ -247,19 +249,21 @@ impl Placement {
             view = next;
             let mut routes = self.routes.write();
             if let Some(hub) = routes.hub.filter(|hub| !view.is_on_duty(hub.member)) {
-                let standby = routes.standby.take();
-                routes.hub = Some(successor(&view, standby));
+                let standbys = routes.standbys;
+                let heir = successor(&view, standbys);
+                (routes.hub, routes.standbys) = (Some(heir), standbys.after(heir.member, &view));
                 if view.contains(hub.member) {
                     self.runtime.probe("placement: the hub drained");
-                } else if standby.is_some_and(|it| it.is_ready && view.is_on_duty(it.member)) {
+                } else if standbys.first_ready(&view).is_some() {
                     self.runtime.probe("placement: the hub died, and its standby was ready");
                 } else {
                     self.runtime.probe("placement: the hub died");
                 }
                 let heat_map = HeatMap::inheriting(&routes.trees.hot);
                 let spread = Spread::inheriting(routes.spread);
+                let succession = Succession::inheriting(routes.standbys);
                 drop(routes);
-                *self.judge.lock() = Judge { heat_map, spread, ..Judge::default() };
+                *self.judge.lock() = Judge { heat_map, spread, succession, ..Judge::default() };
             }
         }
     }
@@ -284,7 +288,7 @@ impl Placement {
             let hub = {
                 let mut routes = self.routes.write();
                 if routes.hub.is_none() && intervals >= INTERVALS_OF_LISTENING {
-                    routes.hub = Some(successor(&view, None));
+                    routes.hub = Some(successor(&view, Standbys::default()));
                 }
                 routes.hub
             };
@@ -348,8 +352,8 @@ impl Placement {
         if spread > 0.0 {
             self.runtime.probe("placement: the hub spread its work");
         }
-        let standby = self.name_standby(judge, own_load, view);
-        Routes { hub: Some(hub), trees, spread, standby }
+        let standbys = self.name_standbys(judge, own_load, view);
+        Routes { hub: Some(hub), trees, spread, standbys }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {
@@ -367,9 +371,9 @@ impl Hooks for Placement {
     /// The hub, or else the member that is about to be.
     fn queue_master(&self) -> Member {
         let view = self.membership.view();
-        let Routes { hub, standby, .. } = *self.routes.read();
+        let Routes { hub, standbys, .. } = *self.routes.read();
         let hub = hub.filter(|hub| view.is_on_duty(hub.member));
-        hub.unwrap_or_else(|| successor(&view, standby)).member
+        hub.unwrap_or_else(|| successor(&view, standbys)).member
     }
 }
 

@@ -3,6 +3,7 @@
 //! A hub that runs most of the work from its cache has most of the pages in use, and the redo.
 //! So it names a standby, which keeps copies of them (see `conclave_pages`). If that is ready
 //! when the hub dies or drains, the work stays together and merely goes to another address.
+//! A second standby then moves up, and so the next hub is never without one.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -59,9 +60,29 @@ impl Load {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Standby {
-    pub member: Member,
-    pub is_ready: bool,
+struct Standby {
+    member: Member,
+    is_ready: bool,
+}
+
+/// In the order of succession.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Standbys([Option<Standby>; 2]);
+
+impl Standbys {
+    fn on_duty(self, view: &View) -> impl Iterator<Item = Standby> {
+        self.0.into_iter().flatten().filter(|it| view.is_on_duty(it.member))
+    }
+
+    pub fn first_ready(self, view: &View) -> Option<Member> {
+        self.on_duty(view).find(|it| it.is_ready).map(|it| it.member)
+    }
+
+    /// Those that are left once `heir` is the hub.
+    pub fn after(self, heir: Member, view: &View) -> Self {
+        let other = self.on_duty(view).find(|it| it.member != heir);
+        Self([other.map(|it| Standby { is_ready: false, ..it }), None])
+    }
 }
 
 /// What the hub remembers of its standby.
@@ -70,12 +91,18 @@ pub(super) struct Succession {
     intervals: u32,
     /// For how much longer the hub counts as running most of the work.
     has_most_work_for: Duration,
-    standby: Option<Standby>,
+    standbys: Standbys,
 }
 
 impl Succession {
+    /// The work that called for these standbys is about to come here.
+    pub fn inheriting(standbys: Standbys) -> Self {
+        let has_most_work_for = if standbys.0[0].is_some() { LINGER } else { Duration::ZERO };
+        Self { intervals: 0, has_most_work_for, standbys }
+    }
+
     pub fn hear(&mut self, from: Member, is_ready: bool) {
-        if let Some(standby) = self.standby.as_mut().filter(|it| it.member == from) {
+        if let Some(standby) = self.standbys.0.iter_mut().flatten().find(|it| it.member == from) {
             standby.is_ready = is_ready;
         }
     }
@@ -83,8 +110,8 @@ impl Succession {
 
 /// The standby, or else the last member. The first is usually the control node, and one death
 /// should not cost both.
-pub(super) fn successor(view: &View, standby: Option<Standby>) -> Hub {
-    let named = standby.map(|it| it.member).filter(|&it| view.is_on_duty(it));
+pub(super) fn successor(view: &View, standbys: Standbys) -> Hub {
+    let named = standbys.first_ready(view).or(standbys.on_duty(view).next().map(|it| it.member));
     let member = named.or(view.on_duty().next_back()).expect("somebody is on duty");
     Hub { since: view.epoch, precedence: 0, member }
 }
@@ -109,7 +136,8 @@ fn has_most_work(own: Load, all: &BTreeMap<Member, Load>, interval: Duration) ->
 
 impl Placement {
     pub fn standby(&self) -> Option<Member> {
-        self.routes.read().standby.filter(|it| it.is_ready).map(|it| it.member)
+        let standbys = self.routes.read().standbys;
+        standbys.first_ready(&self.membership.view())
     }
 
     /// For an instance that is about to drain: waits until it is no hub, or can be done without.
@@ -121,7 +149,7 @@ impl Placement {
             let is_needed = self.hub() == Some(self.membership.me())
                 && self.calls_for_standby(&self.judge.lock().succession)
                 && view.on_duty().any(|member| member != self.membership.me());
-            if !is_needed || self.standby().is_some_and(|it| view.is_on_duty(it)) {
+            if !is_needed || self.standby().is_some() {
                 return;
             }
             self.runtime.sleep(self.settings.placement_interval / 4).await;
@@ -136,12 +164,12 @@ impl Placement {
         }
     }
 
-    pub(super) fn name_standby(
+    pub(super) fn name_standbys(
         &self,
         Judge { succession, loads, .. }: &mut Judge,
         own: Load,
         view: &View,
-    ) -> Option<Standby> {
+    ) -> Standbys {
         let interval = self.settings.placement_interval;
         succession.has_most_work_for = match has_most_work(own, loads, interval) {
             Some(true) => LINGER,
@@ -151,20 +179,28 @@ impl Placement {
         succession.intervals = succession.intervals.saturating_add(1);
         let has_settled =
             succession.intervals > INTERVALS_OF_SETTLING || self.is_leaving.load(Ordering::Relaxed);
-        let another = || {
-            let member = view.on_duty().rfind(|&member| member != self.membership.me())?;
-            Some(Standby { member, is_ready: false })
-        };
-        let standby = succession.standby.filter(|it| view.is_on_duty(it.member));
-        let is_called_for = has_settled && self.calls_for_standby(succession);
-        succession.standby = standby.or_else(another).filter(|_| is_called_for);
-        succession.standby
+        let mut named = Vec::from_iter(succession.standbys.on_duty(view));
+        // One at a time, as each borrows all the pages in use.
+        if has_settled && named.iter().all(|it| it.is_ready) {
+            let is_free = |it: &Member| {
+                *it != self.membership.me() && named.iter().all(|named| named.member != *it)
+            };
+            let member = view.on_duty().rfind(is_free);
+            named.extend(member.map(|member| Standby { member, is_ready: false }));
+        }
+        named.retain(|_| self.calls_for_standby(succession));
+        succession.standbys = Standbys([0, 1].map(|place| named.get(place).copied()));
+        succession.standbys
     }
 
     /// Follows the hub if it has named this instance. Returns whether this is ready to replace it.
     pub(super) fn play_standby(&self) -> bool {
-        let Routes { hub, standby, .. } = *self.routes.read();
-        let is_named = standby.is_some_and(|it| it.member == self.membership.me());
-        self.forest.pages().stand_by_for(hub.filter(|_| is_named).map(|hub| hub.member))
+        let Routes { hub, standbys, .. } = *self.routes.read();
+        let is_me = |it: &Option<Standby>| it.is_some_and(|it| it.member == self.membership.me());
+        match hub.zip(standbys.0.iter().position(is_me)) {
+            Some((hub, 0)) => self.forest.pages().stand_by_for(Some(hub.member)),
+            Some((hub, _)) => self.forest.pages().stand_second_for(hub.member),
+            None => self.forest.pages().stand_by_for(None),
+        }
     }
 }

@@ -1,0 +1,79 @@
+//! Keeping the standby copies of a primary that has gone, for following its successor.
+//!
+//! Copying all the pages in use takes many seconds, and the dead log stays for longer still. A second
+//! standby has both already. It absorbs what is left of the dead log, and from then on its standby
+//! copies stand for all of that as well. They are trusted only once the successor has changed them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_redo::{LogSpan, Lsn};
+use conclave_runtime::Instant;
+use conclave_types::Member;
+
+use super::{Replica, Standby};
+use crate::peers::roster::Partition;
+
+/// For how long standby copies are kept in the hope of being asked to follow somebody else.
+const KEPT_FOR: Duration = Duration::from_secs(10);
+
+const RETIRED_LOGS_MAX: usize = 8;
+
+pub(super) struct Legacy {
+    replica: Arc<Replica>,
+    /// What has not been followed of its primary's log, unless that is retired.
+    rest: Option<LogSpan>,
+    /// The dead logs that they will then stand for.
+    covered: Vec<Member>,
+    left_at: Instant,
+}
+
+impl Legacy {
+    /// Nothing, unless the standby copies stand for all of the dead log but its end.
+    pub fn of(replica: Arc<Replica>, dead_logs: &[LogSpan], now: Instant) -> Option<Self> {
+        let state = replica.state.lock();
+        let rest = match dead_logs.iter().find(|log| log.member == replica.primary) {
+            Some(&log) => Some(LogSpan { start: log.start.max(state.frozen_at?), ..log }),
+            None => None,
+        };
+        let is_whole = state.is_ready && !state.has_holes;
+        // Another member may yet list a log that has just been retired, and must not read it again.
+        let is_listed = |member: &Member| dead_logs.iter().any(|log| log.member == *member);
+        let mut covered = [&state.predecessors[..], &[replica.primary]].concat();
+        if covered.len() > RETIRED_LOGS_MAX && !is_listed(&covered[0]) {
+            covered.remove(0);
+        }
+        drop(state);
+        is_whole.then_some(Self { replica, rest, covered, left_at: now })
+    }
+
+    pub fn has_lapsed(&self, now: Instant) -> bool {
+        now - self.left_at > KEPT_FOR
+    }
+}
+
+impl Standby {
+    /// Gives `heir`, which is empty, the standby copies of `legacy`: all of them or none.
+    pub(super) async fn inherit(self: &Arc<Self>, heir: &Replica, legacy: Legacy) {
+        let Legacy { replica, rest, covered, .. } = legacy;
+        for chunk in rest.iter().flat_map(|rest| rest.chunks(self.follow_chunk_bytes())) {
+            let Ok(records) = self.redo.read(chunk).await else { return };
+            if self.absorb(&replica, &Arc::new(records)).await.is_none() {
+                return;
+            }
+        }
+        // If this is cancelled halfway, no position says what the standby copies hold.
+        let Some(start) = heir.followed_to.lock().await.take() else { return };
+        for partition in Partition::all() {
+            let mut standby_copies = std::mem::take(&mut *replica.partition(partition));
+            standby_copies.set_seen_at(Lsn::default()).for_each(|page| heir.unseeded.push(page));
+            *heir.partition(partition) = standby_copies;
+            if partition.index() % 64 == 0 {
+                self.context.runtime.yield_now().await;
+            }
+        }
+        heir.state.lock().predecessors = covered;
+        *heir.followed_to.lock().await = Some(start);
+        self.context.runtime.probe("pages: a standby kept its copies for the next primary");
+    }
+}
