@@ -73,6 +73,8 @@ pub struct Settings {
     pub stagger: Duration,
     /// How long the first nodes of a cold start wait for the rest.
     pub founding_wait: Duration,
+    /// How long newcomers wait at most for a member that is still opening its layers.
+    pub opening_patience: Duration,
     /// How long a failed disk that still answers stays offline. It doubles with each failure.
     pub failed_disk_rest: Duration,
     /// The operator's word that no disk was put back from a copy, so that a cold start need not wait
@@ -101,6 +103,7 @@ impl Default for Settings {
             request_timeout: Duration::from_secs(6),
             stagger: Duration::from_millis(250),
             founding_wait: Duration::from_millis(500),
+            opening_patience: Duration::from_secs(2),
             failed_disk_rest: Duration::from_secs(5),
             give_up_missing_disks: false,
             disk: conclave_disk::Settings::default(),

@@ -67,6 +67,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         published: Epoch(0),
         members: Vec::new(),
         leaving: false,
+        opening: false,
         overloaded: false,
         vote_silence: Duration::ZERO,
         vote_latency: Duration::ZERO,

@@ -144,6 +144,11 @@ impl Membership {
         self.agent().raise_stamp().await
     }
 
+    /// Says that the layers above are open, so that the next newcomer need wait no longer.
+    pub fn note_opened(&self) {
+        self.agent().know(|knowledge| (knowledge.has_opened, knowledge.alarmed) = (true, true));
+    }
+
     /// For the history: this member took `took` to recover what those evicted in `epoch` left.
     pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
         let timing = Timing { fencing: None, recovery: Some(took) };

@@ -269,6 +269,7 @@ async fn run_node<T, E: Display, Opening: Future<Output = Result<T, E>>>(
         };
         match opened {
             Ok(layers) => {
+                membership.note_opened();
                 let _listed = Listed::new(
                     &lives,
                     Life { runtime, membership: membership.clone(), layers, start },

@@ -138,6 +138,7 @@ impl Instance {
         };
         match opened {
             Some(Ok(stack)) => {
+                membership.note_opened();
                 tracing::info!(%member, opened_in = ?(runtime.now() - joined), "serving");
                 self.serve(stack).await;
             }

@@ -28,6 +28,9 @@ pub struct Settings {
     pub scrub: scrub::Settings,
 }
 
+/// Beyond this, the processor time that a second standby takes is needed for the payments.
+const SECOND_STANDBY_RATE_ON_ONE_MACHINE: u32 = 70_000;
+
 impl Settings {
     /// The defaults, but for what `config` says of `instance`.
     pub fn of(config: &Config, instance: &InstanceConfig) -> Self {
@@ -84,6 +87,9 @@ impl Settings {
         let is_here = |address: &Address| address.shares_a_machine_with(&instance.sql);
         if config.disks.iter().all(|disk| is_here(&disk.address)) {
             settings.pages.redo.hedge_after = HEDGE_AFTER_ON_ONE_MACHINE;
+        }
+        if config.instances.iter().all(|other| is_here(&other.sql)) {
+            settings.routing.second_standby_rate_max = Some(SECOND_STANDBY_RATE_ON_ONE_MACHINE);
         }
         settings
     }

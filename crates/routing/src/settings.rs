@@ -9,6 +9,8 @@ pub struct Settings {
     /// On only in tests: work without a hot leaf stays at its origin, as if the hub had no room.
     pub always_spread: bool,
     pub standby: StandbyPolicy,
+    /// The most commits a second at which the hub names a second standby.
+    pub second_standby_rate_max: Option<u32>,
     /// How often traffic is reported to the hub, and the hot trees announced.
     pub placement_interval: Duration,
     /// How long a transaction waits for its leaves before it asks again where it should run. Until
@@ -33,6 +35,7 @@ impl Default for Settings {
             forwarding: true,
             always_spread: false,
             standby: StandbyPolicy::UnderLoad,
+            second_standby_rate_max: None,
             placement_interval: Duration::from_millis(250),
             first_recheck: Duration::from_millis(2),
             hot_writes_per_second: 25,

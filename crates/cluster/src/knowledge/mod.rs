@@ -40,6 +40,8 @@ pub(crate) struct Knowledge {
     /// Set once this node, having been a member, knows that it is none.
     pub ousted: bool,
     pub leaving: bool,
+    pub has_opened: bool,
+    admitted_at: Option<Instant>,
     /// Peers with which the mesh cannot go on.
     pub broken_links: Vec<Member>,
     overloaded_until: Instant,
@@ -94,6 +96,8 @@ impl Knowledge {
             settled: None,
             ousted: false,
             leaving: false,
+            has_opened: false,
+            admitted_at: None,
             broken_links: Vec::new(),
             overloaded_until: now,
             threads: Threads::default(),
@@ -268,7 +272,10 @@ impl Knowledge {
 
         let (now, token) = (self.now, report.seat.token);
         let known = self.life(&report.seat).report.clone();
-        self.alarmed |= known.as_ref().is_none_or(|known| report.leaving && !known.leaving);
+        self.alarmed |= known.as_ref().is_none_or(|known| {
+            report.leaving && !known.leaving
+                || known.opening && !report.opening && known.sequence < report.sequence
+        });
         let life = self.lives.get_mut(&token).expect("it was just looked up");
         if known.is_none_or(|known| known.sequence < report.sequence) {
             (life.report, life.reported_at) = (Some(Arc::new(report)), now);
@@ -305,6 +312,7 @@ impl Knowledge {
         }
         if record.member_with(self.token).is_some() && record.is_settled(|it| shown(it).recorded) {
             (self.settled, self.mostly_fenced_since) = (Some(record.clone()), None);
+            self.admitted_at.get_or_insert(self.now);
             self.alarmed = true;
         }
     }

@@ -32,6 +32,8 @@ impl Knowledge {
             published: view.map(|view| view.epoch).unwrap_or_default(),
             members: view.map(|view| view.members.clone()).unwrap_or_default(),
             leaving: self.leaving,
+            opening: !self.has_opened
+                && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience),
             overloaded: self.is_overloaded(),
             vote_silence: self.vote_silence(),
             vote_latency: self.by_vote_majority(latency),

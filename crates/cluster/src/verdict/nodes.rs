@@ -164,6 +164,10 @@ impl Court<'_> {
         members: &[&NodeEvidence],
         mut newcomers: Vec<&'n NodeEvidence>,
     ) -> Vec<&'n NodeEvidence> {
+        // A join that interrupts another, or the recovery of a cold start, has every log read again.
+        if members.iter().any(|it| it.report.as_ref().is_some_and(|report| report.opening)) {
+            return Vec::new();
+        }
         let in_touch = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).prompt && b.peer(a).prompt;
         newcomers.retain(|node| {
             let is_other = |member: &NodeEvidence| member.seat.member.node != node.seat.member.node;

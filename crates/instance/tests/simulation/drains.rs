@@ -314,3 +314,23 @@ fn a_report_goes_on_while_others_restart_and_is_never_wrong() {
         "snapshot: before-images were spilled",
     ]);
 }
+
+/// The second would cancel the generation in which the first is given its part of the locks.
+#[test]
+fn instances_that_join_together_have_no_log_read() {
+    simulate(0..12, |world| async move {
+        let cluster = start(&world, 4).await;
+        for id in [3, 4] {
+            world.within(PATIENCE, cluster.stop(id, Stop::Drain)).await;
+        }
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        ask(&mut connection, "UPDATE counts SET n = n + 1").await;
+        let scanned = |id| cluster.stack(id).unwrap().pages.statistics().scanned_bytes;
+        let before = [1, 2].map(scanned);
+        cluster.node(3).restart();
+        world.sleep(world.random_duration(Duration::ZERO..40 * MILLISECOND)).await;
+        cluster.node(4).restart();
+        world.within(PATIENCE, cluster.whole()).await;
+        assert_eq!(([1, 2].map(scanned), [3, 4].map(scanned)), (before, [0, 0]));
+    });
+}

@@ -188,6 +188,13 @@ impl Placement {
             let member = view.on_duty().rfind(is_free);
             named.extend(member.map(|member| Standby { member, is_ready: false }));
         }
+        let rate = own.commits as f64 / interval.as_secs_f64();
+        // It stays up to a higher rate than that at which it is named, since naming one costs much.
+        let leeway = if succession.standbys.0[1].is_some() { 1.5 } else { 1.0 };
+        if self.settings.second_standby_rate_max.is_some_and(|most| rate > leeway * f64::from(most))
+        {
+            named.truncate(1);
+        }
         named.retain(|_| self.calls_for_standby(succession));
         succession.standbys = Standbys([0, 1].map(|place| named.get(place).copied()));
         succession.standbys
