@@ -145,3 +145,4 @@ Entries stay as they were written, and many use words that the code has since gi
 - [121. Serving while a fault lasts, and under any load](121-serving-while-a-fault-lasts.md)
 - [122. An instance that is slow rather than dead](122-slow-rather-than-dead.md)
 - [123. A disk that was away while an instance died](123-a-disk-that-missed-a-death.md)
+- [124. The next hub, and instances that join together](124-a-second-standby.md)

@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::{Connection, Credentials, Error, Tls};
 
 /// Raised whenever any message between cluster processes changes incompatibly.
-pub const PROTOCOL_VERSION: u16 = 23;
+pub const PROTOCOL_VERSION: u16 = 24;
 
 const MAGIC: &[u8; 8] = b"CONCLAVE";
 const GREETING_BYTES: usize = 36;

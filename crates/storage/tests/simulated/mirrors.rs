@@ -270,7 +270,7 @@ fn a_stray_write_of_an_evicted_node_is_wiped_from_a_returning_disk() {
         // Node 3 writes this copy and not the other.
         world.cut(&cluster.node(3), &cluster.disk(copies[1].disk.0));
         let writer = cluster.next_life(3).await.runtime;
-        writer.spawn(async move { drop(write_block(&doomed, 0, 666).await) });
+        writer.spawn(async move { write_block(&doomed, 0, 666).await });
         let stray = || cluster.drive(copy.disk.0).peek(device_offset(&group, copy), BLOCK_SIZE);
         world.until(Duration::from_secs(1), || stray() == block_of(666)).await;
         cluster.disk(copy.disk.0).kill();
