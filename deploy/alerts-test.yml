@@ -280,3 +280,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: conclave, severity: page}
             exp_annotations: {summary: "Some data has no sound copy."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_certificate_expiry_timestamp_seconds{job="conclave",instance="db1"}', values: 2593200x40}
+      - {series: 'conclave_certificate_expiry_timestamp_seconds{job="conclave",instance="db2"}', values: 9999999x40}
+    alert_rule_test:
+      - {alertname: ConclaveCertificateExpiring, eval_time: 19m}
+      - alertname: ConclaveCertificateExpiring
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "A certificate expires within 30 days."}

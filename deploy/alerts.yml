@@ -135,6 +135,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A damaged copy was found, and repaired from its mirror."}
 
+      - alert: ConclaveCertificateExpiring
+        expr: min by (job) (conclave_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate expires within 30 days."}
+
       - alert: ConclaveScrubOverdue
         expr: time() - max by (job) (conclave_cluster_last_scrub_timestamp_seconds) > 21 * 86400
         labels: {severity: ticket}

@@ -33,6 +33,7 @@
 //!    instant is chosen, so no clock decides what a backup holds. (`service`, `take::runs`)
 
 mod cursors;
+mod encrypted;
 mod folder;
 mod manifest;
 mod part;
@@ -51,6 +52,7 @@ use conclave_pages::PageId;
 use conclave_runs::RunId;
 use conclave_runtime::{Runtime, Task};
 
+pub use encrypted::{Key, encrypt_if_empty, unlock};
 pub use folder::Folder;
 pub use manifest::Manifest;
 pub use rebuild::{Rebuild, verify};
@@ -76,6 +78,12 @@ pub enum Error {
     Occupied(String),
     #[error("a backup of another database is there; choose another place, or remove it")]
     OtherDatabase,
+    #[error("the backups there are encrypted; give their key with --key-file")]
+    NeedsKey,
+    #[error("that is not the key of the backups there, or their file `encrypted` is damaged")]
+    WrongKey,
+    #[error("no encrypted backup is there; encryption has to begin with an empty directory")]
+    NotEncrypted,
     #[error("the backup is damaged: {0}; use another copy of it")]
     Damaged(String),
     #[error(
@@ -107,7 +115,16 @@ pub enum Error {
     #[error(transparent)]
     Storage(#[from] conclave_storage::Error),
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
+            _ => Self::Io(error),
+        }
+    }
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use conclave_backup::{Folder, Manifest, Progress, Series, Settings, Store};
+use conclave_backup::{
+    Folder, Key, Manifest, Progress, Series, Settings, Store, encrypt_if_empty, unlock,
+};
 use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
 use conclave_instance::config::ByteSize;
@@ -25,6 +27,10 @@ const THREADS: usize = 4;
 struct Place {
     /// The backup's directory.
     path: PathBuf,
+    /// Encrypt, or decrypt, with the key in this file: 64 hexadecimal digits, such as
+    /// `openssl rand -hex 32` prints.
+    #[arg(long, value_name = "FILE", env = "CONCLAVE_BACKUP_KEY_FILE")]
+    key_file: Option<PathBuf>,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
@@ -75,7 +81,11 @@ pub fn back_up(
     let settings = Settings { bytes_per_second: rate.0, ..Settings::default() };
     place.run(("back up to", "Backed up"), async |runtime, progress| {
         let cluster = Arc::new(Cluster::reach(runtime, &deployment, instance.map(NodeId)).await?);
-        let store = Arc::new(Folder::create(&place.path)?);
+        let (key, folder) = (place.key()?, Arc::new(Folder::create(&place.path)?));
+        if let Some(key) = key {
+            encrypt_if_empty(folder.clone(), key).await?;
+        }
+        let store = unlock(folder, key).await?;
         let manifest =
             conclave_backup::take(runtime, cluster, store.clone(), &settings, progress).await?;
         if let Some(count) = keep {
@@ -97,12 +107,13 @@ struct Listed {
 pub fn list(Listing { place, keep, remove }: &Listing) -> Result<()> {
     let outcome = Runtime::run(1, async |_| {
         let is_change = keep.is_some() || remove.is_some();
-        let store = if is_change { Folder::change } else { Folder::open }(&place.path)?;
-        let mut series = Series::read(&store).await?;
+        let folder = if is_change { Folder::change } else { Folder::open }(&place.path)?;
+        let store = &*unlock(Arc::new(folder), place.key()?).await?;
+        let mut series = Series::read(store).await?;
         if let Some(count) = keep {
-            series.keep_latest(&store, count.get()).await?;
+            series.keep_latest(store, count.get()).await?;
         } else if let Some(number) = *remove {
-            series.remove(&store, number).await?;
+            series.remove(store, number).await?;
         }
         anyhow::Ok((series, store.list().await?.values().sum::<u64>()))
     })?;
@@ -130,7 +141,7 @@ impl Listed {
 
 impl Choice {
     async fn open(&self) -> Result<(Arc<dyn Store>, Manifest)> {
-        let store = Arc::new(Folder::open(&self.place.path)?);
+        let store = unlock(Arc::new(Folder::open(&self.place.path)?), self.place.key()?).await?;
         let manifest = Manifest::open_number(&*store, self.number).await?;
         Ok((store, manifest))
     }
@@ -174,6 +185,16 @@ struct Report {
 }
 
 impl Place {
+    fn key(&self) -> Result<Option<Key>> {
+        let Some(path) = &self.key_file else { return Ok(None) };
+        let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+        let mut key = Key::default();
+        let unfit =
+            |_| WrongUsage(format!("{} does not hold 64 hexadecimal digits", path.display()));
+        hex::decode_to_slice(text.trim(), &mut key).map_err(unfit)?;
+        Ok(Some(key))
+    }
+
     fn run(
         &self,
         (verb, done): (&str, &str),

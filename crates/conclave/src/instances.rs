@@ -78,7 +78,7 @@ impl Cluster<'_> {
         let mut session = Session::attach(self.runtime, &self.deployment, None).await?;
         let is_known = |it: &InstanceConfig| it.sql.host == instance.sql.host;
         if config.tls && !self.deployment.config.instances.iter().any(is_known) {
-            self.directory.certify_hosts(&config)?;
+            self.directory.certify_hosts(self.runtime, &config)?;
         }
         session.provide_ring(id, instance.redo.0).await.with_context(|| {
             format!(

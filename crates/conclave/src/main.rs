@@ -8,6 +8,7 @@ mod init;
 mod instances;
 mod local;
 mod scrub;
+mod secrets;
 mod serve;
 mod status;
 mod table;
@@ -110,6 +111,9 @@ enum Command {
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
     Restore(backup::Choice),
+    /// Change the certificates, the cluster key or the administrator's password, while all serves.
+    #[command(subcommand)]
+    Secrets(secrets::Command),
     /// Work with the storage manager's files.
     Fs(files::Arguments),
     /// Load and run the settlement workload, check the books, and report rate and latency.
@@ -176,6 +180,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Restore(choice) => backup::restore(directory, &choice),
         Command::Scrub(arguments) => {
             block_on(async |it| scrub::run(it, directory, arguments).await)
+        }
+        Command::Secrets(command) => {
+            block_on(async |it| secrets::run(it, directory, command).await)
         }
         Command::Fs(arguments) => block_on(async |it| files::run(it, directory, arguments).await),
         Command::Bench(options) => conclave_bench::run(*options, || bench_target(directory)),

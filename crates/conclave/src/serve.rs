@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
-use conclave_instance::{Directory, Instance, Settings, Stop, monitor};
+use conclave_instance::{Deployment, Directory, Instance, Settings, Stop, monitor};
 use conclave_runtime::Runtime;
 use conclave_types::{DiskId, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
-use crate::{WrongUsage, no_such};
+use crate::{WrongUsage, no_such, secrets};
 
 /// Beyond this many unwritten lines, the log drops new ones rather than hold anything up.
 const LOG_BACKLOG_LINES: usize = 4096;
@@ -105,12 +105,16 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         let server = DiskServer::start(&runtime, &deployment.credentials, config, &settings).await;
         let server = server.with_context(|| format!("disk {} at {}", disk.id, path.display()))?;
         if let Some(address) = &disk.monitor {
-            monitor::serve_disk(&runtime, address, server.header_reader())
+            monitor::serve_disk(&runtime, address, &deployment.credentials, server.header_reader())
                 .with_context(|| format!("cannot listen on {address}"))?;
         }
         let conclave_disk::Header { capacity, epoch, .. } = server.header();
         let epoch = epoch.map(|epoch| epoch.0);
         tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, "serving");
+        let take_up = |new: &Deployment| {
+            deployment.credentials.replace(&new.credentials);
+            Ok(())
+        };
         let advice = format!(
             "while disk {} was running; start it again, and it will be refilled from its mirrors",
             disk.id
@@ -118,6 +122,7 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
         tokio::select! {
             biased;
             _ = stop => tracing::info!("stopping"),
+            never = secrets::follow(&runtime, directory, &deployment, take_up) => never,
             () = until_unlinked(&runtime, &path), if is_file => {
                 bail!("{} was removed or replaced {advice}", path.display());
             }
@@ -169,9 +174,12 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         let mut run = std::pin::pin!(instance.run());
+        let take_up = |new: &Deployment| instance.take_up_secrets(new);
+        let mut follow = std::pin::pin!(secrets::follow(&runtime, directory, &deployment, take_up));
         loop {
             tokio::select! {
                 biased;
+                never = &mut follow => never,
                 _ = interrupt.recv() => instance.stop(Stop::Now),
                 _ = terminate.recv() => instance.stop(Stop::Drain),
                 outcome = &mut run => return outcome.map_err(as_wrong_usage_if_lasting),

@@ -1,5 +1,6 @@
 //! All that a process needs to know to take part in a cluster.
 
+use anyhow::Context;
 use conclave_cluster::{DiskConfig, NodeAddresses};
 use conclave_transport::Credentials;
 
@@ -14,6 +15,8 @@ pub struct Deployment {
     pub password: String,
     /// Present if SQL clients must use TLS.
     pub server_identity: Option<ServerIdentity>,
+    /// Differs whenever any secret does.
+    pub secrets_digest: [u8; 32],
 }
 
 /// What an instance shows to SQL clients.
@@ -24,6 +27,16 @@ pub struct ServerIdentity {
 }
 
 impl Deployment {
+    pub(crate) fn server_tls(&self) -> anyhow::Result<Option<conclave_wire::Tls>> {
+        let tls = self.server_identity.as_ref().map(|identity| {
+            conclave_wire::Tls::from_pem(
+                identity.certificate_pem.as_bytes(),
+                identity.key_pem.as_bytes(),
+            )
+        });
+        tls.transpose().context("cannot use the certificate for SQL clients")
+    }
+
     /// The environment with which PostgreSQL's clients connect to `address` as the administrator.
     pub fn client_variables(&self, address: &Address) -> [(&'static str, String); 5] {
         [

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.toml
-//! secrets/cluster-key             what cluster processes prove that they know
+//! secrets/cluster-key             what cluster processes prove that they know; two lines while it changes
 //! secrets/password                the administrator's
 //! secrets/authority.{pem,key}     with TLS: signs the two below
 //! secrets/peer.{pem,key}          with TLS: shown between cluster processes
@@ -12,8 +12,9 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use conclave_runtime::Runtime;
 use conclave_transport::{Credentials, Secret, Tls};
@@ -21,11 +22,18 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use ring::digest::{SHA256, digest};
+use x509_parser::pem::Pem;
 
 use crate::config::{Config, ConfigEdit, DiskConfig, edit_text};
 use crate::{Deployment, ServerIdentity};
 
 const CONFIG_FILE: &str = "cluster.toml";
+
+const YEAR: Duration = Duration::from_hours(365 * 24);
+const CERTIFICATE_YEARS: u32 = 2;
+/// Every client has to be given a new one.
+const AUTHORITY_YEARS: u32 = 20;
 
 /// Why a cluster's directory cannot be made or read.
 #[derive(Debug, thiserror::Error)]
@@ -79,14 +87,11 @@ impl Directory {
             .mode(0o700)
             .create(&secrets)
             .map_err(problem_with(&secrets))?;
-        let random = |words| (0..words).map(|_| format!("{:016x}", runtime.random())).collect();
-        let mut files = vec![("cluster-key", random(4)), ("password", random(2))];
+        let mut files = vec![("cluster-key", random(runtime, 4)), ("password", random(runtime, 2))];
         if config.tls {
-            files.extend(certificates(config)?);
+            files.extend(certificates(runtime, config)?);
         }
-        for (name, text) in files {
-            replace_file(&self.secret_path(name), &format!("{}\n", text.trim_end()), 0o600)?;
-        }
+        self.write_secrets(files)?;
         self.write_config(config)
     }
 
@@ -121,38 +126,116 @@ impl Directory {
     }
 
     pub fn load(&self) -> Result<Deployment, DirectoryError> {
-        let config = self.read_config()?;
-        let mut secret = Secret::default();
-        hex::decode_to_slice(self.read_secret("cluster-key")?, &mut secret)
+        self.load_secrets(self.read_config()?)
+    }
+
+    pub fn load_secrets(&self, config: Config) -> Result<Deployment, DirectoryError> {
+        let mut all = String::new();
+        let mut read = |name| self.read_secret(name).inspect(|text| all += &format!("{text}\0"));
+        let secrets = secrets_in(&read("cluster-key")?)
             .map_err(problem_with(&self.secret_path("cluster-key")))?;
-        let mut credentials = Credentials::new(config.id, secret);
-        let mut server_identity = None;
+        let (mut credentials, mut server_identity) =
+            (Credentials::with_secrets(config.id, secrets), None);
         if config.tls {
-            let [authority, certificate, key] =
-                ["authority.pem", "peer.pem", "peer.key"].map(|name| self.read_secret(name));
-            let tls = Tls::from_pem(authority?.as_ref(), certificate?.as_ref(), key?.as_ref());
+            let (authority, peer, server) =
+                (read("authority.pem")?, read("peer.pem")?, read("server.pem")?);
+            let tls = Tls::from_pem(authority.as_ref(), peer.as_ref(), read("peer.key")?.as_ref());
             credentials =
                 credentials.with_tls(tls.map_err(problem_with(&self.secret_path("peer.*")))?);
-            server_identity = Some(ServerIdentity {
-                certificate_pem: self.read_secret("server.pem")?,
-                key_pem: self.read_secret("server.key")?,
-            });
+            // Of several authorities, the older is on its way out.
+            let expiries =
+                expiries_in(&peer).chain(expiries_in(&server)).chain(expiries_in(&authority).max());
+            if let Some(expiry) = expiries.min() {
+                credentials = credentials.expiring_at(expiry);
+            }
+            server_identity =
+                Some(ServerIdentity { certificate_pem: server, key_pem: read("server.key")? });
         }
-        Ok(Deployment {
-            config,
-            credentials,
-            password: self.read_secret("password")?,
-            server_identity,
-        })
+        let password = read("password")?;
+        let secrets_digest = digest(&SHA256, all.as_bytes()).as_ref().try_into().expect("32 bytes");
+        Ok(Deployment { config, credentials, password, server_identity, secrets_digest })
     }
 
     /// Signs the certificate that SQL clients are shown anew, for the hosts of `config`. Its key
     /// stays, so instances that have the old one go on being trusted.
-    pub fn certify_hosts(&self, config: &Config) -> Result<(), DirectoryError> {
-        let key = |name| Ok::<_, DirectoryError>(KeyPair::from_pem(&self.read_secret(name)?)?);
-        let authority = Issuer::new(authority_of(config)?, key("authority.key")?);
-        let server = server_of(config)?.signed_by(&key("server.key")?, &authority)?;
-        replace_file(&self.secret_path("server.pem"), &server.pem(), 0o600)
+    pub fn certify_hosts(&self, runtime: &Runtime, config: &Config) -> Result<(), DirectoryError> {
+        let key = KeyPair::from_pem(&self.read_secret("server.key")?)?;
+        let server =
+            server_of(runtime, config)?.signed_by(&key, &self.authority(runtime, config)?)?;
+        self.write_secrets([("server.pem", server.pem())])
+    }
+
+    /// Makes new keys and certificates under the same authority.
+    pub fn renew_certificates(
+        &self,
+        runtime: &Runtime,
+        config: &Config,
+    ) -> Result<(), DirectoryError> {
+        let files = leaves(runtime, config, &self.authority(runtime, config)?)?;
+        self.write_secrets(files)
+    }
+
+    /// What the authority of `conclave init` signs would be trusted by nobody once that has been replaced.
+    fn authority(
+        &self,
+        runtime: &Runtime,
+        config: &Config,
+    ) -> Result<Issuer<'static, KeyPair>, DirectoryError> {
+        let key = KeyPair::from_pem(&self.read_secret("authority.key")?)?;
+        let name = authority_name(config);
+        let is_ours = |pem: Pem| {
+            pem.parse_x509().is_ok_and(|it| {
+                let mut names = it.subject().iter_common_name();
+                it.public_key().subject_public_key.data == key.public_key_raw()
+                    && names.any(|it| it.as_str() == Ok(&name))
+            })
+        };
+        if !Pem::iter_from_buffer(self.read_secret("authority.pem")?.as_bytes())
+            .flatten()
+            .any(is_ours)
+        {
+            return Err(problem_with(&self.authority_path())(
+                "`conclave init` did not make this authority, so have it sign new certificates itself",
+            ));
+        }
+        Ok(Issuer::new(authority_of(runtime, config)?, key))
+    }
+
+    pub fn add_key(&self, runtime: &Runtime) -> Result<(), DirectoryError> {
+        let keys = self.read_secret("cluster-key")?;
+        if keys.lines().count() > 1 {
+            return Err(problem_with(&self.secret_path("cluster-key"))(
+                "it has two keys already; retire the older first",
+            ));
+        }
+        self.write_secrets([("cluster-key", format!("{keys}\n{}", random(runtime, 4)))])
+    }
+
+    pub fn retire_key(&self) -> Result<(), DirectoryError> {
+        match self.read_secret("cluster-key")?.split_once('\n') {
+            Some((_, newer)) => self.write_secrets([("cluster-key", newer.to_owned())]),
+            None => Err(problem_with(&self.secret_path("cluster-key"))(
+                "it has only one key; add another first",
+            )),
+        }
+    }
+
+    /// Without a `password`, one is drawn at random.
+    pub fn set_password(
+        &self,
+        runtime: &Runtime,
+        password: Option<String>,
+    ) -> Result<(), DirectoryError> {
+        self.write_secrets([("password", password.unwrap_or_else(|| random(runtime, 2)))])
+    }
+
+    fn write_secrets(
+        &self,
+        files: impl IntoIterator<Item = (&'static str, String)>,
+    ) -> Result<(), DirectoryError> {
+        files.into_iter().try_for_each(|(name, text)| {
+            replace_file(&self.secret_path(name), &format!("{}\n", text.trim_end()), 0o600)
+        })
     }
 
     fn secret_path(&self, name: &str) -> PathBuf {
@@ -179,6 +262,10 @@ fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError
     let replace = || {
         let mut file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        // Root may be changing a file that a service's user has to read.
+        if let Ok(old) = fs::metadata(path) {
+            let _ = fchown(&file, Some(old.uid()), Some(old.gid()));
+        }
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
@@ -187,37 +274,79 @@ fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError
     replace().map_err(problem_with(path))
 }
 
-fn named(common_name: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+fn random(runtime: &Runtime, words: usize) -> String {
+    (0..words).map(|_| format!("{:016x}", runtime.random())).collect()
+}
+
+fn secrets_in(text: &str) -> Result<[Secret; 2], String> {
+    let parse = |line: &str| {
+        let mut secret = Secret::default();
+        hex::decode_to_slice(line.trim(), &mut secret).map(|()| secret).map_err(|it| it.to_string())
+    };
+    match Vec::from_iter(text.lines())[..] {
+        [only] => Ok([parse(only)?; 2]),
+        [older, newer] => Ok([parse(older)?, parse(newer)?]),
+        _ => Err("it has more than two keys".into()),
+    }
+}
+
+fn expiries_in(text: &str) -> impl Iterator<Item = SystemTime> {
+    let expiry = |pem: Pem| Some(pem.parse_x509().ok()?.validity().not_after.to_datetime().into());
+    Pem::iter_from_buffer(text.as_bytes()).flatten().filter_map(expiry)
+}
+
+/// It is valid from long ago, so that a clock that is behind locks nobody out.
+fn named(
+    common_name: &str,
+    names: Vec<String>,
+    (runtime, years): (&Runtime, u32),
+) -> Result<CertificateParams, rcgen::Error> {
     let mut parameters = CertificateParams::new(names)?;
     parameters.distinguished_name.push(DnType::CommonName, common_name);
     parameters.use_authority_key_identifier_extension = true;
+    parameters.not_after = (runtime.wall_clock() + years * YEAR).into();
     Ok(parameters)
 }
 
-fn authority_of(config: &Config) -> Result<CertificateParams, rcgen::Error> {
-    let mut authority = named(&format!("Conclave cluster {}", config.id), Vec::new())?;
+fn authority_name(config: &Config) -> String {
+    format!("Conclave cluster {}", config.id)
+}
+
+fn authority_of(runtime: &Runtime, config: &Config) -> Result<CertificateParams, rcgen::Error> {
+    let mut authority = named(&authority_name(config), Vec::new(), (runtime, AUTHORITY_YEARS))?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     Ok(authority)
 }
 
-fn server_of(config: &Config) -> Result<CertificateParams, rcgen::Error> {
+fn server_of(runtime: &Runtime, config: &Config) -> Result<CertificateParams, rcgen::Error> {
     let hosts: BTreeSet<String> = config.instances.iter().map(|it| it.sql.host.clone()).collect();
-    named("Conclave", hosts.into_iter().collect())
+    named("Conclave", hosts.into_iter().collect(), (runtime, CERTIFICATE_YEARS))
 }
 
-fn certificates(config: &Config) -> Result<[(&'static str, String); 6], rcgen::Error> {
-    let authority = CertifiedIssuer::self_signed(authority_of(config)?, KeyPair::generate()?)?;
-    let (peer_key, server_key) = (KeyPair::generate()?, KeyPair::generate()?);
-    let peer =
-        named("Conclave peer", vec![Tls::PEER_NAME.into()])?.signed_by(&peer_key, &authority)?;
-    let server = server_of(config)?.signed_by(&server_key, &authority)?;
-    Ok([
+type Files = Vec<(&'static str, String)>;
+
+fn certificates(runtime: &Runtime, config: &Config) -> Result<Files, rcgen::Error> {
+    let authority =
+        CertifiedIssuer::self_signed(authority_of(runtime, config)?, KeyPair::generate()?)?;
+    let own = vec![
         ("authority.pem", authority.pem()),
         ("authority.key", authority.key().serialize_pem()),
-        ("peer.pem", peer.pem()),
+    ];
+    Ok([own, leaves(runtime, config, &authority)?].concat())
+}
+
+fn leaves(
+    runtime: &Runtime,
+    config: &Config,
+    authority: &Issuer<KeyPair>,
+) -> Result<Files, rcgen::Error> {
+    let (peer_key, server_key) = (KeyPair::generate()?, KeyPair::generate()?);
+    let peer = named("Conclave peer", vec![Tls::PEER_NAME.into()], (runtime, CERTIFICATE_YEARS))?;
+    Ok(vec![
+        ("peer.pem", peer.signed_by(&peer_key, authority)?.pem()),
         ("peer.key", peer_key.serialize_pem()),
-        ("server.pem", server.pem()),
+        ("server.pem", server_of(runtime, config)?.signed_by(&server_key, authority)?.pem()),
         ("server.key", server_key.serialize_pem()),
     ])
 }

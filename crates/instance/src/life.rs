@@ -45,17 +45,11 @@ impl Instance {
         let own =
             deployment.config.instance(node).ok_or(conclave_cluster::Error::UnknownNode(node))?;
         let cannot_listen = |address| format!("cannot listen on {address}");
-        let tls = deployment.server_identity.as_ref().map(|identity| {
-            conclave_wire::Tls::from_pem(
-                identity.certificate_pem.as_bytes(),
-                identity.key_pem.as_bytes(),
-            )
-        });
         let sql = conclave_wire::Config {
             listen: own.sql.to_string(),
             administrator: deployment.config.user.clone(),
             password: deployment.password.clone(),
-            tls: tls.transpose().context("cannot use the certificate for SQL clients")?,
+            tls: deployment.server_tls()?,
             settings: settings.wire.clone(),
         };
         let sql =
@@ -63,7 +57,8 @@ impl Instance {
         let admin =
             runtime.listen(&own.admin.to_string()).with_context(|| cannot_listen(&own.admin))?;
         let (phase, stop) = (Watched::new(Phase::Joining), Watched::default());
-        let vitals = Vitals::start(runtime, node, phase.clone(), sql.gauges());
+        let vitals =
+            Vitals::start(runtime, node, phase.clone(), sql.gauges(), &deployment.credentials);
         if let Some(address) = &own.monitor {
             monitor::serve_instance(address, vitals.clone())
                 .with_context(|| cannot_listen(address))?;
@@ -72,6 +67,13 @@ impl Instance {
         let (cluster, mut settings) = (deployment.cluster_config(&settings.cluster), settings);
         settings.sql.administrator.clone_from(&deployment.config.user);
         Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, stop, sql })
+    }
+
+    /// Uses the password, keys and certificates of `deployment` for all later connections.
+    pub fn take_up_secrets(&self, deployment: &Deployment) -> Result<()> {
+        self.sql.set_secrets(&deployment.password, deployment.server_tls()?);
+        self.cluster.credentials.replace(&deployment.credentials);
+        Ok(())
     }
 
     /// The layers of the present incarnation, if it is serving.

@@ -49,6 +49,8 @@ pub struct Status {
     pub runs: Option<Runs>,
     /// Over the last second, if anything was committed in it.
     pub ios_per_commit: Option<f64>,
+    /// When the first of this host's certificates does, if it has any.
+    pub certificates_expire_unix_ms: Option<u64>,
     /// The recent epochs, oldest first.
     pub history: Vec<EpochStatus>,
 }
@@ -215,6 +217,7 @@ impl Status {
                 .is_some_and(|it| !config.edits_for(it).is_empty()),
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
             scrub: reports.values().flatten().find_map(|report| report.scrub.clone()),
+            certificates_expire_unix_ms: deployment.credentials.expiry().map(unix_ms),
             history: seen.history.iter().map(epoch_status).collect(),
         })
     }

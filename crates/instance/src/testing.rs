@@ -80,8 +80,13 @@ impl SimulatedCluster {
             }
         }
         let credentials = Credentials::new(config.id, [7; 32]);
-        let deployment =
-            Deployment { config, credentials, password: "password".into(), server_identity: None };
+        let deployment = Deployment {
+            config,
+            credentials,
+            password: "password".into(),
+            server_identity: None,
+            secrets_digest: [0; 32],
+        };
         let cluster = Self {
             world: world.clone(),
             deployment,

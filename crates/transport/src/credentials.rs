@@ -2,8 +2,10 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use conclave_types::ClusterId;
+use parking_lot::Mutex;
 use ring::hmac;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -14,23 +16,60 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 /// The random bytes that every process of a cluster holds.
 pub type Secret = [u8; 32];
 
-/// A cluster's identity and secrets. Cheap to clone.
+/// A cluster's identity and secrets. Cheap to clone, and all clones see a [`Credentials::replace`].
 #[derive(Clone)]
 pub struct Credentials {
     cluster: ClusterId,
-    pub(crate) key: Arc<hmac::Key>,
-    pub(crate) tls: Option<Tls>,
+    current: Arc<Mutex<Arc<Keys>>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Keys {
+    /// The same twice, except while the cluster changes from one secret to another.
+    pub secrets: [hmac::Key; 2],
+    pub tls: Option<Tls>,
+    expiry: Option<SystemTime>,
 }
 
 impl Credentials {
     pub fn new(cluster: ClusterId, secret: Secret) -> Self {
-        Self { cluster, key: Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret)), tls: None }
+        Self::with_secrets(cluster, [secret; 2])
+    }
+
+    /// Two processes accept each other if they have any secret in common.
+    pub fn with_secrets(cluster: ClusterId, secrets: [Secret; 2]) -> Self {
+        let secrets = secrets.map(|secret| hmac::Key::new(hmac::HMAC_SHA256, &secret));
+        Self::of(cluster, Keys { secrets, tls: None, expiry: None })
+    }
+
+    fn of(cluster: ClusterId, keys: Keys) -> Self {
+        Self { cluster, current: Arc::new(Mutex::new(keys.into())) }
     }
 
     /// Requires mutual TLS on every connection, made or accepted.
     #[must_use]
     pub fn with_tls(self, tls: Tls) -> Self {
-        Self { tls: Some(tls), ..self }
+        Self::of(self.cluster, Keys { tls: Some(tls), ..Keys::clone(&self.keys()) })
+    }
+
+    /// Notes when the first of the process's certificates expires, for those who watch.
+    #[must_use]
+    pub fn expiring_at(self, expiry: SystemTime) -> Self {
+        Self::of(self.cluster, Keys { expiry: Some(expiry), ..Keys::clone(&self.keys()) })
+    }
+
+    pub fn expiry(&self) -> Option<SystemTime> {
+        self.keys().expiry
+    }
+
+    /// Later handshakes use the secrets and certificates of `other`. Connections stay as they are.
+    pub fn replace(&self, other: &Self) {
+        let keys = other.keys();
+        *self.current.lock() = keys;
+    }
+
+    pub(crate) fn keys(&self) -> Arc<Keys> {
+        self.current.lock().clone()
     }
 
     pub fn cluster(&self) -> ClusterId {

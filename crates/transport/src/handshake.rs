@@ -4,8 +4,8 @@
 //! caller: "CONCLAVE" version:u16 purpose:u8 tls:u8 cluster:u64 nonce:16    (the greeting)
 //! callee: "CONCLAVE" version:u16 verdict:u8 nonce:16                       (the challenge)
 //!         -- the TLS handshake, if both want it --
-//! caller: HMAC(secret, "caller" greeting challenge)
-//! callee: verdict:u8 HMAC(secret, "callee" greeting challenge)
+//! caller: HMAC(secret, "caller" greeting challenge), for each of its two secrets
+//! callee: verdict:u8 HMAC(secret, "callee" greeting challenge), with one that both have
 //! ```
 //!
 //! The first two messages are in the clear and keep their shape in every version, so that any
@@ -19,6 +19,7 @@ use conclave_types::ClusterId;
 use ring::hmac;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::credentials::Keys;
 use crate::{Connection, Credentials, Error, Tls};
 
 /// Raised whenever any message between cluster processes changes incompatibly.
@@ -94,7 +95,7 @@ pub async fn connect(
         Refusal::check(after_version(&challenge)?.get_u8())?;
 
         let transcript = [&greeting[..], &challenge].concat();
-        match &credentials.tls {
+        match &credentials.keys().tls {
             None => prove_as_caller(stream, credentials, &transcript).await.map(Connection::plain),
             Some(tls) => {
                 let stream = tls.connector.connect(Tls::peer_name(), stream).await?;
@@ -168,7 +169,7 @@ impl Incoming {
             let challenge = challenge(runtime, WELCOME);
             stream.write_all(&challenge).await?;
             let transcript = [&greeting[..], &challenge].concat();
-            match &credentials.tls {
+            match &credentials.keys().tls {
                 None => {
                     prove_as_callee(stream, credentials, &transcript).await.map(Connection::plain)
                 }
@@ -192,7 +193,7 @@ async fn within_deadline<T>(
 }
 
 fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> Vec<u8> {
-    let mut fields = vec![purpose as u8, u8::from(credentials.tls.is_some())];
+    let mut fields = vec![purpose as u8, u8::from(credentials.keys().tls.is_some())];
     fields.put_u64_le(credentials.cluster().0);
     opening(runtime, &fields)
 }
@@ -225,7 +226,7 @@ fn judge(
     if ClusterId(fields.get_u64_le()) != credentials.cluster() {
         return Err(Refusal::OtherCluster);
     }
-    if tls != u8::from(credentials.tls.is_some()) {
+    if tls != u8::from(credentials.keys().tls.is_some()) {
         return Err(Refusal::TlsMismatch);
     }
     served.iter().copied().find(|&it| it as u8 == purpose).ok_or(Refusal::OtherPurpose)
@@ -236,15 +237,17 @@ async fn prove_as_caller<S: AsyncRead + AsyncWrite + Unpin>(
     credentials: &Credentials,
     transcript: &[u8],
 ) -> Result<S, Error> {
-    let proof = hmac::sign(&credentials.key, &[b"caller", transcript].concat());
-    stream.write_all(proof.as_ref()).await?;
+    let Keys { secrets, .. } = &*credentials.keys();
+    let proofs =
+        secrets.each_ref().map(|secret| hmac::sign(secret, &[b"caller", transcript].concat()));
+    stream.write_all(&[proofs[0].as_ref(), proofs[1].as_ref()].concat()).await?;
     stream.flush().await?;
 
     let mut answer = [0; 1 + PROOF_BYTES];
     stream.read_exact(&mut answer).await?;
     Refusal::check(answer[0])?;
-    hmac::verify(&credentials.key, &[b"callee", transcript].concat(), &answer[1..])
-        .map_err(|_| Refusal::WrongSecret)?;
+    secret_behind(secrets, &[b"callee", transcript].concat(), &answer[1..])
+        .ok_or(Refusal::WrongSecret)?;
     Ok(stream)
 }
 
@@ -253,20 +256,31 @@ async fn prove_as_callee<S: AsyncRead + AsyncWrite + Unpin>(
     credentials: &Credentials,
     transcript: &[u8],
 ) -> Result<S, Error> {
-    let mut proof = [0; PROOF_BYTES];
-    stream.read_exact(&mut proof).await?;
-    let proved = hmac::verify(&credentials.key, &[b"caller", transcript].concat(), &proof).is_ok();
+    let mut proofs = [0; 2 * PROOF_BYTES];
+    stream.read_exact(&mut proofs).await?;
+    let keys = credentials.keys();
+    let shared = secret_behind(&keys.secrets, &[b"caller", transcript].concat(), &proofs);
 
     let mut answer = [0; 1 + PROOF_BYTES];
-    if proved {
-        let proof = hmac::sign(&credentials.key, &[b"callee", transcript].concat());
+    if let Some(secret) = shared {
+        let proof = hmac::sign(secret, &[b"callee", transcript].concat());
         answer[1..].copy_from_slice(proof.as_ref());
     } else {
         answer[0] = Refusal::WrongSecret as u8;
     }
     stream.write_all(&answer).await?;
     stream.flush().await?;
-    if proved { Ok(stream) } else { Err(Refusal::WrongSecret.into()) }
+    shared.map(|_| stream).ok_or(Refusal::WrongSecret.into())
+}
+
+/// One of `secrets` with which any of `proofs` was made.
+fn secret_behind<'a>(
+    secrets: &'a [hmac::Key],
+    message: &[u8],
+    proofs: &[u8],
+) -> Option<&'a hmac::Key> {
+    let proves = |secret, proof| hmac::verify(secret, message, proof).is_ok();
+    secrets.iter().find(|secret| proofs.chunks(PROOF_BYTES).any(|proof| proves(secret, proof)))
 }
 
 #[cfg(test)]

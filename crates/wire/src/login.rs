@@ -39,7 +39,7 @@ pub(crate) async fn log_in(
             Ok(message) => message,
             Err(end) => break Err(end),
         };
-        match (version, &shared.tls) {
+        match (version, &shared.secrets().tls) {
             (TLS_REQUEST, Some(tls)) if !is_encrypted => {
                 socket.output.push(b'S');
                 socket.write_out().await?;
@@ -175,12 +175,12 @@ async fn find_verifier(
     let (engine, welcome) = shared.standing();
     let engine = engine.filter(|_| welcome == Welcome::All).ok_or_else(not_serving)?;
     if is_administrator {
-        return Ok((shared.verifier.clone(), None));
+        return Ok((shared.secrets().verifier.clone(), None));
     }
     let login = engine.login(user).await?;
     let known =
         login.and_then(|login| Some((Verifier::parse(&login.verifier)?, login.connection_limit)));
-    Ok(known.unwrap_or_else(|| (shared.verifier.decoy(user), None)))
+    Ok(known.unwrap_or_else(|| (shared.secrets().verifier.decoy(user), None)))
 }
 
 async fn authenticate(socket: &mut Socket, user: &str, verifier: Verifier) -> Result<(), End> {

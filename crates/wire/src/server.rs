@@ -58,8 +58,7 @@ pub struct Server {
 pub(crate) struct Shared {
     pub settings: Settings,
     pub administrator: String,
-    pub verifier: Verifier,
-    pub tls: Option<Tls>,
+    secrets: Mutex<Arc<Secrets>>,
     /// In bytes.
     pub large_messages: Arc<Semaphore>,
     pub lobby: Lobby,
@@ -68,6 +67,12 @@ pub(crate) struct Shared {
     gate: Gate,
     state: Mutex<State>,
     errors: Mutex<BTreeMap<Failure, u64>>,
+}
+
+pub(crate) struct Secrets {
+    /// Of the administrator's password.
+    pub verifier: Verifier,
+    pub tls: Option<Tls>,
 }
 
 /// The kinds of error that an operator tells apart.
@@ -136,12 +141,13 @@ impl Server {
             strangers: Throttle::new(&runtime, &gate, Duration::ZERO),
             gate,
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
-            verifier: Verifier::new(&password, &runtime),
+            secrets: Mutex::new(
+                Secrets { verifier: Verifier::new(&password, &runtime), tls }.into(),
+            ),
             state: Mutex::default(),
             errors: Mutex::default(),
             settings,
             administrator,
-            tls,
         });
         runtime.spawn(accept(runtime.clone(), listener, shared.clone()));
         Ok(Self { shared, address, scope })
@@ -149,6 +155,12 @@ impl Server {
 
     pub fn address(&self) -> &str {
         &self.address
+    }
+
+    /// Later logins get this password and certificate. Those who are logged in stay so.
+    pub fn set_secrets(&self, password: &str, tls: Option<Tls>) {
+        let verifier = Verifier::new(password, &self.scope.runtime());
+        *self.shared.secrets.lock() = Secrets { verifier, tls }.into();
     }
 
     /// Gives all connections a new incarnation's engine, or takes an evicted one away.
@@ -234,6 +246,10 @@ impl State {
 }
 
 impl Shared {
+    pub fn secrets(&self) -> Arc<Secrets> {
+        self.secrets.lock().clone()
+    }
+
     pub fn standing(&self) -> (Option<Engine>, Welcome) {
         let state = self.state.lock();
         (state.engine.clone(), state.welcome)

@@ -17,6 +17,9 @@ const FULL_DISK: f64 = 0.85;
 const DEEP_RUNS: u64 = 20;
 const FULL_LOG: f64 = 0.9;
 
+/// As in the alert.
+const CERTIFICATE_WARNING: Duration = Duration::from_hours(30 * 24);
+
 /// An eviction is pointed out for this long, even if the instance is back.
 const RECENT: Duration = Duration::from_secs(3600);
 
@@ -59,6 +62,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
     lines.extend(lasting_troubles(status));
     lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
+    lines.extend(about_certificates(status, now));
     lines.extend(about_evictions(status, now));
     lines.extend(status.rebalancing.iter().map(crate::disks::describe));
     if status.disks_have_changed && status.rebalancing.is_none() {
@@ -200,6 +204,15 @@ fn lasting_troubles(status: &Status) -> Vec<String> {
         )
     });
     failing.chain(full).chain(behind).collect()
+}
+
+fn about_certificates(status: &Status, now: SystemTime) -> Option<String> {
+    let expiry =
+        SystemTime::UNIX_EPOCH + Duration::from_millis(status.certificates_expire_unix_ms?);
+    (expiry < now + CERTIFICATE_WARNING).then(|| {
+        let when = humantime::format_rfc3339_seconds(expiry);
+        format!("A certificate of this host is valid only until {when}: `conclave secrets renew`.")
+    })
 }
 
 fn about_evictions(status: &Status, now: SystemTime) -> Option<String> {

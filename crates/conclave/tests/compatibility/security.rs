@@ -12,6 +12,7 @@ use std::sync::{Barrier, Mutex};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
+use conclave_instance::Directory;
 use conclave_runtime::Runtime;
 use conclave_testbed::{Options, Process, Testbed};
 use conclave_transport::{Credentials, Error, Purpose, Refusal, Tls};
@@ -115,6 +116,87 @@ fn an_operator_can_supply_the_certificates() {
     for door in doors(&cluster) {
         assert!(knock(&cluster.deployment().credentials, &door).is_err(), "{door:?}");
     }
+}
+
+#[test]
+fn every_secret_can_be_changed_while_the_cluster_serves() {
+    let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });
+    let (directory, before) = (Directory::new(cluster.directory()), cluster.status());
+    let left = before.certificates_expire_unix_ms.unwrap() - before.history[0].unix_ms;
+    assert_eq!((left + 3_600_000) / 86_400_000, 2 * 365);
+    let old = cluster.deployment();
+    let opens_all =
+        |credentials: &Credentials| doors(&cluster).iter().all(|it| knock(credentials, it).is_ok());
+
+    assert!(!cluster.run(["secrets", "retire-key"], &[]).status.success());
+    for step in ["renew", "add-key"] {
+        cluster.succeed(["secrets", step]);
+        assert!(opens_all(&old.credentials) && opens_all(&directory.load().unwrap().credentials));
+    }
+    cluster.succeed(["secrets", "retire-key"]);
+    assert!(cluster.run(["secrets", "password", "--stdin"], b"a new one\n").status.success());
+    for door in doors(&cluster) {
+        cluster.await_until("the old key is refused", || knock(&old.credentials, &door).err());
+    }
+    let gets_in = |password: &str| {
+        let mut psql = cluster.client("psql", 1);
+        psql.env("PGSSLMODE", "verify-full").env("PGSSLROOTCERT", directory.authority_path());
+        psql.env("PGPASSWORD", password)
+            .args(["-Xc", "select 1"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    cluster.await_until("the new password is taken", || gets_in("a new one").then_some(()));
+    assert!(!gets_in(&old.password));
+    let after = cluster.status();
+    assert!(
+        after.epoch == before.epoch
+            && after.certificates_expire_unix_ms > before.certificates_expire_unix_ms
+    );
+
+    // A newcomer has only the new secrets, and a file that is spoilt takes none away.
+    cluster.restart(Process::Instance(2));
+    cluster.await_all_serving();
+    let new = directory.load().unwrap();
+    fs::write(cluster.directory().join("secrets/peer.key"), "spoilt").unwrap();
+    let has_noticed = || cluster.log(Process::Instance(1)).contains("the earlier ones stay");
+    cluster.await_until("it is noticed", || has_noticed().then_some(()));
+    assert!(opens_all(&new.credentials));
+}
+
+#[test]
+fn an_encrypted_backup_shows_no_row_and_needs_its_key() {
+    let (cluster, place) = (start_cluster(false), tempfile::tempdir().unwrap());
+    succeed(
+        &mut Peer::log_in(&cluster, 1),
+        "CREATE TABLE notes (text text); INSERT INTO notes VALUES ('a secret row')",
+    );
+    let [path, key, other] =
+        ["backup", "key", "other"].map(|it| place.path().join(it).display().to_string());
+    fs::write(&key, "01".repeat(32)).unwrap();
+    fs::write(&other, "02".repeat(32)).unwrap();
+    for _ in 0..2 {
+        cluster.succeed(["backup", &path, "--key-file", &key]);
+    }
+    for file in fs::read_dir(&path).unwrap() {
+        assert!(!fs::read(file.unwrap().path()).unwrap().windows(6).any(|it| it == b"secret"));
+    }
+    for command in ["backup", "backups", "verify-backup"] {
+        let refusal = |more: &[&str]| {
+            String::from_utf8(cluster.run([&[command, &path], more].concat(), &[]).stderr).unwrap()
+        };
+        assert!(refusal(&[]).contains("are encrypted"));
+        assert!(refusal(&["--key-file", &other]).contains("not the key"));
+    }
+    let restored = Testbed::new(PROGRAM, small());
+    restored.disks().into_iter().for_each(|disk| restored.launch(disk));
+    restored.succeed(["restore", &path, "--number=1", "--key-file", &key]);
+    restored.launch(Process::Instance(1));
+    restored.await_serving(&[1]);
+    let rows = restored.client("psql", 1).args(["-XAtc", "SELECT * FROM notes"]).output().unwrap();
+    assert_eq!(rows.stdout, b"a secret row\n");
 }
 
 #[test]

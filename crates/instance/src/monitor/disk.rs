@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use conclave_disk::Header;
 use conclave_runtime::Runtime;
+use conclave_transport::Credentials;
 
 use super::exposition::{Exposition, seconds};
 use super::http::{self, Subject};
@@ -17,13 +18,19 @@ const STALL_LIMIT: Duration = Duration::from_secs(2);
 pub fn serve_disk(
     runtime: &Runtime,
     address: &Address,
+    credentials: &Credentials,
     header: impl Fn() -> Header + Send + Sync + 'static,
 ) -> io::Result<()> {
-    http::serve(runtime, address, Disk { runtime: runtime.clone(), header })
+    http::serve(
+        runtime,
+        address,
+        Disk { runtime: runtime.clone(), credentials: credentials.clone(), header },
+    )
 }
 
 struct Disk<F> {
     runtime: Runtime,
+    credentials: Credentials,
     header: F,
 }
 
@@ -40,7 +47,7 @@ impl<F: Fn() -> Header + Send + Sync + 'static> Subject for Disk<F> {
     #[rustfmt::skip]
     async fn metrics(&self) -> String {
         let Header { disk, capacity, epoch, refused_writes, stalled_for, counters, .. } = (self.header)();
-        let mut page = Exposition::new(&self.runtime, "disk", disk.0);
+        let mut page = Exposition::new(&self.runtime, &self.credentials, "disk", disk.0);
         page.one("conclave_disk_ready", "Whether it serves data.", u8::from(self.is_ready().is_ok()));
         page.one("conclave_disk_epoch", "The epoch whose fence it enforces.", epoch.unwrap_or_default());
         page.one("conclave_disk_capacity_bytes", "Room for data.", capacity);

@@ -4,6 +4,7 @@ use std::fmt::{Display, Write};
 use std::time::{Duration, SystemTime};
 
 use conclave_runtime::Runtime;
+use conclave_transport::Credentials;
 
 use super::Histogram;
 
@@ -22,12 +23,18 @@ pub(super) struct Exposition(String);
 
 impl Exposition {
     /// Begins with what every process has.
-    pub fn new(runtime: &Runtime, role: &str, id: u16) -> Self {
+    pub fn new(runtime: &Runtime, credentials: &Credentials, role: &str, id: u16) -> Self {
         let mut it = Self(String::new());
         let labels = format!(r#"role="{role}",id="{id}",version="{}""#, env!("CARGO_PKG_VERSION"));
         it.each("conclave_process_info", "Which process this is.", [(labels, 1)]);
         let started = runtime.wall_clock() - Duration::from_nanos(runtime.now().as_nanos());
         it.one("process_start_time_seconds", "When it started.", unix_seconds(started).round());
+        let expiry = credentials.expiry().map_or(f64::INFINITY, unix_seconds);
+        it.one(
+            "conclave_certificate_expiry_timestamp_seconds",
+            "When the first of its certificates expires.",
+            expiry,
+        );
         if let Some((seconds, bytes)) = resources() {
             it.one("process_cpu_seconds_total", "Processor time, user and system.", seconds);
             it.one("process_resident_memory_bytes", "Memory in use.", bytes);

@@ -30,7 +30,7 @@ impl Subject for Vitals {
     }
 
     async fn metrics(&self) -> String {
-        let mut page = Exposition::new(&self.runtime, "instance", self.node.0);
+        let mut page = Exposition::new(&self.runtime, &self.credentials, "instance", self.node.0);
         clients(&mut page, self);
         let Some(stack) = self.stack() else { return page.finish() };
         membership(&mut page, &stack);

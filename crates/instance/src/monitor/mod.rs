@@ -22,6 +22,7 @@ pub use conclave_profile::{Histogram, PerWait, Profile, Rates, Wait};
 use conclave_runtime::{Runtime, Watched};
 use conclave_sql::Busy;
 pub use conclave_sql::{Pid, Report};
+use conclave_transport::Credentials;
 use conclave_types::{Member, NodeId};
 use conclave_wire::{Failure, Gauges};
 use serde::{Deserialize, Serialize};
@@ -104,13 +105,26 @@ pub(crate) struct Vitals {
     pub node: NodeId,
     pub phase: Watched<Phase>,
     pub clients: Gauges,
+    pub credentials: Credentials,
     pub progress: Watched<Progress>,
 }
 
 impl Vitals {
-    pub fn start(runtime: &Runtime, node: NodeId, phase: Watched<Phase>, clients: Gauges) -> Self {
-        let vitals =
-            Self { runtime: runtime.clone(), node, phase, clients, progress: Watched::default() };
+    pub fn start(
+        runtime: &Runtime,
+        node: NodeId,
+        phase: Watched<Phase>,
+        clients: Gauges,
+        credentials: &Credentials,
+    ) -> Self {
+        let vitals = Self {
+            runtime: runtime.clone(),
+            node,
+            phase,
+            clients,
+            credentials: credentials.clone(),
+            progress: Watched::default(),
+        };
         runtime.spawn(progress::track(vitals.clone()));
         vitals
     }

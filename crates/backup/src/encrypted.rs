@@ -1,0 +1,216 @@
+//! A store whose files are encrypted and authenticated, with AES-256-GCM.
+//!
+//! ```text
+//! file: salt:32 length:u64 chunk...
+//! chunk: up to 16 KiB of the contents, and a tag of 16 bytes
+//! ```
+//!
+//! Each writing of a file has a key of its own, derived by HKDF-SHA-256 from the backup's key, a random
+//! salt, the length and the file's name. A chunk's nonce is its number. So no nonce repeats, any part can
+//! be read by itself, and no chunk can be moved. Names and lengths are not hidden.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hkdf::{HKDF_SHA256, Salt};
+use ring::rand::{SecureRandom, SystemRandom};
+
+use crate::{Error, Result, Store};
+
+/// Random bytes, which whoever restores must have.
+pub type Key = [u8; 32];
+
+/// This file says that the others are encrypted, and shows whether a key is theirs.
+const MARKER: &str = "encrypted";
+const SCHEME: &[u8] = b"conclave backup, AES-256-GCM, 1";
+
+const SALT_BYTES: usize = 32;
+const HEADER_BYTES: u64 = SALT_BYTES as u64 + 8;
+const CHUNK_BYTES: u64 = 16 << 10;
+const TAG_BYTES: u64 = 16;
+const SEALED_BYTES: u64 = CHUNK_BYTES + TAG_BYTES;
+
+/// The way into `store` for whoever has `key`, or has none. A store is encrypted from its start, or never.
+pub async fn unlock(store: Arc<dyn Store>, key: Option<Key>) -> Result<Arc<dyn Store>> {
+    let is_encrypted = store.list().await?.contains_key(MARKER);
+    let store = match (key, is_encrypted) {
+        (None, false) => return Ok(store),
+        (None, true) => return Err(Error::NeedsKey),
+        (Some(_), false) => return Err(Error::NotEncrypted),
+        (Some(key), true) => Encrypted { store, key },
+    };
+    match store.read(MARKER.into(), 0..SCHEME.len() as u64).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(Error::WrongKey),
+        Err(error) => Err(error.into()),
+        Ok(_) => Ok(Arc::new(store)),
+    }
+}
+
+/// Makes `store` an encrypted one, if it is empty.
+pub async fn encrypt_if_empty(store: Arc<dyn Store>, key: Key) -> Result<()> {
+    if store.list().await?.keys().all(|name| name.strip_suffix(".new") == Some(MARKER)) {
+        Encrypted { store, key }.put(MARKER.into(), SCHEME.into()).await?;
+    }
+    Ok(())
+}
+
+struct Encrypted {
+    store: Arc<dyn Store>,
+    key: Key,
+}
+
+fn nonce_of(chunk: u64) -> Nonce {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[..8].copy_from_slice(&chunk.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+fn length_of_contents(file_bytes: u64) -> u64 {
+    let sealed = file_bytes.saturating_sub(HEADER_BYTES);
+    sealed.saturating_sub(sealed.div_ceil(SEALED_BYTES) * TAG_BYTES)
+}
+
+impl Encrypted {
+    fn key_of(&self, name: &str, header: &[u8]) -> LessSafeKey {
+        let (salt, length) = header.split_at(SALT_BYTES);
+        let info = [SCHEME, length, name.as_bytes()];
+        let secret = Salt::new(HKDF_SHA256, salt).extract(&self.key);
+        LessSafeKey::new(UnboundKey::from(
+            secret.expand(&info, &AES_256_GCM).expect("a key is short"),
+        ))
+    }
+
+    fn seal(&self, name: &str, contents: &[u8]) -> io::Result<Bytes> {
+        let chunks = contents.chunks(CHUNK_BYTES as usize);
+        let mut file = vec![0; SALT_BYTES];
+        SystemRandom::new().fill(&mut file).map_err(|_| io::Error::other("no random bytes"))?;
+        file.extend((contents.len() as u64).to_le_bytes());
+        file.reserve_exact(contents.len() + chunks.len() * TAG_BYTES as usize);
+        let key = self.key_of(name, &file);
+        for (number, chunk) in (0..).zip(chunks) {
+            let start = file.len();
+            file.extend_from_slice(chunk);
+            let tag =
+                key.seal_in_place_separate_tag(nonce_of(number), Aad::empty(), &mut file[start..]);
+            file.extend_from_slice(tag.expect("a chunk is short").as_ref());
+        }
+        Ok(file.into())
+    }
+
+    async fn open(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let damaged =
+            || io::Error::new(io::ErrorKind::InvalidData, format!("{name} fails its checksum"));
+        let read = async |range| match self.store.read(name.to_owned(), range).await {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(damaged()),
+            outcome => outcome,
+        };
+        let header = read(0..HEADER_BYTES).await?;
+        let length = u64::from_le_bytes(header[SALT_BYTES..].try_into().expect("eight bytes"));
+        if range.end > length {
+            return Err(damaged());
+        }
+        let chunks = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
+        let end = length.min(chunks.end * CHUNK_BYTES) + chunks.end * TAG_BYTES;
+        let mut sealed =
+            Vec::from(read(HEADER_BYTES + chunks.start * SEALED_BYTES..HEADER_BYTES + end).await?);
+        let (key, mut contents) = (self.key_of(name, &header), Vec::with_capacity(sealed.len()));
+        for (number, chunk) in chunks.zip(sealed.chunks_mut(SEALED_BYTES as usize)) {
+            let opened = key.open_in_place(nonce_of(number), Aad::empty(), chunk);
+            contents.extend_from_slice(opened.map_err(|_| damaged())?);
+        }
+        let skipped = (range.start % CHUNK_BYTES) as usize;
+        Ok(Bytes::from(contents).slice(skipped..skipped + (range.end - range.start) as usize))
+    }
+}
+
+impl Store for Encrypted {
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        let list = async {
+            let mut files = self.store.list().await?;
+            files.remove(MARKER);
+            files.values_mut().for_each(|length| *length = length_of_contents(*length));
+            Ok(files)
+        };
+        list.boxed()
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        let put = async move {
+            let file = self.seal(&name, &contents)?;
+            drop(contents);
+            self.store.put(name, file).await
+        };
+        put.boxed()
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        async move { self.open(&name, range).await }.boxed()
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.store.remove(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    fn now<T>(work: impl Future<Output = T>) -> T {
+        work.now_or_never().expect("a store in memory never waits")
+    }
+
+    fn encrypted() -> (Arc<MemoryStore>, Arc<dyn Store>) {
+        let raw = Arc::new(MemoryStore::default());
+        now(encrypt_if_empty(raw.clone(), [1; 32])).unwrap();
+        (raw.clone(), now(unlock(raw, Some([1; 32]))).unwrap())
+    }
+
+    #[test]
+    fn any_part_of_a_file_reads_as_it_was_written() {
+        let (raw, store) = encrypted();
+        let edges = [0, 1, CHUNK_BYTES - 1, CHUNK_BYTES, CHUNK_BYTES + 1, 3 * CHUNK_BYTES];
+        for length in edges {
+            let contents = Bytes::from_iter((0..length).map(|index| (index % 251) as u8));
+            now(store.put("file".into(), contents.clone())).unwrap();
+            assert_eq!(now(store.list()).unwrap(), [("file".to_owned(), length)].into());
+            for (start, end) in edges.iter().flat_map(|&start| edges.map(|end| (start, end))) {
+                if start <= end && end <= length {
+                    let read = now(store.read("file".into(), start..end)).unwrap();
+                    assert_eq!(read, contents.slice(start as usize..end as usize));
+                }
+            }
+        }
+        assert!(!raw.files.lock()["file"].windows(8).any(|it| it == [1, 2, 3, 4, 5, 6, 7, 8]));
+    }
+
+    #[test]
+    fn no_change_of_a_file_and_no_other_key_passes() {
+        let ((raw, store), length) = (encrypted(), 2 * CHUNK_BYTES);
+        now(store.put("file".into(), vec![7; length as usize].into())).unwrap();
+        let sound = raw.files.lock()["file"].to_vec();
+        let (header, chunks) = sound.split_at(HEADER_BYTES as usize);
+        let (first, second) = chunks.split_at(SEALED_BYTES as usize);
+        let flip = |at: usize| [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat();
+        let flipped =
+            [0, SALT_BYTES, SALT_BYTES + 7, 99, sound.len() - 1].map(|at| ("file", flip(at)));
+        let moved =
+            [("file", [header, second, first].concat()), ("file", [header, first].concat())];
+        for (name, file) in flipped.into_iter().chain(moved).chain([("other", sound.clone())]) {
+            raw.files.lock().insert(name.into(), file.into());
+            let error = now(store.read(name.into(), 0..length)).unwrap_err();
+            assert!(matches!(error.into(), Error::Damaged(_)));
+        }
+        assert!(matches!(now(unlock(raw.clone(), Some([2; 32]))), Err(Error::WrongKey)));
+        assert!(matches!(now(unlock(raw.clone(), None)), Err(Error::NeedsKey)));
+        raw.files.lock().remove(MARKER);
+        assert!(matches!(now(unlock(raw, Some([1; 32]))), Err(Error::NotEncrypted)));
+    }
+}
