@@ -54,9 +54,10 @@ fuzz: compiler
 	PROPTEST_RNG_SEED=$(firstword $(DRAWS)) PROPTEST_CASES=$(INPUTS) cargo test --workspace --locked --no-fail-fast \
 		--lib --test parsing --test properties -- --nocapture fuzz_
 
-# The model check of epochs and fences, at bounds that take minutes.
+# The model checks of epochs and fences, and of flushes, at bounds that take minutes.
 model: compiler
 	cargo test --release --locked --package conclave-cluster --lib -- --ignored
+	cargo test --release --locked --package conclave-compaction --test model -- --ignored
 
 lint: compiler
 	@cargo fmt --version > /dev/null 2>&1 || rustup component add rustfmt
