@@ -210,8 +210,9 @@ fn the_rule_holds_for_two_flushes_and_three_writes() {
 
 #[test]
 #[ignore = "`make model` runs it"]
-fn the_rule_holds_for_three_flushes_and_three_writes() {
-    assert_holds(3, 3);
+fn the_rule_holds_for_more_flushes_or_more_writes() {
+    assert_holds(3, 2);
+    assert_holds(2, 5);
 }
 
 #[test]

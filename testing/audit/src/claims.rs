@@ -44,6 +44,7 @@ claims! {
     Answered: "Every request is answered, and with no error that it did not earn",
     Recovers: "No process crashes, and after each repair all serve again by themselves (promise 5)",
     Sound: "Afterwards `conclave check` finds everything sound",
+    Reclaimed: "Runs that were replaced, or never published, give their space back by themselves",
     Exercised: "The run did enough of every kind of work, and took the paths that it was meant to",
 }
 

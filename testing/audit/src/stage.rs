@@ -104,6 +104,7 @@ pub fn perform_on(
         crowd.object(Claim::Exercised, "no transaction was forwarded to a hub");
     }
     stage.check();
+    guarded(Claim::Reclaimed, &mut || await_reclaim(cluster));
     let mut backups = Vec::new();
     for (path, span) in &stage.backups {
         guarded(Claim::Backup, &mut || {
@@ -342,6 +343,16 @@ pub fn processes(instances: &[u16]) -> Vec<Process> {
 
 pub fn any<T: Copy>(choices: &[T]) -> T {
     choices[crate::draws::random_range(0..choices.len())]
+}
+
+/// The clients must have stopped, so that no more runs are made.
+fn await_reclaim(cluster: &Testbed) {
+    let check = async |runtime: Runtime| {
+        Session::attach(&runtime, cluster.deployment(), None).await?.check(false).await
+    };
+    cluster.await_until("every run is listed or deleted", || {
+        Runtime::run(1, check).ok()?.ok().filter(|report| report.unlisted_runs == 0)
+    });
 }
 
 pub fn list_files(cluster: &Testbed) -> Vec<Arc<FileMap>> {

@@ -155,7 +155,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
 fn vary_runs(world: &World, settings: &mut Settings) {
     let extent_size = settings.storage.extent_size;
     settings.compaction = conclave_compaction::Settings {
-        delta_bytes: *world.choose(&[1, 4, 16]) << 10,
+        delta_bytes: *world.choose(&[1, 2, 6]) << 10,
         promoted_bytes: *world.choose(&[1, 64]) << 10,
         slice_bytes: extent_size as usize / 16,
         trim_delay: millis(world, &[0, 2, 25, 200]),
