@@ -73,10 +73,10 @@ impl Compactor {
 
     fn compacting_members(&self) -> Vec<Member> {
         let view = self.membership().view();
-        let hub = self.router.other_hub().unwrap_or(self.database().me());
+        let hub = self.router.hub();
         let mut members = Vec::from_iter(view.on_duty());
         if members.len() > 1 {
-            members.retain(|&member| member != hub);
+            members.retain(|&member| Some(member) != hub);
         }
         members
     }

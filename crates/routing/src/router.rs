@@ -77,6 +77,11 @@ impl Router {
         self.placement.route(access_set)
     }
 
+    /// There is none just after a start, or without forwarding.
+    pub fn hub(&self) -> Option<Member> {
+        self.placement.hub()
+    }
+
     /// The hub, if it is another instance.
     pub fn other_hub(&self) -> Option<Member> {
         self.placement.hub().filter(|&hub| hub != self.database.me())

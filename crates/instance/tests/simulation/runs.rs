@@ -164,6 +164,29 @@ fn a_paused_instance_wakes_up_reading_a_run_that_has_been_freed() {
     simulate(0..8, a_sleeper_reads_a_freed_run);
 }
 
+/// Seed 2001 filled its disks: each member took itself for the hub, and left compacting to the others.
+#[test]
+fn runs_are_compacted_while_there_is_no_hub() {
+    simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut settings = Settings::varied(&world, 256);
+        settings.compaction = conclave_compaction::Settings::small();
+        settings.routing.forwarding = false;
+        let cluster = SimulatedCluster::start(&world, 2, 4, settings).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let create = "CREATE TABLE paid (id int PRIMARY KEY)";
+        assert_eq!(ask(&mut connection, create).await.error, None);
+        for first in 0..4 {
+            let insert =
+                format!("INSERT INTO paid SELECT 4 * n + {first} FROM generate_series(1, 300) n");
+            assert_eq!(ask(&mut connection, &insert).await.error, None);
+            world.sleep(SECOND).await;
+        }
+        let compactions = |id| cluster.stack(id).unwrap().compactor.statistics().compactions;
+        assert!(compactions(1) + compactions(2) > 0);
+    });
+}
+
 fn assert_caught(bugs: &[Bug]) {
     for &bug in bugs {
         let failure = catch_bug(bug, 0..200, runs_are_struck);
