@@ -90,8 +90,9 @@ impl Visitor for RowCheck {
             self.first_problem.get_or_insert_with(describe);
         }
         for (index, tally) in table.indexes.iter().zip(&mut self.expected) {
-            let value = index.encode(row, key, buffer);
-            tally.add(buffer, value);
+            if let Ok(Some(value)) = index.encode(row, key, buffer) {
+                tally.add(buffer, value);
+            }
         }
     }
 }
@@ -119,6 +120,7 @@ async fn check_table(engine: &Engine, name: &str) -> Flow<Vec<String>> {
     transaction.use_snapshot().await?;
     let catalog = engine.read_catalog(&mut transaction).await?;
     let Ok(table) = catalog.table(name) else { return Ok(Vec::new()) };
+    let table = &std::sync::Arc::new(table.as_proven());
 
     let parts = visit_in_parts(engine, &mut transaction, table.tree, RowCheck::new(table)).await?;
     let mut problems = Vec::from_iter(parts.iter().find_map(|part| part.first_problem.clone()));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use conclave_value::{Context, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{SearchPath, parse_search_path};
 use crate::stop::{error, fail, unsupported};
 use crate::{Severity, User};
 
@@ -54,8 +55,10 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("default_tablespace", "", Kind::Only(&[""]), false),
     ("default_transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
     ("default_transaction_read_only", "off", Kind::Flag, true),
+    ("default_with_oids", "off", Kind::Only(&["off", "false"]), false),
     ("effective_cache_size", "4GB", Kind::Free, false),
     ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"]), false),
+    ("escape_string_warning", "on", Kind::Flag, false),
     ("idle_in_transaction_session_timeout", "0", Kind::Span, false),
     ("in_hot_standby", "off", Kind::Fixed, true),
     ("integer_datetimes", "on", Kind::Fixed, true),
@@ -67,6 +70,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("lock_timeout", "0", Kind::Span, false),
     ("maintenance_work_mem", "64MB", Kind::Free, false),
     ("max_identifier_length", "63", Kind::Fixed, false),
+    ("max_index_keys", "32", Kind::Fixed, false),
     ("max_parallel_workers_per_gather", "0", Kind::Free, false),
     ("plan_cache_mode", "auto", Kind::Free, false),
     ("random_page_cost", "4", Kind::Free, false),
@@ -85,9 +89,11 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
         Kind::Overruled(&["on", "off", "true", "false", "local", "remote_write", "remote_apply"]),
         false,
     ),
+    ("synchronize_seqscans", "off", Kind::Flag, false),
     ("TimeZone", "UTC", Kind::Special, true),
     ("transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
     ("transaction_read_only", "off", Kind::Flag, false),
+    ("transaction_timeout", "0", Kind::Only(&["0"]), false),
     ("work_mem", "4MB", Kind::Free, false),
     ("xmloption", "content", Kind::Free, false),
 ];
@@ -97,6 +103,7 @@ pub(crate) struct Configuration {
     /// As `SHOW` gives them, for those that are not at their default.
     shown: BTreeMap<String, String>,
     pub zone: TimeZone,
+    pub path: SearchPath,
     /// Whose grants apply. Absent for the administrator.
     pub role: Option<Arc<str>>,
     pub is_read_only: bool,
@@ -166,8 +173,9 @@ impl Configuration {
         role: Option<Arc<str>>,
         is_read_only: bool,
         default_isolation: Isolation,
+        path: SearchPath,
     ) -> Self {
-        Self { zone, role, is_read_only, default_isolation, ..Self::default() }
+        Self { zone, path, role, is_read_only, default_isolation, ..Self::default() }
     }
 
     /// The parameter's name as it is spelt, and its value.
@@ -286,12 +294,10 @@ impl Configuration {
                 let is_level = matches!(&*lower, "log" | "info" | "notice" | "warning" | "error");
                 (is_level || lower.starts_with("debug")).then_some(lower)
             }
-            "search_path"
-                if lower.split(',').any(|schema| schema.trim_matches([' ', '"']) == "public") =>
-            {
+            "search_path" => {
+                self.path = parse_search_path(value);
                 Some(value.to_owned())
             }
-            "search_path" => unsupported!("a search path without the schema public"),
             _ if value == "none" || value == &*user.name => {
                 self.role = (!user.is_administrator).then(|| user.name.clone());
                 Some(value.to_owned())

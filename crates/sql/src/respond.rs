@@ -8,10 +8,10 @@ use conclave_value::Value;
 use conclave_value::copy::{CopyEncoder, CopyOptions};
 
 use crate::change::copy_format;
-use crate::execute::{Cursor, Executor, Frame, Outcome, Portal, RowStore};
+use crate::execute::{Cursor, Executor, Frame, HeldCursor, HeldCursors, Outcome, Portal, RowStore};
 use crate::plan::{Body, Plan, Query};
 use crate::routine::run_statement;
-use crate::stop::{Flow, fail};
+use crate::stop::{Flow, error, fail};
 use crate::{Field, Format, Formats, Response};
 
 /// Answers one of a client's statements.
@@ -40,6 +40,9 @@ impl<'e, 'a> Responder<'e, 'a> {
                 let sending =
                     self.send_rows(plan, query, formats, (&mut cursor, &mut frame), u64::MAX);
                 Outcome::counted("SELECT", Box::pin(sending).await?)
+            }
+            Body::Declare { name, is_held, inner } => {
+                Box::pin(self.declare(name, *is_held, inner, arguments)).await?
             }
             Body::CopyOut(query, options) if plan.preludes.is_empty() => {
                 Box::pin(self.copy_out(plan, query, options, &mut frame)).await?
@@ -190,6 +193,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             (self.executor.work.statement, plan.clone(), formats.clone());
         self.executor.work.portals.push(Portal {
             id,
+            name: None,
             statement,
             plan,
             formats,
@@ -248,5 +252,132 @@ impl<'e, 'a> Responder<'e, 'a> {
             self.executor.work.portals.push(portal);
         }
         Ok(())
+    }
+}
+
+/// Cursors. One that ends with its transaction is a portal with a name. One that is held has all
+/// its rows worked out when it is declared.
+impl Responder<'_, '_> {
+    /// The transaction's own copy, so that a second run finds the cursors as the first did.
+    fn held(&mut self) -> Flow<&mut HeldCursors> {
+        let session = &self.executor.identity()?.held_cursors;
+        Ok(self.executor.work.held_cursors.get_or_insert_with(|| session.clone()))
+    }
+
+    fn find_cursor(&self, name: &str) -> Option<usize> {
+        self.executor.work.portals.iter().position(|portal| portal.name.as_deref() == Some(name))
+    }
+
+    pub fn cursor_fields(&mut self, name: &str) -> Flow<Vec<Field>> {
+        let open = self.find_cursor(name).map(|at| self.executor.work.portals[at].plan.clone());
+        let plan = open.or(self.held()?.get(name).map(|cursor| cursor.plan.clone()));
+        let plan =
+            plan.ok_or_else(|| error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist"))?;
+        Ok(plan.fields.clone().unwrap_or_default())
+    }
+
+    async fn declare(
+        &mut self,
+        name: &str,
+        is_held: bool,
+        plan: &Arc<Plan>,
+        arguments: &[Value],
+    ) -> Flow<Outcome> {
+        const CURSORS_MAX: usize = 1000;
+        if self.cursor_fields(name).is_ok() {
+            fail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
+        } else if self.held()?.len() + self.executor.work.portals.len() >= CURSORS_MAX {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "a session can have at most {CURSORS_MAX} cursors");
+        } else if !plan.preludes.is_empty() {
+            crate::stop::unsupported!("a data-modifying WITH in a cursor");
+        }
+        let (mut frame, plan) = (Frame::new(arguments, plan.slot_count), plan.clone());
+        if is_held {
+            let mut rows = RowStore::default();
+            run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
+            self.held()?
+                .insert(name.to_owned(), HeldCursor { plan, rows: Arc::new(rows), position: 0 });
+        } else {
+            self.executor.enter(&plan.uses, &mut frame)?;
+            if plan.uses.scans && self.executor.work.is_interactive {
+                self.executor.move_to_snapshot()?;
+            }
+            let (statement, name) = (self.executor.work.statement, Some(name.to_owned()));
+            let (formats, cursor) = Default::default();
+            let portal = Portal {
+                id: u64::MAX,
+                name,
+                statement,
+                plan,
+                formats,
+                frame,
+                cursor,
+                stored: None,
+            };
+            self.executor.work.portals.push(portal);
+        }
+        Ok(Outcome::of("DECLARE CURSOR"))
+    }
+
+    /// Without `formats`, the rows are only passed over.
+    pub async fn fetch(
+        &mut self,
+        name: &str,
+        limit: Option<u32>,
+        formats: Option<&Formats>,
+        describes: bool,
+    ) -> Flow<()> {
+        let (fields, mut row, mut count) = (self.cursor_fields(name)?, Vec::new(), 0);
+        if describes && formats.is_some() {
+            self.executor
+                .work
+                .answers
+                .put(&Response::RowDescription(fields.clone(), Formats::default()))?;
+        }
+        // If it fails, it is not put back.
+        let mut portal =
+            self.find_cursor(name).map(|at| self.executor.work.portals.swap_remove(at));
+        while limit.is_none_or(|limit| count < limit.into())
+            && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
+        {
+            formats.map(|formats| self.put_row(&fields, formats, &row)).transpose()?;
+            self.executor.relieve(false).await?;
+            count += 1;
+        }
+        self.executor.work.portals.extend(portal);
+        self.complete(Outcome::counted(if formats.is_some() { "FETCH" } else { "MOVE" }, count))
+    }
+
+    async fn next_of_cursor(
+        &mut self,
+        name: &str,
+        portal: Option<&mut Portal>,
+        row: &mut Vec<Value>,
+    ) -> Flow<bool> {
+        let (rows, position) = match portal {
+            Some(Portal { stored: Some((rows, position, _)), .. }) => (&*rows, position),
+            Some(Portal { plan, cursor, frame, .. }) => {
+                let Body::Query(query) = &plan.body else {
+                    unreachable!("a cursor is over a query")
+                };
+                return self.next_output(query, cursor, frame, row).await;
+            }
+            None => self
+                .held()?
+                .get_mut(name)
+                .map(|it| (&*it.rows, &mut it.position))
+                .expect("it was found"),
+        };
+        *position += 1;
+        Ok(rows.get(*position - 1).map(|next| next.clone_into(row)).is_some())
+    }
+
+    /// Closes one cursor or all, and returns the tag for that.
+    pub fn close_cursor(&mut self, name: Option<&str>) -> Flow<&'static str> {
+        name.map(|name| self.cursor_fields(name)).transpose()?;
+        let stays = |own: &String| name.is_some_and(|name| name != own);
+        self.executor.work.portals.retain(|portal| portal.name.as_ref().is_none_or(stays));
+        self.held()?.retain(|own, _| stays(own));
+        Ok(if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" })
     }
 }

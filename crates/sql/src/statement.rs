@@ -95,6 +95,9 @@ impl Statement {
                     | Prepare { .. }
                     | Execute { .. }
                     | Deallocate(_)
+                    | Fetch { .. }
+                    | Close(_)
+                    | Nothing(_)
             )
         })
     }

@@ -44,3 +44,29 @@ pub fn parse_expression(text: &str) -> Result<ast::Expr> {
 pub fn parse_block(text: &str) -> Result<ast::Block> {
     Parser::whole(text, Parser::routine_body)
 }
+
+pub fn parse_type(text: &str) -> Result<ast::TypeName> {
+    Parser::whole(text, Parser::type_name)
+}
+
+/// A routine's name, with the types of its arguments if they are given.
+pub fn parse_signature(text: &str) -> Result<ast::ObjectName> {
+    Parser::whole(text, |parser| parser.object_of_kind(ast::ObjectKind::Routine))
+}
+
+/// What a name in a query or an expression stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Referent {
+    Relation,
+    Function,
+    Type,
+    /// Without its qualifier.
+    Column,
+    /// The string that is given to `nextval` or one of its relatives.
+    Sequence,
+}
+
+/// The text of a query or an expression, with the names for which `replace` gives other text.
+pub fn rewrite(text: &str, replace: impl Fn(Referent, &str) -> Option<String>) -> Result<String> {
+    Parser::whole(text, |parser| parser.rewrite(replace))
+}

@@ -95,6 +95,11 @@ impl Value {
         Self::Array(Arc::new(Array::new(items.into_iter().collect(), 1, false)))
     }
 
+    /// An array whose first subscript is zero.
+    pub fn list_from_zero(items: impl IntoIterator<Item = Self>) -> Self {
+        Self::Array(Arc::new(Array::new(items.into_iter().collect(), 0, false)))
+    }
+
     /// An `int2vector` or an `oidvector`.
     pub fn vector(numbers: impl IntoIterator<Item = i64>) -> Self {
         Self::Array(Arc::new(Array::new(numbers.into_iter().map(Self::Int).collect(), 0, true)))

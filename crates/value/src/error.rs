@@ -28,12 +28,17 @@ pub struct ErrorFields {
     pub constraint: Option<String>,
 }
 
+/// A zero byte parts a schema from a name, and would end a message on the wire.
+fn readable(text: String) -> String {
+    if text.contains('\0') { text.replace('\0', ".") } else { text }
+}
+
 impl SqlError {
     #[cold]
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         Self(Box::new(ErrorFields {
             state,
-            message: message.into(),
+            message: readable(message.into()),
             detail: None,
             hint: None,
             position: None,
@@ -51,7 +56,7 @@ impl SqlError {
 
     #[must_use]
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
-        self.detail = Some(detail.into());
+        self.detail = Some(readable(detail.into()));
         self
     }
 
@@ -64,10 +69,10 @@ impl SqlError {
     /// Adds a line of context, outside any that is there.
     #[must_use]
     pub fn with_context(mut self, context: impl fmt::Display) -> Self {
-        self.context = Some(match self.context.take() {
+        self.context = Some(readable(match self.context.take() {
             Some(inner) => format!("{inner}\n{context}"),
             None => context.to_string(),
-        });
+        }));
         self
     }
 

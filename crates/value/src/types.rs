@@ -255,7 +255,7 @@ impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Array(element) => write!(formatter, "{element}[]"),
-            Self::User(user) => formatter.write_str(&user.name),
+            Self::User(user) => formatter.write_str(&user.name.replace('\0', ".")),
             _ => formatter.write_str(self.facts().4),
         }
     }

@@ -36,6 +36,7 @@ pub enum Blockage {
     Row,
     /// For the table that has a hold with this token.
     Table(u64),
+    Advisory(Pid),
     Sleep,
     /// For the client to read results, or to send the data of a `COPY`.
     Client,
@@ -237,6 +238,8 @@ impl Report {
                 (report.blockage, report.blocked_by) = (Some(Blockage::Row), vec![holder]);
             } else if let Some(Blockage::Table(token)) = report.blockage {
                 report.blocked_by.extend(holders.get(&token));
+            } else if let Some(Blockage::Advisory(holder)) = report.blockage {
+                report.blocked_by.push(holder);
             }
         }
     }
@@ -256,6 +259,7 @@ impl Report {
         Some(match self.blockage.or(self.idle.map(|_| Blockage::Client))? {
             Blockage::Row => ("Lock", "transactionid"),
             Blockage::Table(_) => ("Lock", "relation"),
+            Blockage::Advisory(_) => ("Lock", "advisory"),
             Blockage::Sleep => ("Timeout", "PgSleep"),
             Blockage::Client => ("Client", "ClientRead"),
         })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{FunctionCall, Privilege};
+use conclave_syntax::ast::{FunctionCall, Privilege, unqualified};
 use conclave_value::{
     Coercion, Function, NoChoice, Resolved, Result, SqlError, Type, Value, choose_overload,
     is_aggregate, resolve_function,
@@ -12,8 +12,9 @@ use super::scalar::types_of;
 use super::scope::Scope;
 use super::{Binder, parts};
 use crate::Field;
-use crate::catalog::relation_name;
+use crate::catalog::parse_name;
 use crate::catalog::{Object, Routine};
+use crate::execute::LockRequest;
 use crate::plan::{Builtin, Call, Expression, ListSource, Node, Operation, Series, Task};
 use crate::stop::{error, fail, unsupported};
 use crate::system;
@@ -23,6 +24,7 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
     &[
         ("random", &[], Float8, Builtin::Random),
         ("gen_random_uuid", &[], Uuid, Builtin::RandomUuid),
+        ("uuid_generate_v4", &[], Uuid, Builtin::RandomUuid),
         ("clock_timestamp", &[], TimestampTz, Builtin::Clock),
         ("pg_sleep", &[Float8], Void, Builtin::Sleep),
         ("nextval", &[Text], Int8, Builtin::NextValue),
@@ -59,6 +61,8 @@ pub(super) enum Called {
 struct Candidate {
     routine: Arc<Routine>,
     positions: Vec<usize>,
+    /// The variadic parameter, if the call gives its elements one by one.
+    spread: Option<usize>,
 }
 
 impl Binder<'_> {
@@ -91,7 +95,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
-        let name = &*call.name;
+        let name = unqualified(&call.name);
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
         }
@@ -123,6 +127,18 @@ impl Binder<'_> {
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
             _ => {}
         }
+        if let Some(request) = LockRequest::named(name) {
+            let forms: [&[Type]; 3] = [&[], &[Type::Int8], &[Type::Int4, Type::Int4]];
+            let forms = if request.takes_key() { &forms[1..] } else { &forms[..1] };
+            let form = choose_overload(forms, &types)
+                .map_err(|why| no_routine("function", name, &types, why))?;
+            let arguments = self.convert_all(arguments, forms[form])?;
+            return Ok(Called::Value(self.task(
+                Task::Builtin(Builtin::Lock(request)),
+                arguments,
+                request.result(),
+            )));
+        }
         if let Some(function) = system::function(name, &types)? {
             let arguments = self.convert_all(arguments, function.parameters)?;
             let value = self.task(Task::System(function), arguments, function.result);
@@ -145,7 +161,7 @@ impl Binder<'_> {
                     && types[0] == Type::Unknown
                     && let Some(Value::Text(name)) = arguments[0].as_constant()
                 {
-                    self.sequences.push(relation_name(name).into_owned());
+                    self.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
                 }
                 let arguments = self.convert_all(arguments, parameters)?;
                 self.task(Task::Builtin(builtin), arguments, result)
@@ -224,9 +240,13 @@ impl Binder<'_> {
     }
 
     fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
-        let named = self.catalog.overloads(&call.name).iter();
+        let named = self.catalog.visible_routines(&call.name).into_iter();
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
+        // Of two that take the same types, the one that needs no expanding is meant.
+        let plain: Vec<_> =
+            candidates.iter().filter(|it| it.spread.is_none()).map(Candidate::types).collect();
+        candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.types()));
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
         match choose_overload(&signatures.iter().map(Vec::as_slice).collect::<Vec<_>>(), types) {
             Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
@@ -239,8 +259,20 @@ impl Binder<'_> {
     fn routine_call(&mut self, candidate: &Candidate, given: Vec<Expression>) -> Result<Call> {
         let routine = &candidate.routine;
         let mut arguments = vec![None; routine.parameters.len()];
-        for (&position, argument) in candidate.positions.iter().zip(given) {
-            arguments[position] = Some(argument);
+        for ((&position, argument), base) in
+            candidate.positions.iter().zip(given).zip(candidate.types())
+        {
+            if candidate.spread == Some(position) {
+                let empty = || {
+                    Expression::new(Operation::Array, Vec::new(), routine.parameters[position].base)
+                };
+                arguments[position]
+                    .get_or_insert_with(empty)
+                    .operands
+                    .push(self.widen(argument, base)?);
+            } else {
+                arguments[position] = Some(argument);
+            }
         }
         let complete =
             routine.parameters.iter().zip(arguments).map(|(parameter, argument)| {
@@ -279,6 +311,9 @@ impl Binder<'_> {
             let error = error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.name);
             return Err(error.with_hint("To call a procedure, use CALL."));
         }
+        if routine.returns == Some(Type::Trigger) {
+            unsupported!("calling a trigger function but as a trigger");
+        }
         let call = self.routine_call(&candidate, given)?;
         let results = routine.results();
         if let (false, [(name, base)]) = (routine.returns_set, &results[..]) {
@@ -305,7 +340,7 @@ impl Binder<'_> {
 
     /// For each output parameter of the procedure that `call` means, the position of its argument.
     pub fn output_arguments(mut self, call: &FunctionCall) -> Result<Vec<Option<usize>>> {
-        let (Candidate { routine, positions }, _) = self.choose_procedure(call)?;
+        let (Candidate { routine, positions, .. }, _) = self.choose_procedure(call)?;
         let outputs = routine.arguments().filter(|(_, parameter)| parameter.is_output);
         Ok(outputs.map(|(output, _)| positions.iter().position(|&at| at == output)).collect())
     }
@@ -333,7 +368,14 @@ impl Candidate {
         let unnamed = count.checked_sub(call.named_arguments.len())?;
         let leading = routine.arguments().take(unnamed);
         let mut positions: Vec<_> = leading.map(|(position, _)| position).collect();
-        if positions.len() < unnamed {
+        let variadic = routine.parameters.iter().position(|parameter| parameter.is_variadic);
+        let spread = variadic.filter(|it| !call.variadic && positions.last() == Some(it));
+        if let Some(spread) = spread {
+            positions.resize(unnamed, spread);
+        }
+        if positions.len() < unnamed
+            || (variadic.is_some() && !call.variadic && !call.named_arguments.is_empty())
+        {
             return None;
         }
         for (name, _) in &call.named_arguments {
@@ -348,11 +390,15 @@ impl Candidate {
             .all(|(position, parameter)| {
                 positions.contains(&position) || parameter.default.is_some()
             })
-            .then(|| Self { routine: routine.clone(), positions: positions.clone() })
+            .then(|| Self { routine: routine.clone(), positions: positions.clone(), spread })
     }
 
     fn types(&self) -> Vec<Type> {
-        self.positions.iter().map(|&position| self.routine.parameters[position].base).collect()
+        let base = |&position: &usize| match self.routine.parameters[position].base {
+            array if self.spread == Some(position) => array.element().unwrap_or(array),
+            base => base,
+        };
+        self.positions.iter().map(base).collect()
     }
 }
 

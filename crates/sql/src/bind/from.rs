@@ -86,7 +86,7 @@ impl Binder<'_> {
     ) -> Result<(Node, Names)> {
         if let Some(locking) = locking.filter(|locking| locking.wait != LockWait::Wait) {
             let is_table = |name| {
-                self.catalog.table(name).is_ok()
+                self.catalog.table(&self.catalog.resolve(name)).is_ok()
                     && self.common_tables.iter().all(|table| table.name != name)
             };
             if !locking.exclusive
@@ -178,12 +178,15 @@ impl Binder<'_> {
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Relation)> {
         let common = self.common_tables.iter().rposition(|table| table.name == name);
+        let (catalog, written) =
+            (self.catalog, schema.map_or_else(|| name.to_owned(), |it| ast::qualified(it, name)));
+        let key = catalog.resolve(&written);
         match (schema, common) {
             (None, Some(position)) => return self.common_table(position),
             _ if let Some(relation) = system::relation(schema, name) => {
                 return self.system_relation(relation);
             }
-            (None | Some("public"), _) if self.catalog.is_name_taken(name) => {}
+            _ if catalog.is_name_taken(&key) => {}
             (Some("conclave"), _) => {
                 let (query, names) = system::view(self.catalog, name)?;
                 let (query, _) = self.query(&query)?;
@@ -193,12 +196,9 @@ impl Binder<'_> {
                 unsupported!("the system catalog {name}")
             }
             (None, _) if name.starts_with("pg_") => unsupported!("the system catalog {name}"),
-            (None | Some("public"), _) => {}
-            (Some(schema), _) => {
-                fail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist")
-            }
+            _ => {}
         }
-        let object = self.catalog.relation(name)?;
+        let object = catalog.relation(&key)?;
         self.need(object.clone(), Privilege::Select);
         if locking.is_some() {
             self.need(object.clone(), Privilege::Update);
@@ -214,7 +214,22 @@ impl Binder<'_> {
                 Ok((Node::Scan(Box::new(scan)), names.relations.remove(0)))
             }
             Object::View(view) => self.view(view),
-            _ => unsupported!("reading a sequence as a table"),
+            Object::Sequence(sequence) => {
+                let columns = [
+                    ("last_value", Type::Int8),
+                    ("log_cnt", Type::Int8),
+                    ("is_called", Type::Bool),
+                ];
+                let columns = columns.map(|(name, base)| (name.to_owned(), base.into()));
+                let Called::Rows(node, columns) =
+                    self.unnest(ListSource::Sequence(sequence.clone()), columns.into())
+                else {
+                    unreachable!("it gives rows")
+                };
+                let (names, outputs) = columns.into_iter().unzip();
+                self.derived(Query { node, outputs }, names, name)
+            }
+            other => fail!(WRONG_OBJECT_TYPE, "{} cannot be read", other.title()),
         }
     }
 
@@ -311,7 +326,8 @@ impl Binder<'_> {
             declared: output.declared,
         };
         let columns = names.into_iter().zip(&assignments).map(column).collect();
-        let relation = Relation { alias: alias.to_owned(), columns, key: Vec::new() };
+        let relation =
+            Relation { alias: ast::unqualified(alias).to_owned(), columns, key: Vec::new() };
         Ok((query.node.projected(assignments, true), relation))
     }
 
@@ -336,7 +352,9 @@ impl Binder<'_> {
             _ => false,
         };
         let (node, mut columns) = match called {
-            Called::Value(value) => single(self.allocate(1).start, call.name.clone(), value),
+            Called::Value(value) => {
+                single(self.allocate(1).start, ast::unqualified(&call.name).to_owned(), value)
+            }
             Called::Named(name, value) => single(self.allocate(1).start, name, value),
             Called::Rows(node, columns) => (node, columns),
         };
@@ -344,7 +362,7 @@ impl Binder<'_> {
             columns = super::parts::fields(row).unwrap_or(columns);
         }
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
-            && *name == call.name
+            && name == ast::unqualified(&call.name)
             && !is_named
         {
             name.clone_from(&alias.name);

@@ -17,9 +17,10 @@ use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
+pub(crate) use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
 use crate::Field;
-use crate::catalog::{Catalog, Object, RoutineId, Table, View};
+use crate::catalog::{Catalog, Column, Object, RoutineId, Table, View, schema_name};
 use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize, prune};
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
@@ -66,6 +67,14 @@ pub(crate) fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Type]
     if parameters.len() > PARAMETERS_MAX {
         fail!(PROGRAM_LIMIT_EXCEEDED, "a statement can have at most {PARAMETERS_MAX} parameters");
     }
+    if let Statement::Declare { name, is_held, query } = statement {
+        let inner = Arc::new(bind(catalog, &Statement::Query(query.clone()), parameters)?);
+        let parameters = inner.parameters.clone();
+        let mut plan =
+            Plan::new(Body::Declare { name: name.clone(), is_held: *is_held, inner }, None);
+        (plan.slot_count, plan.parameters) = (parameters.len(), parameters);
+        return Ok(plan);
+    }
     Binder::new(catalog, parameters.to_vec()).plan(statement)
 }
 
@@ -97,24 +106,28 @@ pub(crate) fn routines_of_view(catalog: &Catalog, view: &View) -> Result<Vec<Rou
     Ok(binder.uses.routines)
 }
 
-/// Binds a check constraint over a frame that is just the row. `columns` are the names that it may
-/// use. Returns also the positions of those that it does.
-pub(crate) fn bind_check(
-    table: &Table,
+/// Binds an expression over a frame that is just a row of these `columns`, which it may use by
+/// these `names`. Returns also the positions of those that it does.
+pub(crate) fn bind_formula(
+    columns: &[Column],
     text: &str,
-    columns: &[(String, usize)],
+    names: &[(String, usize)],
+    is_condition: bool,
     context: &Context,
 ) -> Result<(Expression, Vec<usize>)> {
-    let catalog = Catalog::default();
+    // It is bound whenever its table is loaded, and so may rest on nothing else in the catalog.
+    let catalog = Catalog::of_types(columns.iter().map(|column| column.declared.base));
     let mut binder = Binder::new(&catalog, Vec::new());
     binder.is_in_view = true;
-    binder.allocate(table.width());
-    binder.scopes.push(Scope::new(Names::of_check(table, columns)));
+    binder.allocate(columns.len() + 1);
+    binder.scopes.push(Scope::new(Names::of_formula(columns, names)));
     let expr = conclave_syntax::parse_expression(text)?;
-    let condition =
-        binder.row_by_row("check constraints", |binder| binder.condition(&expr, "CHECK"))?;
+    let condition = binder.row_by_row("constraints and indexes", |binder| match is_condition {
+        true => binder.condition(&expr, "CHECK"),
+        false => binder.expression(&expr),
+    })?;
     if condition.has_task() {
-        unsupported!("a subquery or a volatile function in a check constraint");
+        unsupported!("a subquery or a volatile function in a constraint or an index");
     }
     binder.require_lasting(context)?;
     Ok((condition, binder.references))
@@ -188,6 +201,12 @@ impl<'a> Binder<'a> {
             Some(target) => self.convert(value, target, Coercion::Procedural),
             None => self.settle(value),
         }
+    }
+
+    /// Binds an expression of a table's row, which is in the first slots.
+    pub fn value_of_row(&mut self, table: &Table, expr: &ast::Expr) -> Result<Expression> {
+        let names = Names::of_table(table, &table.name, self.allocate(table.width()).start);
+        self.within(Scope::new(names), "this place", |binder| binder.expression(expr))
     }
 
     /// PostgreSQL reads a stored literal once, when it is defined. We keep the text and always read
@@ -335,6 +354,10 @@ impl<'a> Binder<'a> {
 
     fn need(&mut self, object: Object, privilege: Privilege) {
         if !self.is_in_view {
+            let schema =
+                Some(schema_name(object.name())).filter(|schema| *schema != crate::catalog::PUBLIC);
+            let schema = schema.and_then(|schema| self.catalog.schema(schema)).cloned();
+            self.uses.needs.extend(schema.map(|it| (Object::Schema(it), Privilege::Usage)));
             self.uses.needs.push((object, privilege));
         }
     }

@@ -13,7 +13,7 @@ use conclave_value::{Coercion, Result, Type, Value};
 use super::scope::{Names, Scope};
 use super::{Binder, fields_of};
 use crate::Field;
-use crate::catalog::{Column, ColumnDefault, Object, Path, Table};
+use crate::catalog::{Column, ColumnDefault, Formula, Object, Path, Table, spell_fully};
 use crate::plan::*;
 use crate::stop::{error, fail, unsupported};
 
@@ -49,6 +49,7 @@ impl Binder<'_> {
     }
 
     fn target(&mut self, name: &str, privilege: Privilege) -> Result<Arc<Table>> {
+        let name = &*self.catalog.resolve(name);
         if let Object::View(_) = self.catalog.relation(name)? {
             unsupported!("changing rows through a view");
         }
@@ -77,8 +78,8 @@ impl Binder<'_> {
     }
 
     pub fn default_of(&mut self, column: &Column) -> Result<Expression> {
-        let name_of = |sequence| {
-            let name = Value::text(conclave_syntax::quote_identifier(sequence));
+        let name_of = |sequence: &String| {
+            let name = Value::text(spell_fully(sequence));
             vec![Expression::constant(name, Type::Text)]
         };
         let value = match &column.default {
@@ -217,7 +218,7 @@ impl Binder<'_> {
             Expression::slot(slot, *declared)
         };
         let values = slots.clone().zip(&columns).map(value).collect();
-        let copy = CopyIn { options: options.clone(), table: name.to_owned(), columns, slots };
+        let copy = CopyIn { options: options.clone(), table: table.name.clone(), columns, slots };
         self.insertion(table, &positions, (Node::CopyIn(Box::new(copy)), values))
     }
 
@@ -369,7 +370,7 @@ fn refuse_generated(column: &Column) -> Result<()> {
 }
 
 fn arbiters(table: &Table, target: &ConflictTarget) -> Result<Vec<Path>> {
-    let mut paths: Vec<_> = table.unique_paths().collect();
+    let mut paths: Vec<_> = table.paths().filter(|&path| table.is_unique(path)).collect();
     match target {
         ConflictTarget::Any => {}
         ConflictTarget::Constraint(name) => {
@@ -382,12 +383,30 @@ fn arbiters(table: &Table, target: &ConflictTarget) -> Result<Vec<Path>> {
                 );
             }
         }
-        ConflictTarget::Columns(names) => {
-            let columns: Vec<_> =
-                names.iter().map(|name| table.column(name)).collect::<Result<_>>()?;
+        ConflictTarget::Index(parts, filter) => {
+            let catalog =
+                crate::catalog::Catalog::of_types(table.columns.iter().map(|it| it.declared.base));
+            let bind = |expr| Binder::new(&catalog, Vec::new()).value_of_row(table, expr);
+            let parts: Vec<_> = parts.iter().map(bind).collect::<Result<_>>()?;
+            let known = filter
+                .as_ref()
+                .map(bind)
+                .transpose()?
+                .map_or(Vec::new(), Expression::into_conjuncts);
+            let is_implied = |it: &Formula| {
+                it.bound.clone().into_conjuncts().iter().all(|it| known.contains(it))
+            };
             paths.retain(|&path| {
-                let own = table.columns_of(path);
-                own.iter().all(|c| columns.contains(c)) && columns.iter().all(|c| own.contains(c))
+                let (index, columns) = (table.index(path), table.columns_of(path).iter());
+                let expressions =
+                    index.into_iter().flat_map(|it| &it.expressions).map(|it| it.bound.clone());
+                let own: Vec<_> = columns
+                    .map(|&it| Expression::slot(it, Type::Void))
+                    .chain(expressions)
+                    .collect();
+                own.iter().all(|it| parts.contains(it))
+                    && parts.iter().all(|it| own.contains(it))
+                    && index.and_then(|it| it.predicate.as_ref()).is_none_or(is_implied)
             });
             if paths.is_empty() {
                 fail!(

@@ -18,7 +18,7 @@ pub(crate) fn row(values: Vec<Expression>, names: Vec<Text>) -> Expression {
     Expression::new(Operation::Row(names.into()), values, Type::Record)
 }
 
-pub(super) fn field(mut row: Expression, name: &str) -> Result<Expression> {
+pub(crate) fn field(mut row: Expression, name: &str) -> Result<Expression> {
     let base = row.base();
     if let Operation::Row(names) = &row.operation
         && let Some(position) = names.iter().position(|own| own == name)

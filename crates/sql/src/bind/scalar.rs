@@ -61,6 +61,7 @@ impl Binder<'_> {
                 self.case(operand.as_deref(), branches, otherwise.as_deref())
             }
             ExprKind::Cast(operand, target) => {
+                let target = &self.catalog.declared(target)?;
                 let operand = match (&operand.kind, target.element()) {
                     (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
                     _ => self.expression(operand)?,

@@ -7,7 +7,7 @@ use conclave_value::{DeclaredType, Result};
 
 use super::Binder;
 use crate::Field;
-use crate::catalog::Table;
+use crate::catalog::{Column, Table};
 use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, WindowCall};
 use crate::stop::{error, fail, unsupported};
 
@@ -111,14 +111,18 @@ impl Names {
             declared: column.declared,
         });
         let key = table.key.iter().map(|column| base + column).collect();
-        Self::of(Relation { alias: alias.to_owned(), columns: columns.collect(), key })
+        Self::of(Relation {
+            alias: ast::unqualified(alias).to_owned(),
+            columns: columns.collect(),
+            key,
+        })
     }
 
-    pub fn of_check(table: &Table, columns: &[(String, usize)]) -> Self {
+    pub fn of_formula(table: &[Column], columns: &[(String, usize)]) -> Self {
         let name = |(name, slot): &(String, usize)| Name {
             name: name.clone(),
             slot: *slot,
-            declared: table.columns[*slot].declared,
+            declared: table[*slot].declared,
         };
         Self { relations: Vec::new(), columns: columns.iter().map(name).collect() }
     }

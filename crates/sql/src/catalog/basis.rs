@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{Catalog, Contents, Named};
+use super::{Catalog, Contents, Named, SearchPath};
 
 /// The lookups that something was made from, with their answers.
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(crate) struct Basis {
     names: BTreeMap<String, Option<Arc<Named>>>,
     /// There was no lookup but by name.
     is_complete: bool,
+    /// Absent if it has a search path of its own.
+    path: Option<SearchPath>,
     /// One more than the newest committed version in which it is known to hold.
     holds_before: AtomicU64,
 }
@@ -26,7 +28,8 @@ impl Basis {
     #[inline]
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
         let is_known = self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0;
-        (is_known && !catalog.is_private) || self.compare(catalog)
+        self.path.as_ref().is_none_or(|path| *path == catalog.path)
+            && ((is_known && !catalog.is_private) || self.compare(catalog))
     }
 
     fn compare(&self, catalog: &Catalog) -> bool {
@@ -47,6 +50,10 @@ impl Basis {
         }
     }
 
+    pub fn for_any_path(self) -> Self {
+        Self { path: None, ..self }
+    }
+
     /// The names that were looked up.
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.names.keys()
@@ -56,8 +63,13 @@ impl Basis {
 impl Catalog {
     /// Makes something from this catalog, and says what that depends on.
     pub fn derive<T>(&self, make: impl FnOnce(&Self) -> T) -> (T, Basis) {
-        let witness = Some(Mutex::new(Basis { is_complete: true, ..Basis::default() }));
-        let watched = Self { witness, contents: self.whole().clone(), ..*self };
+        let witness = Some(Mutex::new(Basis {
+            is_complete: true,
+            path: Some(self.path.clone()),
+            ..Basis::default()
+        }));
+        let watched =
+            Self { witness, path: self.path.clone(), contents: self.whole().clone(), ..*self };
         let made = make(&watched);
         let basis = watched.witness.expect("it was given one").into_inner();
         basis.note_holding_in(self);
@@ -90,7 +102,7 @@ mod tests {
 
     fn with_view(catalog: &Catalog, name: &str) -> Catalog {
         let (name, text, grants) = (name.to_owned(), "SELECT".to_owned(), Grants::default());
-        let view = View { name, text, columns: Vec::new(), uses: Vec::new(), grants };
+        let view = View { oid: 0, name, text, columns: Vec::new(), uses: Vec::new(), grants };
         let object = Object::View(Arc::new(view));
         catalog.changed(object.key(), Some(object))
     }

@@ -5,6 +5,7 @@
 
 mod basis;
 mod loader;
+mod names;
 mod objects;
 mod store;
 mod table;
@@ -20,6 +21,7 @@ use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 pub(crate) use basis::Basis;
 pub(crate) use loader::Loader;
+pub(crate) use names::*;
 pub(crate) use objects::*;
 pub(crate) use store::{read_version, write_change};
 pub(crate) use table::*;
@@ -41,6 +43,8 @@ pub(crate) struct Catalog {
     pub version: SchemaVersion,
     /// Holds changes that are not committed, so its version may come to name another catalog.
     pub is_private: bool,
+    /// It differs from session to session, and the rest is shared.
+    pub path: SearchPath,
     contents: Contents,
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
@@ -49,6 +53,8 @@ pub(crate) struct Catalog {
 #[derive(Clone, Default)]
 struct Contents {
     objects: Map<ObjectKey, Object>,
+    /// The greatest that has ever been given.
+    last_oid: Oid,
 
     // The rest is derived from the objects.
     names: HashMap<String, Arc<Named>>,
@@ -56,8 +62,10 @@ struct Contents {
     sequences: HashMap<SequenceId, Arc<Sequence>>,
     roles: HashMap<String, Arc<Role>>,
     holds: HashMap<TreeId, Hold>,
-    /// A name, and a view that uses it or a sequence that it owns.
-    dependents: Set<(String, String)>,
+    /// A name, and an object that has it among its prerequisites.
+    dependents: Set<(String, ObjectKey)>,
+    /// Whose each is.
+    oids: HashMap<Oid, ObjectKey>,
 }
 
 /// All that one name stands for. It is replaced whenever any of that changes.
@@ -70,9 +78,15 @@ struct Named {
     referrers: Vec<Referrer>,
 }
 
+enum Subject {
+    Routine(Arc<Routine>),
+    /// A trigger's function is compiled for its table.
+    Trigger(Arc<Table>, usize),
+}
+
 /// A routine, with its latest programs: for a committed catalog, and for a private one.
 struct Compiled {
-    routine: Arc<Routine>,
+    subject: Subject,
     programs: [ArcSwapOption<Program>; 2],
 }
 
@@ -104,16 +118,23 @@ impl Contents {
 
     /// The lists are kept sorted, so that all instances agree however they came by their catalogs.
     fn enter(&mut self, object: &Object) {
+        for used in object.prerequisites() {
+            self.dependents.insert_mut((used.to_owned(), object.key()));
+        }
+        object.oids().into_iter().for_each(|oid| self.oids.insert_mut(oid, object.key()));
         if let ObjectKey::Relation(name) = object.key() {
-            for used in object.prerequisites() {
-                self.dependents.insert_mut((used.clone(), name.clone()));
-            }
             self.edit(&name, |named| named.relation = Some(object.clone()));
         }
         match object {
             Object::Table(table) => {
-                for path in table.paths() {
-                    self.edit(table.name_of(path), |named| named.indexed = Some(table.clone()));
+                for name in table.index_keys() {
+                    self.edit(&name, |named| named.indexed = Some(table.clone()));
+                }
+                for (position, trigger) in table.triggers.iter().enumerate() {
+                    self.compile_later(
+                        trigger.routine(),
+                        Subject::Trigger(table.clone(), position),
+                    );
                 }
                 for (position, key) in table.foreign_keys.iter().enumerate() {
                     self.edit(&key.parent, |Named { referrers, .. }| {
@@ -123,8 +144,7 @@ impl Contents {
                 }
             }
             Object::Routine(routine) => {
-                let compiled = Compiled { routine: routine.clone(), programs: Default::default() };
-                self.routines.insert_mut(routine.id, Arc::new(compiled));
+                self.compile_later(routine.id, Subject::Routine(routine.clone()));
                 self.edit(&routine.name, |Named { overloads, .. }| {
                     let at = overloads.partition_point(|other| other.id < routine.id);
                     overloads.insert(at, routine.clone());
@@ -133,23 +153,34 @@ impl Contents {
             Object::Sequence(sequence) => self.sequences.insert_mut(sequence.id, sequence.clone()),
             Object::Role(role) => self.roles.insert_mut(role.name.clone(), role.clone()),
             Object::Hold(hold) => self.holds.insert_mut(hold.tree, *hold),
-            Object::View(_) => {}
+            _ => {}
         }
     }
 
     /// What a rename has already given to another object is left alone.
     fn withdraw(&mut self, object: &Object) {
-        if let ObjectKey::Relation(name) = object.key() {
-            for used in object.prerequisites() {
-                self.dependents.remove_mut(&(used.clone(), name.clone()));
+        for used in object.prerequisites() {
+            self.dependents.remove_mut(&(used.to_owned(), object.key()));
+        }
+        for oid in object.oids() {
+            if self.oids.get(&oid) == Some(&object.key()) {
+                self.oids.remove_mut(&oid);
             }
+        }
+        if let ObjectKey::Relation(name) = object.key() {
             self.edit(&name, |named| named.relation = None);
         }
         match object {
             Object::Table(table) => {
                 let is_this = |other: &Arc<Table>| Arc::ptr_eq(other, table);
-                for name in table.paths().map(|path| table.name_of(path)) {
-                    self.edit(name, |named| drop(named.indexed.take_if(|it| is_this(it))));
+                for name in table.index_keys() {
+                    self.edit(&name, |named| drop(named.indexed.take_if(|it| is_this(it))));
+                }
+                for id in table.triggers.iter().map(Trigger::routine) {
+                    let subject = self.routines.get(&id).map(|compiled| &compiled.subject);
+                    if matches!(subject, Some(Subject::Trigger(own, _)) if is_this(own)) {
+                        self.routines.remove_mut(&id);
+                    }
                 }
                 for key in &table.foreign_keys {
                     self.edit(&key.parent, |it| it.referrers.retain(|it| !is_this(&it.child)));
@@ -166,15 +197,15 @@ impl Contents {
             }
             Object::Role(role) => _ = self.roles.remove_mut(&role.name),
             Object::Hold(hold) => _ = self.holds.remove_mut(&hold.tree),
-            Object::View(_) => {}
+            _ => {}
         }
     }
 
+    fn compile_later(&mut self, id: RoutineId, subject: Subject) {
+        self.routines.insert_mut(id, Arc::new(Compiled { subject, programs: Default::default() }));
+    }
+
     fn edit(&mut self, name: &str, change: impl FnOnce(&mut Named)) {
-        // That of a missing primary key.
-        if name.is_empty() {
-            return;
-        }
         let mut named = self.names.get(name).map_or_else(Named::default, |it| Named::clone(it));
         change(&mut named);
         match &named {
@@ -191,9 +222,42 @@ impl Contents {
 impl Catalog {
     /// This catalog with one object replaced, added or removed.
     fn changed(&self, key: ObjectKey, object: Option<Object>) -> Self {
-        let mut contents = self.contents.clone();
-        contents.set(key, object);
-        Self { version: self.version.next(), is_private: true, contents, witness: None }
+        let mut changed = Self {
+            version: self.version.next(),
+            is_private: true,
+            ..self.with_path(self.path.clone())
+        };
+        let oids = object.iter().flat_map(Object::oids);
+        changed.contents.last_oid = oids.fold(self.contents.last_oid, Oid::max);
+        changed.contents.set(key, object);
+        changed
+    }
+
+    pub fn with_path(&self, path: SearchPath) -> Self {
+        Self { path, contents: self.contents.clone(), witness: None, ..*self }
+    }
+
+    /// Below this, PostgreSQL's tools take an object for one of the system's.
+    pub fn next_oid(&self) -> Result<Oid> {
+        match self.whole().last_oid.max(1 << 14) {
+            last @ ..0x7FF0_0000 => Ok(last + OID_STRIDE),
+            _ => fail!(PROGRAM_LIMIT_EXCEEDED, "all identifiers for objects have been used"),
+        }
+    }
+
+    pub fn object(&self, key: &ObjectKey) -> Option<&Object> {
+        self.whole().objects.get(key)
+    }
+
+    /// The object that has this identifier, or a part that has.
+    pub fn owner_of(&self, oid: Oid) -> Option<&Object> {
+        self.object(self.whole().oids.get(&(oid - oid % OID_STRIDE))?)
+    }
+
+    /// Those on an object or a part, on its columns, and on what goes with it.
+    pub fn comments_on(&self, oid: Oid) -> impl Iterator<Item = &Object> {
+        let keys = ObjectKey::Comment(oid, 0)..ObjectKey::Comment(oid + OID_STRIDE, 0);
+        self.whole().objects.range(keys).map(|(_, comment)| comment)
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
@@ -239,6 +303,10 @@ impl Catalog {
         self.named(name).map_or(&[], |named| &named.overloads)
     }
 
+    pub fn trigger_function(&self, name: &str) -> Option<&Arc<Routine>> {
+        self.overloads(name).iter().find(|routine| routine.parameters.is_empty())
+    }
+
     pub fn sequence_by_id(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
         self.whole().sequences.get(&id)
     }
@@ -247,12 +315,12 @@ impl Catalog {
         self.whole().sequences.size()
     }
 
-    /// The views that use this name, and the sequences that its table owns.
+    /// The objects that have this name among their prerequisites.
     pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
-        let from_here = self.whole().dependents.range((name.to_owned(), String::new())..);
-        from_here
-            .take_while(move |(used, _)| used == name)
-            .filter_map(|(_, dependent)| self.relation(dependent).ok())
+        let first = (name.to_owned(), ObjectKey::Relation(String::new()));
+        let entries =
+            self.whole().dependents.range(first..).take_while(move |(used, _)| used == name);
+        entries.filter_map(|(_, dependent)| self.object(dependent))
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
@@ -294,7 +362,10 @@ impl Catalog {
         };
         let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
         Ok(kept.find(|program| program.basis.holds_in(self)).unwrap_or_else(|| {
-            let program = Program::of_routine(self, &compiled.routine);
+            let program = match &compiled.subject {
+                Subject::Routine(routine) => Program::of_routine(self, routine),
+                Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
+            };
             compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
             program
         }))
@@ -309,8 +380,8 @@ impl Catalog {
     pub fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
         self.may_reach(routines, |program| {
             program.is_volatile()
-                && (program.tables.contains(&table.tree)
-                    || self.may_reach(&program.callees, |next| next.tables.contains(&table.tree)))
+                && (program.may_use(table)
+                    || self.may_reach(&program.callees, |next| next.may_use(table)))
         })
     }
 

@@ -1,13 +1,12 @@
 //! What the catalog holds, besides tables. All of it is stored by the position of its fields.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_syntax::ast::Privilege;
+use conclave_syntax::ast::{self, Privilege};
 use conclave_transaction::TreeId;
 use conclave_types::{Member, number_type};
-use conclave_value::{DeclaredType, Type};
+use conclave_value::{DeclaredType, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
 use super::Table;
@@ -20,6 +19,10 @@ pub(crate) enum Object {
     Routine(Arc<Routine>),
     Role(Arc<Role>),
     Hold(Hold),
+    /// An enum or a composite type.
+    Type(Type),
+    Schema(Arc<Schema>),
+    Comment(Arc<Comment>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +31,38 @@ pub(crate) enum ObjectKey {
     Routine(RoutineId),
     Role(String),
     Hold(TreeId),
+    Comment(Oid, usize),
+}
+
+/// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
+/// [`OID_STRIDE`], and those up to the next name what goes with it, such as a table's row type.
+pub(crate) type Oid = u32;
+pub(crate) const OID_STRIDE: Oid = 4;
+/// Stands for one that is given when the object is put in the catalog.
+pub(crate) const NEW_OID: Oid = 0;
+
+/// Any schema but `public`, which is always there. It is kept under [`Schema::key`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub grants: Grants,
+}
+
+impl Schema {
+    pub fn key(name: &str) -> String {
+        ast::qualified(name, "")
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Comment {
+    pub oid: Oid,
+    /// Counted from 1, or zero for the whole object.
+    pub column: usize,
+    /// The system table that lists the object.
+    pub class: Oid,
+    pub text: String,
 }
 
 impl Object {
@@ -39,6 +74,9 @@ impl Object {
             Self::Routine(routine) => ObjectKey::Routine(routine.id),
             Self::Role(role) => ObjectKey::Role(role.name.clone()),
             Self::Hold(hold) => ObjectKey::Hold(hold.tree),
+            Self::Type(base) => ObjectKey::Relation(base.internal_name().to_owned()),
+            Self::Schema(schema) => ObjectKey::Relation(Schema::key(&schema.name)),
+            Self::Comment(comment) => ObjectKey::Comment(comment.oid, comment.column),
         }
     }
 
@@ -49,19 +87,113 @@ impl Object {
             Self::Sequence(sequence) => &sequence.name,
             Self::Routine(routine) => &routine.name,
             Self::Role(role) => &role.name,
-            Self::Hold(_) => "",
+            Self::Type(base) => base.internal_name(),
+            Self::Schema(schema) => &schema.name,
+            Self::Hold(_) | Self::Comment(_) => "",
         }
     }
 
-    /// The names whose objects a view or a sequence cannot outlive.
-    pub fn prerequisites(&self) -> &[String] {
+    /// The names whose objects it cannot outlive, but for the parents of foreign keys.
+    pub fn prerequisites(&self) -> Vec<&str> {
+        let others = match self {
+            Self::View(view) => view.uses.iter().map(String::as_str).collect(),
+            Self::Sequence(sequence) => sequence.owner.iter().map(|(table, _)| &**table).collect(),
+            Self::Table(table) => table.triggers.iter().map(|it| &*it.function).collect(),
+            _ => Vec::new(),
+        };
+        let types = self.types().into_iter().filter_map(Type::user).map(|user| &*user.name);
+        types.chain(others).collect()
+    }
+
+    /// Those of its columns, fields or parameters.
+    pub fn types(&self) -> Vec<Type> {
         match self {
-            Self::View(view) => &view.uses,
-            Self::Sequence(sequence) => {
-                sequence.owner.as_ref().map_or(&[], |(table, _)| std::slice::from_ref(table))
-            }
-            _ => &[],
+            Self::Table(table) => table.live_columns().map(|(_, it)| it.declared.base).collect(),
+            Self::View(view) => view.columns.iter().map(|it| it.declared.base).collect(),
+            Self::Routine(it) => it.parameters.iter().map(|it| it.base).chain(it.returns).collect(),
+            Self::Type(base) => base.fields().into_iter().flatten().map(|it| it.1.base).collect(),
+            _ => Vec::new(),
         }
+    }
+
+    /// The type that has its name.
+    pub fn own_type(&self) -> Option<Type> {
+        let field = |name: &String, declared| (name.as_str().into(), declared);
+        let fields = match self {
+            Self::Type(base) => return Some(*base),
+            Self::Table(table) => {
+                table.live_columns().map(|(_, it)| field(&it.name, it.declared)).collect()
+            }
+            Self::View(view) => {
+                view.columns.iter().map(|it| field(&it.name, it.declared)).collect()
+            }
+            _ => return None,
+        };
+        Some(UserType::new(self.oid() + 1, self.name(), Shape::Row(fields)).intern())
+    }
+
+    /// The same, with `new` in place of every other version of that type.
+    pub fn retyped(&self, new: Type) -> Self {
+        let renew = |base: &mut Type| match *base {
+            Type::Array(element) if *element == new => *base = new.array().unwrap_or(*base),
+            old if old == new => *base = new,
+            _ => {}
+        };
+        let mut object = self.clone();
+        match &mut object {
+            Self::Table(it) => {
+                Arc::make_mut(it).columns.iter_mut().for_each(|it| renew(&mut it.declared.base))
+            }
+            Self::View(it) => {
+                Arc::make_mut(it).columns.iter_mut().for_each(|it| renew(&mut it.declared.base))
+            }
+            Self::Routine(routine) => {
+                let Routine { parameters, returns, .. } = Arc::make_mut(routine);
+                parameters.iter_mut().map(|it| &mut it.base).chain(returns).for_each(renew);
+            }
+            Self::Type(base) if let (Some(user), Some(fields)) = (base.user(), base.fields()) => {
+                let mut fields = fields.to_vec();
+                fields.iter_mut().for_each(|(_, declared)| renew(&mut declared.base));
+                *base = UserType::new(user.oid, &user.name, Shape::Row(fields)).intern();
+            }
+            _ => {}
+        }
+        object
+    }
+
+    /// A type's own identifier is the next, as it is for a table's row type.
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Table(table) => table.oid,
+            Self::View(view) => view.oid,
+            Self::Sequence(sequence) => sequence.oid,
+            Self::Routine(routine) => routine.oid,
+            Self::Role(role) => role.oid,
+            Self::Schema(schema) => schema.oid,
+            Self::Type(base) => base.oid() - 1,
+            Self::Hold(_) | Self::Comment(_) => NEW_OID,
+        }
+    }
+
+    /// Its own, and those of its parts.
+    pub fn oids(&self) -> Vec<Oid> {
+        match self {
+            Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
+            Self::Hold(_) | Self::Comment(_) => Vec::new(),
+            _ => vec![self.oid()],
+        }
+    }
+
+    pub(super) fn oids_mut(&mut self) -> Vec<&mut Oid> {
+        vec![match self {
+            Self::Table(table) => return Arc::make_mut(table).oids_mut().collect(),
+            Self::View(view) => &mut Arc::make_mut(view).oid,
+            Self::Sequence(sequence) => &mut Arc::make_mut(sequence).oid,
+            Self::Routine(routine) => &mut Arc::make_mut(routine).oid,
+            Self::Role(role) => &mut Arc::make_mut(role).oid,
+            Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
+            Self::Type(_) | Self::Hold(_) | Self::Comment(_) => return Vec::new(),
+        }]
     }
 
     /// Its kind and name, as a message gives them.
@@ -73,6 +205,9 @@ impl Object {
             Self::Routine(routine) => format!("{} {}", routine.kind(), routine.name),
             Self::Role(role) => format!("role {}", role.name),
             Self::Hold(hold) => format!("hold of instance {}", hold.member),
+            Self::Type(base) => format!("type {base}"),
+            Self::Schema(schema) => format!("schema {}", schema.name),
+            Self::Comment(_) => "a comment".to_owned(),
         }
     }
 
@@ -82,7 +217,8 @@ impl Object {
             Self::View(view) => Some(&view.grants),
             Self::Sequence(sequence) => Some(&sequence.grants),
             Self::Routine(routine) => Some(&routine.grants),
-            Self::Role(_) | Self::Hold(_) => None,
+            Self::Schema(schema) => Some(&schema.grants),
+            _ => None,
         }
     }
 
@@ -92,7 +228,8 @@ impl Object {
             Self::View(view) => Some(&mut Arc::make_mut(view).grants),
             Self::Sequence(sequence) => Some(&mut Arc::make_mut(sequence).grants),
             Self::Routine(routine) => Some(&mut Arc::make_mut(routine).grants),
-            Self::Role(_) | Self::Hold(_) => None,
+            Self::Schema(schema) => Some(&mut Arc::make_mut(schema).grants),
+            _ => None,
         }
     }
 }
@@ -114,12 +251,24 @@ impl Grants {
             Privilege::References => 1 << 5,
             Privilege::Usage => 1 << 6,
             Privilege::Execute => 1 << 7,
+            Privilege::Trigger => 1 << 8,
+            Privilege::Create => 1 << 9,
         }
     }
 
     pub fn allow(&self, role: &str, privilege: Privilege) -> bool {
         let has = |role| self.0.get(role).is_some_and(|bits| bits & Self::bit(privilege) != 0);
         has(role) || has(Self::EVERYONE)
+    }
+
+    /// Each role that has been granted something, with whether it has each of `privileges`.
+    pub fn list<'a>(
+        &'a self,
+        privileges: &'a [Privilege],
+    ) -> impl Iterator<Item = (&'a str, impl Iterator<Item = bool>)> {
+        self.0.iter().map(move |(role, bits)| {
+            (&**role, privileges.iter().map(move |it| bits & Self::bit(*it) != 0))
+        })
     }
 
     pub fn mention(&self, role: &str) -> bool {
@@ -135,6 +284,7 @@ impl Grants {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct View {
+    pub oid: Oid,
     pub name: String,
     pub text: String,
     pub columns: Vec<ViewColumn>,
@@ -158,10 +308,12 @@ number_type! {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sequence {
+    pub oid: Oid,
     pub id: SequenceId,
     pub name: String,
     /// Holds one row, the last value handed to any instance; or none, and then `first` is next.
     pub tree: TreeId,
+    pub base: Type,
     pub start: i64,
     /// `start`, unless `setval` said otherwise. Wide, because it may lie just beyond the limits.
     pub first: i128,
@@ -182,6 +334,7 @@ number_type! {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Routine {
+    pub oid: Oid,
     pub id: RoutineId,
     pub name: String,
     pub is_procedure: bool,
@@ -194,7 +347,10 @@ pub(crate) struct Routine {
     pub body: String,
     pub strict: bool,
     pub volatile: bool,
+    pub immutable: bool,
     pub security_definer: bool,
+    /// As `SET search_path` gave it.
+    pub search_path: Option<String>,
     pub grants: Grants,
 }
 
@@ -204,6 +360,9 @@ pub(crate) struct Parameter {
     pub base: Type,
     pub is_input: bool,
     pub is_output: bool,
+    pub is_variadic: bool,
+    /// It is a column of `RETURNS TABLE`.
+    pub is_column: bool,
     pub default: Option<String>,
 }
 
@@ -231,14 +390,15 @@ impl Routine {
         let mut results: Vec<_> = outputs
             .map(|(position, parameter)| {
                 let fallback = || match is_single {
-                    true => self.name.clone(),
+                    true => ast::unqualified(&self.name).to_owned(),
                     false => format!("column{}", position + 1),
                 };
                 (parameter.name.clone().unwrap_or_else(fallback), parameter.base)
             })
             .collect();
         if results.is_empty() {
-            results.extend(self.returns.map(|base| (self.name.clone(), base)));
+            results
+                .extend(self.returns.map(|base| (ast::unqualified(&self.name).to_owned(), base)));
         }
         results
     }
@@ -250,6 +410,7 @@ impl Routine {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Role {
+    pub oid: Oid,
     pub name: String,
     pub can_log_in: bool,
     pub is_superuser: bool,
@@ -266,16 +427,4 @@ pub(crate) struct Hold {
     pub member: Member,
     /// Drawn at random by the transaction.
     pub token: u64,
-}
-
-/// The relation that a text such as `public."Orders"` names.
-pub(crate) fn relation_name(text: &str) -> Cow<'_, str> {
-    let name = text.strip_prefix("public.").unwrap_or(text);
-    match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
-        Some(quoted) => quoted.replace("\"\"", "\"").into(),
-        None if name.bytes().any(|byte| byte.is_ascii_uppercase()) => {
-            name.to_ascii_lowercase().into()
-        }
-        None => name.into(),
-    }
 }

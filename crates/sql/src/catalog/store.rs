@@ -2,9 +2,10 @@
 //!
 //! | key | value |
 //! |---|---|
-//! | `0` | the format, one byte; the schema version, 8 bytes. Absent in a new database |
+//! | `0` | the format, one byte; the schema version, 8 bytes; the last oid, 4. Absent in a new database |
 //! | `1`, an [`ObjectKey`] | an [`Object`] |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
+//! | `3`, … | an advisory lock, which is no part of the catalog |
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,10 +13,10 @@ use std::sync::Arc;
 use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
 use conclave_types::codec;
 
-use super::{Catalog, Contents, Object, ObjectKey, SchemaVersion};
+use super::{Catalog, Contents, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion};
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
@@ -46,8 +47,10 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
 pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
     match transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await? {
         None => Ok(SchemaVersion::default()),
-        Some([FORMAT, version @ ..]) if version.len() == size_of::<u64>() => {
-            Ok(SchemaVersion(u64::from_le_bytes(version.try_into().expect("8 bytes"))))
+        Some([FORMAT, rest @ ..])
+            if let Some((version, [_, _, _, _])) = rest.split_first_chunk() =>
+        {
+            Ok(SchemaVersion(u64::from_le_bytes(*version)))
         }
         Some([format, ..]) if *format != FORMAT => fail!(
             DATA_CORRUPTED,
@@ -68,12 +71,15 @@ impl Catalog {
         let is_logged = self.version > SchemaVersion::default()
             && !self.is_private
             && version.0.checked_sub(self.version.0).is_some_and(|gap| gap <= LOGGED_CHANGES);
-        let contents = match is_logged {
+        let mut contents = match is_logged {
             true => self.read_changes(transaction, version).await?,
             false => read_all(transaction).await?,
         };
+        let head = transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?;
+        contents.last_oid =
+            head.and_then(<[u8]>::last_chunk).map_or(0, |it| Oid::from_le_bytes(*it));
         transaction.confirm().await?;
-        Ok(Self { version, is_private: false, contents, witness: None })
+        Ok(Self { version, is_private: false, path: None, contents, witness: None })
     }
 
     async fn read_changes(
@@ -125,6 +131,9 @@ pub(crate) async fn write_change(
     transaction.get(TreeId::ROOT, &stored_key, Intent::Write).await?;
     match &mut object {
         Some(object) => {
+            let mut free = (catalog.next_oid()?..).step_by(OID_STRIDE as usize);
+            let new = object.oids_mut().into_iter().filter(|oid| **oid == NEW_OID);
+            new.zip(&mut free).for_each(|(oid, free)| *oid = free);
             prepare(object)?;
             transaction.put(TreeId::ROOT, &stored_key, &codec::encode(object))?;
         }
@@ -136,14 +145,15 @@ pub(crate) async fn write_change(
         transaction.delete(TreeId::ROOT, &change_key(number - LOGGED_CHANGES))?;
     }
     let changed = catalog.changed(key, object);
-    let version = [&[FORMAT][..], &changed.version.0.to_le_bytes()].concat();
+    let version =
+        [&[FORMAT][..], &number.to_le_bytes(), &changed.contents.last_oid.to_le_bytes()].concat();
     transaction.put(TreeId::ROOT, VERSION_KEY, &version)?;
     Ok(changed)
 }
 
 fn prepare(object: &mut Object) -> Flow<()> {
     if let Object::Table(table) = object {
-        Arc::make_mut(table).bind_checks()?;
+        Arc::make_mut(table).bind_formulas()?;
     }
     Ok(())
 }

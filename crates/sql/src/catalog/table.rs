@@ -10,18 +10,19 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::ReferentialAction;
+use conclave_syntax::ast::{Deferral, ReferentialAction, unqualified};
 use conclave_transaction::{Prefixer, TreeId};
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
-use super::Grants;
-use crate::bind::bind_check;
+use super::{Grants, Oid, RoutineId, beside};
+use crate::bind::bind_formula;
 use crate::plan::Expression;
 use crate::stop::{error, fail};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Table {
+    pub oid: Oid,
     pub name: String,
     pub tree: TreeId,
     /// A column keeps its position for ever, even once dropped.
@@ -29,16 +30,21 @@ pub(crate) struct Table {
     /// The primary key's columns, and its name. Both are empty if there is none.
     pub key: Vec<usize>,
     pub key_name: String,
+    pub key_oid: Oid,
     /// The columns in a row's value. A row written before a column was added ends early.
     pub stored: Vec<usize>,
     pub indexes: Vec<Index>,
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
+    /// In the order of their names, which is that in which they fire.
+    pub triggers: Vec<Trigger>,
     pub grants: Grants,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Column {
+    /// That of its default.
+    pub oid: Oid,
     pub name: String,
     pub declared: DeclaredType,
     pub not_null: bool,
@@ -57,9 +63,17 @@ pub(crate) enum ColumnDefault {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Index {
+    pub oid: Oid,
     pub name: String,
     pub tree: TreeId,
+    /// Empty if there are `expressions`.
     pub columns: Vec<usize>,
+    /// All the parts of the key, if any is more than a column. Such an index only enforces uniqueness.
+    pub expressions: Vec<Formula>,
+    /// Only the rows that meet it have entries.
+    pub predicate: Option<Formula>,
+    /// What was written after each part, such as ` DESC`. It is shown, and changes nothing.
+    pub remarks: Vec<String>,
     pub is_unique: bool,
     /// Made by a `UNIQUE` constraint, and dropped as one.
     pub is_constraint: bool,
@@ -67,17 +81,66 @@ pub(crate) struct Index {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Check {
+    pub oid: Oid,
     pub name: String,
+    pub condition: Formula,
+    /// Rows that are older than it may not meet it.
+    pub is_unproven: bool,
+}
+
+/// An expression of one row.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Formula {
     pub text: String,
     /// The columns that the text names, by the names they had then.
     pub columns: Vec<(String, usize)>,
     /// Over a frame that is just the row.
     #[serde(skip)]
-    pub condition: Expression,
+    pub bound: Expression,
+}
+
+impl Formula {
+    pub fn reads(&self, column: usize) -> bool {
+        self.columns.iter().any(|(_, position)| *position == column)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Trigger {
+    pub oid: Oid,
+    pub name: String,
+    pub is_before: bool,
+    /// Each is `INSERT`, `DELETE`, `UPDATE` or `TRUNCATE`.
+    pub events: Vec<String>,
+    /// If there are any, an update fires it only by assigning to one.
+    pub columns: Vec<usize>,
+    pub is_for_each_row: bool,
+    pub condition: Option<String>,
+    pub function: String,
+    pub arguments: Vec<String>,
+    pub is_constraint: bool,
+    #[serde(with = "StoredDeferral")]
+    pub deferral: Deferral,
+    pub is_enabled: bool,
+}
+
+impl Trigger {
+    /// Names its function as compiled for it. No schema version comes near these numbers.
+    pub fn routine(&self) -> RoutineId {
+        RoutineId(1 << 63 | u64::from(self.oid))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Deferral")]
+struct StoredDeferral {
+    is_deferrable: bool,
+    is_initially_deferred: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ForeignKey {
+    pub oid: Oid,
     pub name: String,
     /// Both lists are in the order of the parent's key.
     pub columns: Vec<usize>,
@@ -87,6 +150,9 @@ pub(crate) struct ForeignKey {
     pub on_delete: ReferentialAction,
     #[serde(with = "StoredAction")]
     pub on_update: ReferentialAction,
+    #[serde(with = "StoredDeferral")]
+    pub deferral: Deferral,
+    pub is_unproven: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,8 +242,44 @@ impl Table {
         [Path::Primary].into_iter().chain((0..self.indexes.len()).map(Path::Index))
     }
 
+    /// Those that lead to every row, by the values of columns.
+    pub fn plain_paths(&self) -> impl Iterator<Item = Path> {
+        self.paths().filter(|&path| self.index(path).is_none_or(Index::is_plain))
+    }
+
+    pub fn index(&self, path: Path) -> Option<&Index> {
+        if let Path::Index(index) = path { Some(&self.indexes[index]) } else { None }
+    }
+
+    /// The names that its indexes and its primary key take in the catalog.
+    pub fn index_keys(&self) -> impl Iterator<Item = String> {
+        let names = self.paths().map(|path| self.name_of(path)).filter(|name| !name.is_empty());
+        names.map(|name| beside(&self.name, name).into_owned())
+    }
+
+    pub fn oid_of(&self, path: Path) -> Oid {
+        self.index(path).map_or(self.key_oid, |index| index.oid)
+    }
+
+    pub(super) fn oids_mut(&mut self) -> impl Iterator<Item = &mut Oid> {
+        let key = (!self.key.is_empty()).then_some(&mut self.key_oid);
+        let defaults = self.columns.iter_mut().filter(|it| it.default.is_some());
+        ([&mut self.oid].into_iter().chain(key).chain(defaults.map(|it| &mut it.oid)))
+            .chain(self.indexes.iter_mut().map(|it| &mut it.oid))
+            .chain(self.checks.iter_mut().map(|it| &mut it.oid))
+            .chain(self.foreign_keys.iter_mut().map(|it| &mut it.oid))
+            .chain(self.triggers.iter_mut().map(|it| &mut it.oid))
+    }
+
+    /// The definition without what its old rows need not meet.
+    pub fn as_proven(&self) -> Self {
+        let mut proven = self.clone();
+        proven.checks.retain(|check| !check.is_unproven);
+        proven
+    }
+
     pub fn unique_paths(&self) -> impl Iterator<Item = Path> {
-        self.paths().filter(|&path| self.is_unique(path))
+        self.plain_paths().filter(|&path| self.is_unique(path))
     }
 
     /// The unique path whose columns are exactly these, in this order.
@@ -232,11 +334,18 @@ impl Table {
         self.stored = self.live_columns().filter(is_stored).map(|(position, _)| position).collect();
     }
 
-    pub(super) fn bind_checks(&mut self) -> Result<()> {
-        for position in 0..self.checks.len() {
-            let check = &self.checks[position];
-            self.checks[position].condition =
-                bind_check(self, &check.text, &check.columns, &Default::default())?.0;
+    pub fn bind_formulas(&mut self) -> Result<()> {
+        let columns = self.columns.clone();
+        let bind = |formula: &mut Formula, is_condition| -> Result<()> {
+            let (text, names) = (&formula.text, &formula.columns);
+            formula.bound =
+                bind_formula(&columns, text, names, is_condition, &Default::default())?.0;
+            Ok(())
+        };
+        self.checks.iter_mut().try_for_each(|check| bind(&mut check.condition, true))?;
+        for index in &mut self.indexes {
+            index.predicate.iter_mut().try_for_each(|predicate| bind(predicate, true))?;
+            index.expressions.iter_mut().try_for_each(|part| bind(part, false))?;
         }
         Ok(())
     }
@@ -329,7 +438,7 @@ impl Table {
 
     /// Names this table and one of its constraints in the fields of an error.
     pub fn blame(&self, constraint: &str, mut error: SqlError) -> SqlError {
-        error.table = Some(self.name.clone());
+        error.table = Some(unqualified(&self.name).to_owned());
         error.constraint = Some(constraint.to_owned());
         error
     }
@@ -342,18 +451,45 @@ impl Table {
             format!("Key {} already exists.", self.describe_key(columns, &values, context));
         let error =
             error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
-        self.blame(name, error.with_detail(detail))
+        self.blame(name, if columns.is_empty() { error } else { error.with_detail(detail) })
     }
 }
 
 impl Index {
+    pub fn is_plain(&self) -> bool {
+        self.expressions.is_empty() && self.predicate.is_none()
+    }
+
+    /// Whether a row's entry depends on this column.
+    pub fn reads(&self, column: usize) -> bool {
+        let mut formulas = self.expressions.iter().chain(&self.predicate);
+        self.columns.contains(&column) || formulas.any(|formula| formula.reads(column))
+    }
+
     /// Writes the key of a row's entry, and returns its value: not empty if the key must be unique.
-    pub fn encode<'a>(&self, row: &[Value], row_key: &'a [u8], key: &mut Vec<u8>) -> &'a [u8] {
+    /// Returns nothing if the row has no entry.
+    pub fn encode<'a>(
+        &self,
+        row: &[Value],
+        row_key: &'a [u8],
+        key: &mut Vec<u8>,
+    ) -> Result<Option<&'a [u8]>> {
+        // The formulas are immutable, so no context can matter.
+        let evaluate = |formula: &Formula| formula.bound.evaluate(row, &Context::default());
+        if self.predicate.as_ref().map(evaluate).transpose()?.is_some_and(|it| !it.is_true()) {
+            return Ok(None);
+        }
         encode_columns(&self.columns, row, key);
-        if self.is_unique && self.columns.iter().all(|&column| !row[column].is_null()) {
-            return row_key;
+        let mut has_null = self.columns.iter().any(|&column| row[column].is_null());
+        for value in self.expressions.iter().map(evaluate) {
+            let value = value?;
+            has_null |= value.is_null();
+            key::encode(&value, key);
+        }
+        if self.is_unique && !has_null {
+            return Ok(Some(row_key));
         }
         key.extend_from_slice(row_key);
-        &[]
+        Ok(Some(&[]))
     }
 }

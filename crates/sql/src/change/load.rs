@@ -47,7 +47,9 @@ impl Loader {
                     (row_key, buffer)
                 }
                 Path::Index(index) => {
-                    let value = table.indexes[index].encode(row, row_key, buffer);
+                    let Some(value) = table.indexes[index].encode(row, row_key, buffer)? else {
+                        continue;
+                    };
                     (buffer, value)
                 }
             };
@@ -90,7 +92,7 @@ impl Changer<'_, '_> {
         let is_alone =
             plan.preludes.is_empty() && self.executor.open_statements == 0 && !frame.is_disturbed;
         let mut changes = Changes::default();
-        if !is_alone || !self.is_loadable(modify) {
+        if !is_alone || !self.is_loadable(modify) || self.needs_each_row(modify) {
             return Ok(Staged::Rows(self.stage(modify, &mut changes, frame, usize::MAX).await?));
         }
         let (table, mut inputs) = (&modify.table, plan.uses.tables.clone());
@@ -219,13 +221,13 @@ impl Changer<'_, '_> {
     }
 
     /// Builds `paths` of the table as it is newly defined from the rows of `old`, and puts it in
-    /// the catalog. If there is a `filler`, it gives the values of a column that `old` lacks.
+    /// the catalog. If there is a `filler`, it gives the values of one column, from the old row in its first slots.
     pub(crate) async fn rebuild(
         &mut self,
         old: &Arc<Table>,
         new: Table,
         paths: &[Path],
-        mut filler: Option<(&Expression, &mut Frame)>,
+        mut filler: Option<(usize, &Expression, &mut Frame)>,
     ) -> Flow<()> {
         self.steady(std::slice::from_ref(old)).await?;
         // An index on rows that this transaction has added would lead to opaque keys of this run.
@@ -242,20 +244,22 @@ impl Changer<'_, '_> {
         if self.executor.is_still(old) {
             self.let_go().await?;
         }
-        let mut row = Vec::new();
+        let (mut row, proven) = (Vec::new(), new.as_proven());
         while let Some(before) = reader.next(self.executor).await? {
             row.clear();
             row.extend_from_slice(&before[..old.columns.len()]);
             let opaque_key = before.get(old.columns.len()).cloned();
-            if let Some((value, frame)) = &mut filler {
-                row.push(self.executor.value(value, frame).await?);
+            if let Some((column, value, frame)) = &mut filler {
+                frame.slots[..row.len()].clone_from_slice(&row);
+                row.resize(new.columns.len(), Value::Null);
+                row[*column] = self.executor.value(value, frame).await?;
             }
             if new.key.is_empty() {
                 row.push(opaque_key.unwrap_or_else(|| {
                     Value::Bytes(self.executor.engine.database().unique_key()[..].into())
                 }));
             }
-            check_row(&new, &row, &self.executor.work.context)?;
+            check_row(&proven, &row, &self.executor.work.context)?;
             loader.push(&row, &self.executor.work.context).await?;
         }
         let trees = loader.finish(&self.executor.work.context).await?;

@@ -5,6 +5,7 @@ mod modify;
 mod reference;
 mod reuse;
 mod rewrite;
+mod trigger;
 mod write;
 
 use conclave_types::HashSet;
@@ -19,6 +20,8 @@ pub(crate) struct Changer<'e, 'a> {
     executor: &'e mut Executor<'a>,
     /// What is left to do about foreign keys.
     pending: Pending,
+    /// The columns that an update assigns to, if its table has triggers.
+    assigned: Vec<usize>,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
     /// It inserts so many rows that it assumes their keys to be free and their parents to exist.
@@ -27,6 +30,12 @@ pub(crate) struct Changer<'e, 'a> {
 
 impl<'e, 'a> Changer<'e, 'a> {
     pub fn new(executor: &'e mut Executor<'a>) -> Self {
-        Self { executor, pending: Pending::default(), upserted: None, is_batch: false }
+        Self {
+            executor,
+            pending: Pending::default(),
+            assigned: Vec::new(),
+            upserted: None,
+            is_batch: false,
+        }
     }
 }

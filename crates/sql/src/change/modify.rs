@@ -98,7 +98,7 @@ impl Changer<'_, '_> {
             frame.is_disturbed || !plan.preludes.is_empty() || self.executor.work.prefers_loads;
         for prelude in &plan.preludes {
             let mut returned = RowStore::default();
-            self.change_rows(plan, prelude, frame, Some(&mut returned)).await?;
+            self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
             frame.preludes.push(returned);
         }
         let outcome = match &plan.body {
@@ -108,12 +108,35 @@ impl Changer<'_, '_> {
             ),
             Body::Modify(modify) => {
                 let returned = Some(rows).filter(|_| !modify.returning.is_empty());
-                modify.outcome(self.change_rows(plan, modify, frame, returned).await?)
+                modify.outcome(self.change_with_triggers(plan, modify, frame, returned).await?)
             }
             _ => unreachable!("nothing else changes rows"),
         };
         self.settle_references().await?;
         Ok(outcome)
+    }
+
+    async fn change_with_triggers(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+        returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        if modify.table.triggers.is_empty() {
+            return self.change_rows(plan, modify, frame, returned).await;
+        }
+        let (table, events) = (&modify.table, self.begin_events(modify));
+        for event in events {
+            Box::pin(self.fire_for_statement(table, event, true)).await?;
+        }
+        // A trigger may change a row after it was found.
+        frame.verifies = true;
+        let count = Box::pin(self.change_rows(plan, modify, frame, returned)).await?;
+        for event in events.iter().rev() {
+            Box::pin(self.fire_for_statement(table, event, false)).await?;
+        }
+        Ok(count)
     }
 
     async fn change_rows(
@@ -248,6 +271,8 @@ impl Changer<'_, '_> {
         self.begin_writing(&modify.table).await?;
         self.is_batch = matches!(modify.action, Action::Insert { on_conflict: None, .. })
             && staged.len() >= self.executor.engine.settings().batch_rows
+            && modify.table.triggers.is_empty()
+            && !modify.table.foreign_keys.iter().any(|key| key.deferral.is_deferrable)
             && self.executor.origin.is_some()
             && self.executor.work.transaction.may_assume();
         let (mut count, fetches) =
@@ -285,6 +310,13 @@ impl Changer<'_, '_> {
 
     /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
     async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
+        let has_triggers = !modify.table.triggers.is_empty();
+        if has_triggers
+            && matches!(modify.action, Action::Insert { .. })
+            && !Box::pin(self.fire_before_in(modify, (false, true), frame)).await?
+        {
+            return Ok(false);
+        }
         let (has_old, has_new) = match &modify.action {
             Action::Insert { on_conflict: None, .. } => (false, true),
             Action::Insert { on_conflict: Some(clause), .. } => {
@@ -296,10 +328,16 @@ impl Changer<'_, '_> {
             Action::Update { .. } => (true, true),
             Action::Delete { .. } => (true, false),
         };
+        if has_triggers
+            && has_old
+            && !Box::pin(self.fire_before_in(modify, (true, has_new), frame)).await?
+        {
+            return Ok(false);
+        }
         let (old, new) =
             (has_old.then(|| modify.before_image(frame)), has_new.then(|| modify.new_row(frame)));
         if let (Some(old), true) = (old, frame.verifies) {
-            Box::pin(self.verify_unchanged(modify, old)).await?;
+            Box::pin(self.verify_unchanged(&modify.table, old)).await?;
         }
         self.write_row(&modify.table, old, new).await?;
         if let (Some(upserted), Some(new)) = (&mut self.upserted, new) {
@@ -309,8 +347,12 @@ impl Changer<'_, '_> {
         Ok(true)
     }
 
-    async fn verify_unchanged(&mut self, modify: &Modify, old: &[Value]) -> Flow<()> {
-        let (table, mut key, mut current) = (&modify.table, Vec::new(), old.to_vec());
+    pub(super) async fn verify_unchanged(
+        &mut self,
+        table: &crate::catalog::Table,
+        old: &[Value],
+    ) -> Flow<()> {
+        let (mut key, mut current) = (Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
         let value = self.executor.work.transaction.get(table.tree, &key, Intent::Write).await?;
         let is_there = value
@@ -372,7 +414,12 @@ impl Changer<'_, '_> {
         let (table, mut key) = (&modify.table, Vec::new());
         for &path in arbiters {
             // A key with a null in it is never found: its entries go on with the row's key.
-            encode_columns(table.columns_of(path), modify.new_row(frame), &mut key);
+            match table.index(path).filter(|index| !index.is_plain()) {
+                None => encode_columns(table.columns_of(path), modify.new_row(frame), &mut key),
+                Some(index)
+                    if index.encode(modify.new_row(frame), &[0], &mut key)? == Some(&[0]) => {}
+                Some(_) => continue,
+            }
             if path != Path::Primary {
                 let Some(row_key) = self
                     .executor

@@ -10,12 +10,13 @@ use conclave_value::{Value, key};
 use super::Changer;
 use super::write::differ;
 use crate::catalog::{Catalog, ForeignKey, Referrer, Table};
+use crate::execute::Duty;
 use crate::execute::TableReader;
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, error};
 
 #[derive(Default)]
-pub(super) struct Pending(VecDeque<(Referrer, Event)>);
+pub(super) struct Pending(VecDeque<(Referrer, Event)>, pub VecDeque<Duty>);
 
 enum Event {
     /// A child row now refers to these values.
@@ -35,7 +36,7 @@ fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
 
 impl Pending {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.is_empty() && self.1.is_empty()
     }
 
     pub fn note(
@@ -74,11 +75,44 @@ impl Changer<'_, '_> {
     pub(super) async fn settle_references(&mut self) -> Flow<()> {
         while let Some((referrer, event)) = self.pending.0.pop_front() {
             self.executor.tick().await?;
+            let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
             match event {
+                Event::Refers(values) if deferred.defers(&key.name, key.deferral) => {
+                    deferred.add(Duty { oid: key.oid, values })
+                }
+                Event::Leaves(values, new)
+                    if deferred.defers(&key.name, key.deferral)
+                        && if new.is_some() { key.on_update } else { key.on_delete }
+                            == ReferentialAction::NoAction =>
+                {
+                    deferred.add(Duty { oid: key.oid, values })
+                }
                 Event::Refers(values) => {
                     self.require_parent(&referrer.child, referrer.key(), &values).await?
                 }
                 Event::Leaves(old, new) => self.follow_parent(&referrer, &old, new).await?,
+            }
+        }
+        while let Some(duty) = self.pending.1.pop_front() {
+            Box::pin(self.discharge(duty, false)).await?;
+        }
+        Ok(())
+    }
+
+    /// For a key whose check was put off: if it still has children, it must have a parent.
+    pub(super) async fn verify_key(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> Flow<()> {
+        if self.has_parent(key, values).await? {
+            return Ok(());
+        }
+        let mut reader = children_of(child, key, values);
+        while let Some(row) = reader.next(self.executor).await? {
+            if pick(&key.columns, row) == values {
+                return self.require_parent(child, key, values).await;
             }
         }
         Ok(())
@@ -181,13 +215,29 @@ impl Changer<'_, '_> {
         } else {
             Some(vec![Value::Null; old.len()])
         };
+        let has_triggers = !child.triggers.is_empty() && children.len() > 0;
+        let event = if replacement.is_some() { "UPDATE" } else { "DELETE" };
+        if has_triggers {
+            self.assigned.clone_from(&key.columns);
+            Box::pin(self.fire_for_statement(child, event, true)).await?;
+        }
         for position in 0..children.len() {
             let row = children.get(position).expect("it is there");
             let changed = replacement
                 .as_ref()
                 .map(|values| self.with_values(child, row, &key.columns, values));
             self.begin_writing(child).await?;
-            self.write_row(child, Some(row), changed.transpose()?.as_deref()).await?;
+            let mut changed = changed.transpose()?;
+            if has_triggers {
+                if !Box::pin(self.fire_before(child, Some(row), changed.as_deref_mut())).await? {
+                    continue;
+                }
+                Box::pin(self.verify_unchanged(child, row)).await?;
+            }
+            self.write_row(child, Some(row), changed.as_deref()).await?;
+        }
+        if has_triggers {
+            Box::pin(self.fire_for_statement(child, event, false)).await?;
         }
         Ok(())
     }
@@ -242,7 +292,7 @@ fn children_of(child: &Arc<Table>, key: &ForeignKey, values: &[Value]) -> TableR
         });
         Access { equal: known.collect(), ..Access::whole(path) }
     };
-    let accesses = child.paths().map(access_by);
+    let accesses = child.plain_paths().map(access_by);
     let access =
         accesses.min_by_key(|access| std::cmp::Reverse(access.equal.len())).expect("it has a path");
     TableReader::new(Scan { access, intent: Intent::Write, ..Scan::new(child.clone(), 0) })

@@ -29,7 +29,7 @@ pub(crate) fn check_row(table: &Table, row: &[Value], context: &Context) -> Resu
         return Err(describe(error));
     }
     for check in &table.checks {
-        if check.condition.evaluate(row, context)?.as_bool() == Some(false) {
+        if check.condition.bound.evaluate(row, context)?.as_bool() == Some(false) {
             let check = &check.name;
             let error = error!(
                 CHECK_VIOLATION,
@@ -68,6 +68,14 @@ async fn is_taken(
     })
 }
 
+/// Whether the row's entry may be another one now.
+fn moves(index: &Index, old: &[Value], new: &[Value]) -> bool {
+    match index.is_plain() {
+        true => differ(&index.columns, old, new),
+        false => (0..old.len()).any(|it| index.reads(it) && !old[it].is_identical(&new[it])),
+    }
+}
+
 impl Changer<'_, '_> {
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
         self.executor.await_access(table).await?;
@@ -99,7 +107,7 @@ impl Changer<'_, '_> {
                 self.executor.work.transaction.delete(table.tree, &key)?;
             }
             for index in &table.indexes {
-                if !stays || new.is_some_and(|new| differ(&index.columns, row, new)) {
+                if !stays || new.is_some_and(|new| moves(index, row, new)) {
                     Box::pin(self.remove_entry(index, row, &key)).await?;
                 }
             }
@@ -120,13 +128,16 @@ impl Changer<'_, '_> {
             table.encode_value(row, &mut self.executor.work.value);
             self.executor.work.transaction.put(table.tree, &key, &self.executor.work.value)?;
             for (position, index) in table.indexes.iter().enumerate() {
-                if !stays || old.is_some_and(|old| differ(&index.columns, old, row)) {
+                if !stays || old.is_some_and(|old| moves(index, old, row)) {
                     Box::pin(self.add_entry(table, position, row, &key)).await?;
                 }
             }
         }
         self.executor.work.key = key;
         self.pending.note(&self.executor.work.catalog, table, old, new);
+        if !table.triggers.is_empty() {
+            self.note_after_row(table, old, new)?;
+        }
         Ok(())
     }
 
@@ -134,7 +145,8 @@ impl Changer<'_, '_> {
         let (transaction, key) =
             (&mut self.executor.work.transaction, &mut self.executor.work.value);
         // An entry with a value may be a long one, which can be deleted only once it has been read.
-        if !index.encode(row, row_key, key).is_empty() {
+        let Some(value) = index.encode(row, row_key, key)? else { return Ok(()) };
+        if !value.is_empty() {
             transaction.get(index.tree, key, Intent::Write).await?;
         }
         Ok(transaction.delete(index.tree, key)?)
@@ -152,7 +164,7 @@ impl Changer<'_, '_> {
             &mut self.executor.work.transaction,
             &mut self.executor.work.value,
         );
-        let value = index.encode(row, row_key, key);
+        let Some(value) = index.encode(row, row_key, key)? else { return Ok(()) };
         check_key_length(table, Path::Index(position), key)?;
         if !value.is_empty() && is_taken(transaction, index.tree, key, self.is_batch).await? {
             return Err(table

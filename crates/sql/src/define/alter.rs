@@ -24,6 +24,7 @@ impl Definer<'_, '_> {
         for action in &alter.actions {
             let old = self.catalog().table(&alter.name)?.clone();
             self.executor.await_access(&old).await?;
+            self.changer().refuse_if_pending(&old)?;
             Box::pin(self.alter(&old, action)).await?;
             match action {
                 AlterAction::DropColumn { cascade, .. }
@@ -93,10 +94,12 @@ impl Definer<'_, '_> {
             }
             AlterAction::RenameColumn { from, to } => {
                 old.refuse_taken(to)?;
+                super::triggers::refuse_if_in_condition(old, from)?;
                 new.columns[old.column(from)?].name.clone_from(to);
                 self.put_table(new).await
             }
             AlterAction::Rename(name) => self.rename_table(old, name).await,
+            _ => Box::pin(self.alter_rarer_part(old, action)).await,
         }
     }
 
@@ -105,12 +108,12 @@ impl Definer<'_, '_> {
     }
 
     /// Puts a stricter definition in the catalog, if every row meets it.
-    async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
+    pub(super) async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
         self.changer().steady(std::slice::from_ref(old)).await?;
         let new = Arc::new(new);
-        let mut reader = TableReader::whole(&new);
+        let (mut reader, proven) = (TableReader::whole(&new), new.as_proven());
         while let Some(row) = reader.next(self.executor).await? {
-            check_row(&new, row, &self.executor.work.context)?;
+            check_row(&proven, row, &self.executor.work.context)?;
         }
         self.executor.work.put_object(Object::Table(new)).await
     }
@@ -122,16 +125,17 @@ impl Definer<'_, '_> {
     ) -> Flow<()> {
         let mut new = Table::clone(old);
         self.append_column(&mut new, definition).await?;
+        let width = new.columns.len();
         let column = new.columns.last_mut().expect("it was just added");
         let (default, slot_count) = {
-            let mut binder = Binder::new(self.catalog(), Vec::new());
+            let mut binder = Binder::new(self.catalog(), vec![conclave_value::Type::Void; width]);
             (binder.default_of(column)?, binder.finish().0)
         };
         let mut frame = Frame::new(&[], slot_count);
         if default.is_volatile() {
             return self
                 .changer()
-                .rebuild(old, new, &[Path::Primary], Some((&default, &mut frame)))
+                .rebuild(old, new, &[Path::Primary], Some((width - 1, &default, &mut frame)))
                 .await;
         }
         column.missing = self.executor.value(&default, &mut frame).await?;
@@ -150,15 +154,26 @@ impl Definer<'_, '_> {
             ConstraintKind::Unique(_) => {
                 self.changer().rebuild(old, new, &[Path::Index(old.indexes.len())], None).await
             }
+            _ if constraint.is_unproven => self.put_table(new).await,
             ConstraintKind::Check(_) => self.put_verified(old, new).await,
             ConstraintKind::ForeignKey(_) => {
-                let key = new.foreign_keys.last().expect("it was just added");
-                let tables = [old.clone(), self.catalog().table(&key.parent)?.clone()];
-                self.changer().steady(&tables).await?;
-                self.changer().verify_references(old, key).await?;
-                self.put_table(new).await
+                let last = new.foreign_keys.len() - 1;
+                self.put_with_verified_key(old, new, last).await
             }
         }
+    }
+
+    pub(super) async fn put_with_verified_key(
+        &mut self,
+        old: &Arc<Table>,
+        new: Table,
+        position: usize,
+    ) -> Flow<()> {
+        let key = &new.foreign_keys[position];
+        let tables = [old.clone(), self.catalog().table(&key.parent)?.clone()];
+        self.changer().steady(&tables).await?;
+        self.changer().verify_references(old, key).await?;
+        self.put_table(new).await
     }
 
     /// Writes the table anew, under another primary key or none.
@@ -173,8 +188,10 @@ impl Definer<'_, '_> {
         self.executor.await_access(&old).await?;
         if let Some(path) = old.paths().find(|&path| old.name_of(path) == name) {
             let columns = old.columns_of(path);
-            let is_last =
-                !old.unique_paths().any(|other| other != path && old.columns_of(other) == columns);
+            let is_last = old.unique_paths().any(|own| own == path)
+                && !old
+                    .unique_paths()
+                    .any(|other| other != path && old.columns_of(other) == columns);
             let referrers = self.catalog().referrers(&old).to_vec();
             for referrer in referrers
                 .iter()
@@ -218,15 +235,25 @@ impl Definer<'_, '_> {
         self.put_table(child).await
     }
 
-    async fn drop_column(&mut self, old: &Arc<Table>, position: usize, cascade: bool) -> Flow<()> {
+    pub(super) async fn drop_column(
+        &mut self,
+        old: &Arc<Table>,
+        position: usize,
+        cascade: bool,
+    ) -> Flow<()> {
         let keys = old
             .foreign_keys
             .iter()
             .filter(|key| key.columns.contains(&position))
             .map(|key| &*key.name);
-        let checks =
-            old.checks.iter().filter(|check| check.columns.iter().any(|(_, at)| *at == position));
-        let paths = old.paths().filter(|&path| old.columns_of(path).contains(&position));
+        let checks = old.checks.iter().filter(|check| check.condition.reads(position));
+        let reads =
+            |path| old.index(path).map_or(old.key.contains(&position), |it| it.reads(position));
+        let paths = old.paths().filter(|&path| reads(path));
+        super::triggers::refuse_if_in_condition(old, &old.columns[position].name)?;
+        if old.triggers.iter().any(|trigger| trigger.columns.contains(&position)) {
+            crate::stop::unsupported!("dropping a column that a trigger names");
+        }
         let parts: Vec<_> = keys
             .chain(checks.map(|check| &*check.name))
             .chain(paths.map(|path| old.name_of(path)))
@@ -246,6 +273,11 @@ impl Definer<'_, '_> {
 
     async fn rename_table(&mut self, old: &Arc<Table>, name: &str) -> Flow<()> {
         self.claim_name(name, false)?;
+        if let Some(user) =
+            self.catalog().dependents(&old.name).find(|it| matches!(it, Object::Routine(_)))
+        {
+            crate::stop::unsupported!("renaming a table whose row type {} uses", user.title());
+        }
         let referrers = self.catalog().referrers(old).iter().map(|referrer| referrer.child.clone());
         let tables: Vec<_> = referrers.chain([old.clone()]).collect();
         self.executor.work.change_catalog(ObjectKey::Relation(old.name.clone()), None).await?;

@@ -35,7 +35,7 @@ fn callers(catalog: &Catalog, name: &str) -> BTreeMap<String, Option<Vec<Routine
             callers.insert(object.title(), routines_of_view(catalog, view).ok());
         }
     }
-    let name = name.to_lowercase().replace('"', "\"\"");
+    let name = conclave_syntax::ast::unqualified(name).to_lowercase().replace('"', "\"\"");
     let mut add = |text: &str, base, title: &dyn Fn() -> String| {
         if text.contains('(') && text.to_lowercase().contains(&name) {
             callers.insert(title(), routines_of_default(catalog, text, base).ok());

@@ -11,7 +11,7 @@ use super::callers::{diverted_caller, routines_of_default};
 use super::table::validate_default;
 use crate::bind::bind_stored_view;
 use crate::catalog::{
-    Catalog, Column, ColumnDefault, Object, Parameter, Path, Sequence, Table, View,
+    Catalog, Column, ColumnDefault, Object, PUBLIC, Parameter, Path, Sequence, Table, View,
 };
 use crate::stop::{Flow, error, fail, unsupported};
 
@@ -38,12 +38,28 @@ pub(super) fn find_object(
     let (name, noun) = (&wanted.name, format!("{kind:?}").to_lowercase());
     let object = match kind {
         ObjectKind::Role => catalog.role(name).cloned().map(Object::Role),
+        ObjectKind::Schema => match catalog.schema(name) {
+            None => fail!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"),
+            found => found.cloned().map(Object::Schema),
+        },
+        ObjectKind::Type => {
+            catalog.relation(name).ok().filter(|it| matches!(it, Object::Type(_))).cloned()
+        }
+        ObjectKind::Trigger => {
+            let table = catalog.table(wanted.table.as_deref().unwrap_or_default())?;
+            super::triggers::find_trigger(table, name)
+                .map(|_| Some(Object::Table(table.clone())))?
+        }
         ObjectKind::Index if catalog.relation(name).is_err() => {
             catalog.index(name).cloned().map(Object::Table)
         }
         ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine => {
+            let types =
+                |names: &Vec<_>| names.iter().map(|it| Ok(catalog.declared(it)?.base)).collect();
+            let types: Option<Result<Vec<_>>> = wanted.arguments.as_ref().map(types);
+            let types = types.transpose()?;
             let mut found = catalog.overloads(name).iter().filter(|routine| {
-                wanted.arguments.as_ref().is_none_or(|types| *types == routine.input_types())
+                types.as_ref().is_none_or(|types| *types == routine.input_types())
             });
             match (found.next(), found.next()) {
                 (None, _) => fail!(UNDEFINED_FUNCTION, "{noun} {name} does not exist"),
@@ -78,8 +94,29 @@ impl Definer<'_, '_> {
         let (mut dropped, before) = (Vec::new(), self.executor.work.catalog.clone());
         for wanted in &statement.objects {
             match find_object(self.catalog(), kind, wanted) {
+                found if kind == ObjectKind::Schema && (found.is_ok() || wanted.name == PUBLIC) => {
+                    let contents = self.contents_of(&wanted.name);
+                    if let (Some(first), false) = (contents.first(), cascade) {
+                        return Err(depended_on(
+                            &format!("schema {}", wanted.name),
+                            &first.title(),
+                        )
+                        .into());
+                    }
+                    for object in contents.into_iter().chain(found) {
+                        // A table takes its sequences along.
+                        if self.catalog().object(&object.key()).is_some() {
+                            self.remove(&object).await?;
+                            dropped.push(object);
+                        }
+                    }
+                }
+                Ok(Object::Table(table)) if kind == ObjectKind::Trigger => {
+                    self.drop_triggers(&table, |trigger| trigger.name == wanted.name).await?
+                }
                 Ok(Object::Table(table)) if kind == ObjectKind::Index => {
-                    Box::pin(self.drop_index(&table, &wanted.name, cascade)).await?;
+                    Box::pin(self.drop_index(&table, ast::unqualified(&wanted.name), cascade))
+                        .await?;
                 }
                 Ok(object) => {
                     self.remove(&object).await?;
@@ -101,16 +138,7 @@ impl Definer<'_, '_> {
                 return Err(refuse_to_drop(&object.title(), &caller, cascade).into());
             }
         }
-        Ok(match kind {
-            ObjectKind::Table => "DROP TABLE",
-            ObjectKind::Index => "DROP INDEX",
-            ObjectKind::Sequence => "DROP SEQUENCE",
-            ObjectKind::View => "DROP VIEW",
-            ObjectKind::Function => "DROP FUNCTION",
-            ObjectKind::Procedure => "DROP PROCEDURE",
-            ObjectKind::Routine => "DROP ROUTINE",
-            ObjectKind::Role => "DROP ROLE",
-        })
+        Ok(super::tags(kind)[1])
     }
 
     async fn drop_index(&mut self, table: &Table, name: &str, cascade: bool) -> Flow<()> {
@@ -142,10 +170,11 @@ impl Definer<'_, '_> {
             }
             _ => {}
         }
-        self.executor.work.change_catalog(object.key(), None).await
+        self.executor.work.change_catalog(object.key(), None).await?;
+        self.executor.work.drop_comments(object).await
     }
 
-    async fn drop_dependents(&mut self, object: &Object, cascade: bool) -> Flow<()> {
+    pub(super) async fn drop_dependents(&mut self, object: &Object, cascade: bool) -> Flow<()> {
         let what = object.title();
         match object {
             Object::Table(table) => {
@@ -167,9 +196,11 @@ impl Definer<'_, '_> {
                     );
                 }
             }
-            Object::View(_) | Object::Routine(_) | Object::Hold(_) => {}
+            Object::Routine(routine) => self.drop_triggers_of(routine, cascade).await?,
+            _ => {}
         }
-        if matches!(object, Object::Sequence(_) | Object::Routine(_)) {
+        self.drop_users_of_type(object, cascade).await?;
+        if matches!(object, Object::Sequence(_) | Object::Routine(_) | Object::Type(_)) {
             self.drop_broken_defaults(&what, cascade).await?;
         }
         self.drop_broken_views(object.name(), &what, cascade).await
@@ -182,7 +213,10 @@ impl Definer<'_, '_> {
         cascade: bool,
     ) -> Flow<()> {
         let Some((table, position)) = &sequence.owner else { return Ok(()) };
-        let mut table = Table::clone(self.catalog().table(table)?);
+        let mut table = match self.catalog().table(table) {
+            Ok(table) => Table::clone(table),
+            Err(_) => return Ok(()),
+        };
         let column = &mut table.columns[*position];
         match column.default {
             Some(ColumnDefault::Serial { .. }) if cascade => column.default = None,
@@ -288,6 +322,7 @@ impl Definer<'_, '_> {
                 return Err(depended_on(what, &view.title()).into());
             }
             self.remove(&view).await?;
+            self.drop_users_of_type(&view, cascade).await?;
         }
         Ok(())
     }

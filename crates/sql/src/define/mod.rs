@@ -2,12 +2,17 @@
 
 mod alter;
 mod callers;
+mod columns;
 mod drop;
+mod labels;
+mod names;
 mod objects;
 mod roles;
 mod table;
+mod triggers;
+mod types;
 
-use conclave_syntax::ast::Statement;
+use conclave_syntax::ast::{ObjectKind, Statement};
 use conclave_value::SqlError;
 
 use crate::Severity;
@@ -37,7 +42,20 @@ impl<'e, 'a> Definer<'e, 'a> {
 
 impl Definer<'_, '_> {
     pub async fn define(&mut self, statement: &Statement) -> Flow<Outcome> {
+        let statement = &names::resolve_names(self.catalog(), statement)?;
         match statement {
+            Statement::Lock(tables) => {
+                tables
+                    .iter()
+                    .try_for_each(|name| self.catalog().relation(name).map(std::mem::drop))?;
+                return Ok(Outcome::of("LOCK TABLE"));
+            }
+            Statement::SetConstraints { names, is_deferred } => {
+                return self
+                    .set_constraints(names, *is_deferred)
+                    .await
+                    .map(|()| Outcome::of("SET CONSTRAINTS"));
+            }
             Statement::Vacuum(tables) | Statement::Analyze(tables) => {
                 tables
                     .iter()
@@ -60,6 +78,10 @@ impl Definer<'_, '_> {
             unsupported!("changing the schema while a statement is reading tables");
         }
         self.executor.work.expect_writes();
+        self.change_schema(statement).await
+    }
+
+    async fn change_schema(&mut self, statement: &Statement) -> Flow<Outcome> {
         let verb = match statement {
             Statement::CreateTable(create) => {
                 self.create_table(create).await.map(|()| "CREATE TABLE")
@@ -79,8 +101,8 @@ impl Definer<'_, '_> {
                 }
                 Ok("CREATE SEQUENCE")
             }
-            Statement::RestartSequence { name, value } => {
-                self.restart_sequence_at(name, *value).await.map(|()| "ALTER SEQUENCE")
+            Statement::AlterSequence { name, if_exists, options } => {
+                self.alter_sequence(name, *if_exists, options).await.map(|()| "ALTER SEQUENCE")
             }
             Statement::CreateView { name, or_replace, columns, query } => {
                 self.create_view(name, *or_replace, columns, query).await.map(|()| "CREATE VIEW")
@@ -101,9 +123,35 @@ impl Definer<'_, '_> {
             }
             Statement::Grant(grant) => self.grant(grant, true).await.map(|()| "GRANT"),
             Statement::Revoke(grant) => self.grant(grant, false).await.map(|()| "REVOKE"),
-            _ => unsupported!("this statement here"),
+            _ => Box::pin(self.change_rarer_part(statement)).await,
         };
         verb.map(Outcome::of)
+    }
+
+    async fn change_rarer_part(&mut self, statement: &Statement) -> Flow<&'static str> {
+        match statement {
+            Statement::CreateType { name, definition } => {
+                self.create_type(name, definition).await.map(|()| "CREATE TYPE")
+            }
+            Statement::AddLabel(add) => self.add_label(add).await.map(|()| "ALTER TYPE"),
+            Statement::CreateTrigger(create) => {
+                self.create_trigger(create).await.map(|()| "CREATE TRIGGER")
+            }
+            Statement::CreateSchema { name, if_not_exists } => {
+                self.create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA")
+            }
+            Statement::CreateExtension => Ok("CREATE EXTENSION"),
+            Statement::Comment { kind, object, text } => {
+                self.comment(*kind, object, text.as_deref()).await.map(|()| "COMMENT")
+            }
+            Statement::SetOwner { kind, object, owner } => {
+                self.set_owner(*kind, object, owner).await.map(|()| tags(*kind)[0])
+            }
+            Statement::Rename { kind, from, to, if_exists } => {
+                self.rename(*kind, from, to, *if_exists).await.map(|()| tags(*kind)[0])
+            }
+            _ => unsupported!("this statement here"),
+        }
     }
 
     fn require_administrator(&self) -> Flow<()> {
@@ -138,6 +186,25 @@ impl Definer<'_, '_> {
             )?;
         }
         Ok(!is_taken)
+    }
+}
+
+/// The command tags for altering and for dropping an object of this kind.
+fn tags(kind: ObjectKind) -> [&'static str; 2] {
+    match kind {
+        ObjectKind::Table | ObjectKind::Column | ObjectKind::Constraint => {
+            ["ALTER TABLE", "DROP TABLE"]
+        }
+        ObjectKind::Index => ["ALTER INDEX", "DROP INDEX"],
+        ObjectKind::Sequence => ["ALTER SEQUENCE", "DROP SEQUENCE"],
+        ObjectKind::View => ["ALTER VIEW", "DROP VIEW"],
+        ObjectKind::Function => ["ALTER FUNCTION", "DROP FUNCTION"],
+        ObjectKind::Procedure => ["ALTER PROCEDURE", "DROP PROCEDURE"],
+        ObjectKind::Routine => ["ALTER ROUTINE", "DROP ROUTINE"],
+        ObjectKind::Role => ["ALTER ROLE", "DROP ROLE"],
+        ObjectKind::Type => ["ALTER TYPE", "DROP TYPE"],
+        ObjectKind::Schema => ["ALTER SCHEMA", "DROP SCHEMA"],
+        ObjectKind::Trigger => ["ALTER TRIGGER", "DROP TRIGGER"],
     }
 }
 

@@ -11,7 +11,7 @@ use super::callers::diverted_caller;
 use crate::bind::{Binder, bind_stored_view, bind_view};
 use crate::catalog::*;
 use crate::routine::Source;
-use crate::stop::{Flow, fail, unsupported};
+use crate::stop::{Flow, error, fail, unsupported};
 
 impl Definer<'_, '_> {
     pub(super) async fn create_sequence(
@@ -20,58 +20,104 @@ impl Definer<'_, '_> {
         options: &ast::SequenceOptions,
         owner: Option<(String, usize)>,
     ) -> Flow<()> {
-        let greatest = match options.base.unwrap_or(Type::Int8) {
-            Type::Int2 => i16::MAX.into(),
-            Type::Int4 => i32::MAX.into(),
-            Type::Int8 => i64::MAX,
-            _ => {
-                fail!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint")
-            }
+        let mut sequence = Sequence {
+            oid: NEW_OID,
+            id: SequenceId(self.executor.random()),
+            name: name.to_owned(),
+            tree: Table::NO_TREE,
+            base: Type::Int8,
+            start: 0,
+            first: 0,
+            increment: 1,
+            minimum: 0,
+            maximum: 0,
+            cache: 1,
+            cycle: false,
+            owner,
+            grants: Grants::default(),
         };
-        let (increment, cache) = (options.increment.unwrap_or(1), options.cache.unwrap_or(1));
-        let minimum = options.minimum.unwrap_or(if increment > 0 { 1 } else { -greatest - 1 });
-        let maximum = options.maximum.unwrap_or(if increment > 0 { greatest } else { -1 });
-        let start = options.start.unwrap_or(if increment > 0 { minimum } else { maximum });
-        if increment == 0 || cache < 1 {
+        self.apply_options(&mut sequence, options, true)?;
+        sequence.first = options.restart.flatten().unwrap_or(sequence.start).into();
+        self.executor.put_sequence(sequence, Allowance::Ordinary).await
+    }
+
+    fn apply_options(
+        &self,
+        sequence: &mut Sequence,
+        options: &ast::SequenceOptions,
+        is_new: bool,
+    ) -> Flow<()> {
+        let greatest = |base| match base {
+            Type::Int2 => Ok(i16::MAX.into()),
+            Type::Int4 => Ok(i32::MAX.into()),
+            Type::Int8 => Ok(i64::MAX),
+            _ => Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "sequence type must be smallint, integer, or bigint"
+            )),
+        };
+        let Sequence { base, start, increment, minimum, maximum, cache, cycle, owner, .. } =
+            sequence;
+        let (was_greatest, greatest) = (greatest(*base)?, greatest(options.base.unwrap_or(*base))?);
+        (*base, *cycle) = (options.base.unwrap_or(*base), options.cycle.unwrap_or(*cycle));
+        (*increment, *cache) =
+            (options.increment.unwrap_or(*increment), options.cache.unwrap_or(*cache));
+        // A limit that was the type's follows the type.
+        if is_new || options.unlimited[0] || *minimum == -was_greatest - 1 {
+            *minimum =
+                if *increment > 0 && *minimum != -was_greatest - 1 { 1 } else { -greatest - 1 };
+        }
+        if is_new || options.unlimited[1] || *maximum == was_greatest {
+            *maximum = if *increment > 0 || *maximum == was_greatest { greatest } else { -1 };
+        }
+        (*minimum, *maximum) =
+            (options.minimum.unwrap_or(*minimum), options.maximum.unwrap_or(*maximum));
+        let natural = if *increment > 0 { *minimum } else { *maximum };
+        *start = options.start.unwrap_or(if is_new { natural } else { *start });
+        if *increment == 0 || *cache < 1 {
             fail!(
                 INVALID_PARAMETER_VALUE,
                 "INCREMENT must not be zero, and CACHE must be positive"
             );
         }
-        if minimum >= maximum || ![-greatest - 1, minimum, start, maximum, greatest].is_sorted() {
+        let fits = |value| [-greatest - 1, *minimum, value, *maximum, greatest].is_sorted();
+        if minimum >= maximum || !fits(*start) || !options.restart.flatten().is_none_or(fits) {
             fail!(
                 INVALID_PARAMETER_VALUE,
-                "START ({start}) must lie between MINVALUE ({minimum}) and a greater MAXVALUE ({maximum}), within the type"
+                "START and RESTART must lie between MINVALUE ({minimum}) and a greater MAXVALUE ({maximum}), within the type"
             );
         }
-        let sequence = Sequence {
-            id: SequenceId(self.executor.random()),
-            name: name.to_owned(),
-            tree: Table::NO_TREE,
-            start,
-            first: start.into(),
-            increment,
-            minimum,
-            maximum,
-            cache,
-            cycle: options.cycle,
-            owner,
-            grants: Grants::default(),
-        };
-        self.executor.put_sequence(sequence, Allowance::Ordinary).await
+        if let Some(new) = &options.owner {
+            let position =
+                |(table, column): &(String, String)| self.catalog().table(table)?.column(column);
+            *owner =
+                new.as_ref().map(|it| position(it).map(|at| (it.0.clone(), at))).transpose()?;
+        }
+        Ok(())
     }
 
-    pub(super) async fn restart_sequence_at(&mut self, name: &str, value: Option<i64>) -> Flow<()> {
-        let sequence = self.catalog().sequence(name)?.clone();
-        let Sequence { start, minimum, maximum, .. } = *sequence;
-        let value = value.unwrap_or(start);
-        if !(minimum..=maximum).contains(&value) {
-            fail!(
-                INVALID_PARAMETER_VALUE,
-                "RESTART value ({value}) must lie between {minimum} and {maximum}"
-            );
-        }
-        self.executor.restart_sequence(&sequence, value.into()).await
+    pub(super) async fn alter_sequence(
+        &mut self,
+        name: &str,
+        if_exists: bool,
+        options: &ast::SequenceOptions,
+    ) -> Flow<()> {
+        let old = match self.catalog().sequence(name) {
+            Ok(old) => old.clone(),
+            Err(error) => return self.excuse(error, if_exists),
+        };
+        let mut new = Sequence::clone(&old);
+        self.apply_options(&mut new, options, false)?;
+        let steps = |it: &Sequence| (it.start, it.increment, it.minimum, it.maximum);
+        let first = match options.restart {
+            Some(value) => value.unwrap_or(new.start).into(),
+            None if steps(&new) == steps(&old) => {
+                return self.executor.work.put_object(Object::Sequence(Arc::new(new))).await;
+            }
+            // Instances must drop the values that they have in stock, which a restart sees to.
+            None => self.executor.value_after_last(&old, new.increment).await?,
+        };
+        self.executor.restart_sequence(&new, first).await
     }
 
     pub(super) async fn create_view(
@@ -93,7 +139,7 @@ impl Definer<'_, '_> {
             }
             columns.push(ViewColumn { name, source: field.name, declared: field.declared });
         }
-        let mut grants = Grants::default();
+        let (mut oid, mut grants) = (NEW_OID, Grants::default());
         match self.catalog().relation(name) {
             Ok(Object::View(old)) if or_replace => {
                 let is_kept = |(old, new): (&ViewColumn, &ViewColumn)| {
@@ -107,13 +153,13 @@ impl Definer<'_, '_> {
                         "cannot drop, rename or retype the columns of a view"
                     );
                 }
-                grants = old.grants.clone();
+                (oid, grants) = (old.oid, old.grants.clone());
             }
             Ok(_) if or_replace => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
             _ => drop(self.claim_name(name, false)?),
         }
         let (text, uses, context) = (query.text.clone(), Vec::new(), &self.executor.work.context);
-        let mut view = View { name: name.to_owned(), text, columns, uses, grants };
+        let mut view = View { oid, name: name.to_owned(), text, columns, uses, grants };
         let (bound, basis) = self.catalog().derive(|it| bind_stored_view(it, &view, context));
         view.uses = bound.map(|_| basis.names().cloned().collect())?;
         self.executor.work.put_object(Object::View(Arc::new(view))).await?;
@@ -121,27 +167,7 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
-        let parameters = create.parameters.iter().map(|parameter| Parameter {
-            name: parameter.name.clone(),
-            base: parameter.base,
-            is_input: parameter.mode != ParameterMode::Out,
-            is_output: parameter.mode != ParameterMode::In,
-            default: parameter.default.as_ref().map(|default| default.text.clone()),
-        });
-        let mut routine = Routine {
-            id: RoutineId(self.catalog().version.next().0),
-            name: create.name.clone(),
-            is_procedure: create.is_procedure,
-            parameters: parameters.collect(),
-            returns: create.returns.map(|declared| declared.base),
-            returns_set: create.returns_set,
-            is_sql: create.language == Language::Sql,
-            body: create.body.clone(),
-            strict: create.strict,
-            volatile: create.volatile,
-            security_definer: create.security_definer,
-            grants: Grants::default(),
-        };
+        let mut routine = routine_of(self.catalog(), create)?;
         routine.grants.set(Grants::EVERYONE, Privilege::Execute, true);
         let (name, kind) = (&create.name, routine.kind());
         if !routine.is_procedure && routine.results().is_empty() {
@@ -168,7 +194,7 @@ impl Definer<'_, '_> {
             if shape(old) != shape(&routine) {
                 fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {kind}");
             }
-            (routine.id, routine.grants) = (old.id, old.grants.clone());
+            (routine.oid, routine.id, routine.grants) = (old.oid, old.id, old.grants.clone());
         }
         for Parameter { default, base, .. } in &routine.parameters {
             let mut binder = Binder::new(self.catalog(), Vec::new());
@@ -186,4 +212,54 @@ impl Definer<'_, '_> {
             None => Ok(()),
         }
     }
+}
+
+fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
+    let mut parameters = Vec::new();
+    for ast::RoutineParameter { name, mode, declared, default } in &create.parameters {
+        let (base, is_input) = (
+            catalog.declared(declared)?.base,
+            !matches!(mode, ParameterMode::Out | ParameterMode::Table),
+        );
+        let is_variadic = *mode == ParameterMode::Variadic;
+        if (is_variadic && base.element().is_none())
+            || (is_input && parameters.iter().any(|it: &Parameter| it.is_variadic))
+        {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "VARIADIC parameter must be an array, and the last input"
+            );
+        }
+        parameters.push(Parameter {
+            name: name.clone(),
+            base,
+            is_input,
+            is_output: !matches!(mode, ParameterMode::In | ParameterMode::Variadic),
+            is_variadic,
+            is_column: *mode == ParameterMode::Table,
+            default: default.as_ref().map(|default| default.text.clone()),
+        });
+    }
+    Ok(Routine {
+        oid: NEW_OID,
+        id: RoutineId(catalog.version.next().0),
+        name: create.name.clone(),
+        is_procedure: create.is_procedure,
+        parameters,
+        returns: create
+            .returns
+            .as_ref()
+            .map(|it| catalog.declared(it))
+            .transpose()?
+            .map(|it| it.base),
+        returns_set: create.returns_set,
+        is_sql: create.language == Language::Sql,
+        body: create.body.clone(),
+        strict: create.strict,
+        volatile: create.volatile,
+        immutable: create.immutable,
+        security_definer: create.security_definer,
+        search_path: create.search_path.clone(),
+        grants: Grants::default(),
+    })
 }

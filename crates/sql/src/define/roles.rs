@@ -27,6 +27,7 @@ impl Definer<'_, '_> {
         }
         self.put_role(
             Role {
+                oid: crate::catalog::NEW_OID,
                 name: name.to_owned(),
                 can_log_in: false,
                 is_superuser: false,
@@ -90,14 +91,29 @@ impl Definer<'_, '_> {
             kind => find_object(&catalog, kind, wanted),
         };
         let objects: Vec<_> = match &grant.objects {
+            // Every role may use `public`, and none may create in it.
+            Some(named)
+                if grant.kind == ObjectKind::Schema
+                    && named.iter().all(|it| it.name == crate::catalog::PUBLIC) =>
+            {
+                if !is_granted && grant.privileges.as_deref() != Some(&[Create]) {
+                    unsupported!("revoking the use of the schema public");
+                }
+                Vec::new()
+            }
             Some(named) => named.iter().map(find).collect::<Result<_>>()?,
-            None => catalog.objects().filter(is_of_kind).cloned().collect(),
+            None => {
+                let schema = grant.schema.as_deref().unwrap_or_default();
+                catalog.place(&ast::qualified(schema, ""))?;
+                self.contents_of(schema).iter().filter(is_of_kind).cloned().collect()
+            }
         };
         for mut object in objects {
             let possible: &[_] = match &object {
                 Object::Routine(_) => &[Execute],
                 Object::Sequence(_) => &[Usage, Select, Update],
-                _ => &[Select, Insert, Update, Delete, Truncate, References],
+                Object::Schema(_) => &[Usage, Create],
+                _ => &[Select, Insert, Update, Delete, Truncate, References, Trigger],
             };
             for privilege in grant.privileges.as_deref().unwrap_or(possible) {
                 let (title, grants) =

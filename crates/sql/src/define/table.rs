@@ -8,7 +8,7 @@ use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::Definer;
 use super::invent_name;
-use crate::bind::{Binder, bind, bind_check, bind_view};
+use crate::bind::{Binder, bind, bind_formula, bind_view};
 use crate::catalog::*;
 use crate::execute::{Frame, Outcome, RowStore};
 use crate::stop::{Flow, error, fail, unsupported};
@@ -21,6 +21,9 @@ impl Definer<'_, '_> {
             return Ok(());
         }
         let mut table = Table {
+            oid: NEW_OID,
+            key_oid: NEW_OID,
+            triggers: Vec::new(),
             name: create.name.clone(),
             tree: Table::NO_TREE,
             columns: Vec::new(),
@@ -40,6 +43,8 @@ impl Definer<'_, '_> {
         constraints
             .sort_by_key(|constraint| matches!(constraint.kind, ConstraintKind::ForeignKey(_)));
         for constraint in constraints {
+            // There are no rows yet that could fail it.
+            let constraint = &ast::Constraint { is_unproven: false, ..constraint.clone() };
             append_constraint(self.catalog(), &mut table, constraint, &self.executor.work.context)?;
         }
         self.put_empty(table, Allowance::Ordinary).await
@@ -71,7 +76,7 @@ impl Definer<'_, '_> {
         let columns =
             fields.into_iter().enumerate().map(|(position, field)| ast::ColumnDefinition {
                 name: names.get(position).cloned().unwrap_or(field.name),
-                declared: field.declared,
+                declared: ast::TypeName::BuiltIn(field.declared),
                 not_null: false,
                 default: None,
             });
@@ -85,7 +90,11 @@ impl Definer<'_, '_> {
         .await?;
         let insert = ast::Insert {
             with: None,
-            table: ast::Target { name, alias: None, position: 0 },
+            table: ast::Target {
+                name: ast::qualified(schema_name(&name), ast::unqualified(&name)),
+                alias: None,
+                position: 0,
+            },
             columns: Vec::new(),
             overriding_system_value: false,
             source: Some(query.clone()),
@@ -106,15 +115,17 @@ impl Definer<'_, '_> {
         definition: &ast::ColumnDefinition,
     ) -> Flow<()> {
         let ast::ColumnDefinition { name, declared, not_null, default } = definition.clone();
+        let declared = self.column_type(&name, &declared)?;
         table.refuse_taken(&name)?;
         if table.columns.len() == COLUMNS_MAX {
             fail!(TOO_MANY_COLUMNS, "tables can have at most {COLUMNS_MAX} columns");
         }
-        if declared.base.is_pseudo() {
-            fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {declared}");
-        }
-        let sequence =
-            invent_name(&[&table.name, &name], "seq", |name| self.catalog().is_name_taken(name));
+        let given = if let Some(ast::ColumnDefault::Identity { options, .. }) = &default {
+            options.name.clone()
+        } else {
+            None
+        };
+        let sequence = given.unwrap_or_else(|| self.sequence_name(table, &name));
         let (default, options) = match default {
             None => (None, None),
             Some(ast::ColumnDefault::Expr(value)) => (Some(ColumnDefault::Text(value.text)), None),
@@ -136,8 +147,15 @@ impl Definer<'_, '_> {
             )
             .await?;
         }
-        let column =
-            Column { name, declared, not_null, default, missing: Value::Null, is_dropped: false };
+        let column = Column {
+            oid: NEW_OID,
+            name,
+            declared,
+            not_null,
+            default,
+            missing: Value::Null,
+            is_dropped: false,
+        };
         validate_default(self.catalog(), &column, &self.executor.work.context)?;
         table.stored.push(table.columns.len());
         table.columns.push(column);
@@ -147,22 +165,43 @@ impl Definer<'_, '_> {
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Flow<()> {
         let old = self.catalog().table(&create.table)?.clone();
         if let Some(name) = &create.name
-            && !self.claim_name(name, create.if_not_exists)?
+            && !self.claim_name(&beside(&old.name, name), create.if_not_exists)?
         {
             return Ok(());
         }
-        // A tree can be read either way, so the directions change no answer and are not kept.
-        let columns = create
+        let (context, mut new) = (&self.executor.work.context, Table::clone(&old));
+        let immutable = |text: &str, is_condition| match formula(&old, text, is_condition, context)?
+        {
+            formula if formula.bound.is_immutable() => Ok::<_, SqlError>(formula),
+            _ => fail!(INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE"),
+        };
+        let mut expressions: Vec<_> = create
             .columns
             .iter()
-            .map(|column| old.column(&column.name))
-            .collect::<Result<Vec<_>>>()?;
-        let mut new = Table::clone(&old);
-        let name = index_name(self.catalog(), &new, create.name.as_deref(), &columns, "idx")?;
+            .map(|it| immutable(&it.value.text, false))
+            .collect::<Result<_>>()?;
+        let is_column =
+            |part: &ast::IndexColumn| matches!(part.value.tree.kind, ast::ExprKind::Column { .. });
+        let columns: Vec<_> = match create.columns.iter().all(is_column) {
+            true => expressions.drain(..).filter_map(|part| part.bound.as_slot()).collect(),
+            false => Vec::new(),
+        };
+        let words: Vec<_> = create
+            .columns
+            .iter()
+            .map(|it| it.value.tree.column_name().replace("?column?", "expr"))
+            .collect();
+        let words: Vec<_> = words.iter().map(String::as_str).collect();
+        require_indexable(&old, &columns)?;
         new.indexes.push(Index {
-            name,
+            oid: NEW_OID,
+            name: index_name(self.catalog(), &old, create.name.as_deref(), &words, "idx")?,
             tree: Table::NO_TREE,
             columns,
+            expressions,
+            predicate: create.predicate.as_ref().map(|it| immutable(&it.text, true)).transpose()?,
+            // A tree can be read either way, so the directions change no answer.
+            remarks: create.columns.iter().map(remark).collect(),
             is_unique: create.unique,
             is_constraint: false,
         });
@@ -204,8 +243,14 @@ impl Definer<'_, '_> {
                 names.push(referrer.child.name.clone());
             }
             self.executor.await_access(&table).await?;
+            let mut changer = self.changer();
+            changer.refuse_if_pending(&table)?;
+            changer.fire_for_statement(&table, "TRUNCATE", true).await?;
             table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
             self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
+            let mut changer = self.changer();
+            changer.fire_for_statement(&table, "TRUNCATE", false).await?;
+            changer.finish_statement().await?;
             for sequence in self.sequences_of(&name, |_| restart_identity) {
                 self.executor.restart_sequence(&sequence, sequence.start.into()).await?;
             }
@@ -269,13 +314,20 @@ pub(super) fn append_constraint(
         }
         ConstraintKind::PrimaryKey(names) => {
             table.key = table.distinct_columns(names)?;
+            require_indexable(table, &table.key)?;
+            table.key_oid = NEW_OID;
             table.key_name = index_name(catalog, table, given, &[], "pkey")?;
             table.key.iter().for_each(|&column| table.columns[column].not_null = true);
         }
         ConstraintKind::Unique(names) => {
             let columns = table.distinct_columns(names)?;
-            let name = index_name(catalog, table, given, &columns, "key")?;
+            require_indexable(table, &columns)?;
+            let name = index_name(catalog, table, given, &name_parts(table, &columns)[1..], "key")?;
             table.indexes.push(Index {
+                oid: NEW_OID,
+                expressions: Vec::new(),
+                predicate: None,
+                remarks: vec![String::new(); columns.len()],
                 name,
                 tree: Table::NO_TREE,
                 columns,
@@ -284,26 +336,64 @@ pub(super) fn append_constraint(
             });
         }
         ConstraintKind::Check(source) => {
-            let mut columns: Vec<_> =
-                table.live_columns().map(|(at, column)| (column.name.clone(), at)).collect();
-            let (condition, read) = bind_check(table, &source.text, &columns, context)?;
-            columns.retain(|(_, position)| read.contains(position));
-            let only = if let [(_, only)] = columns[..] { vec![only] } else { Vec::new() };
-            let name = constraint_name(table, given, &only, "check");
-            table.checks.push(Check { name, text: source.text.clone(), columns, condition });
+            let condition = formula(table, &source.text, true, context)?;
+            let only =
+                if let [(_, only)] = condition.columns[..] { vec![only] } else { Vec::new() };
+            let (name, is_unproven) =
+                (constraint_name(table, given, &only, "check"), constraint.is_unproven);
+            table.checks.push(Check { oid: NEW_OID, name, condition, is_unproven });
             // The first by name is the one that is reported, as in PostgreSQL.
             table.checks.sort_by(|a, b| a.name.cmp(&b.name));
         }
         ConstraintKind::ForeignKey(key) => {
             let key = foreign_key(catalog, table, given, key)?;
-            table.foreign_keys.push(key);
+            table.foreign_keys.push(ForeignKey { is_unproven: constraint.is_unproven, ..key });
         }
     }
     Ok(())
 }
 
+fn formula(table: &Table, text: &str, is_condition: bool, context: &Context) -> Result<Formula> {
+    let mut columns: Vec<_> = table.live_columns().map(|(at, it)| (it.name.clone(), at)).collect();
+    let (bound, read) = bind_formula(&table.columns, text, &columns, is_condition, context)?;
+    columns.retain(|(_, position)| read.contains(position));
+    Ok(Formula { text: text.to_owned(), columns, bound })
+}
+
+fn remark(part: &ast::IndexColumn) -> String {
+    let class = part.operator_class.as_ref().map_or(String::new(), |class| format!(" {class}"));
+    class
+        + match (part.descending, part.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, true) => " DESC",
+            (true, false) => " DESC NULLS LAST",
+        }
+}
+
+pub(super) fn require_indexable(table: &Table, columns: &[usize]) -> Result<()> {
+    let mut types = columns.iter().map(|&column| table.columns[column].declared.base);
+    match types.find(|base| !base.is_indexable()) {
+        Some(base) => unsupported!("an index on a column of type {base}"),
+        None => Ok(()),
+    }
+}
+
+/// Whether their keys are encoded alike, as those of a foreign key and its parent must be.
+pub(super) fn require_akin(types: [Type; 2]) -> Result<()> {
+    let is_text = |base| matches!(base, Type::Text | Type::Varchar);
+    if types[0] != types[1]
+        && !types.into_iter().all(Type::is_integer)
+        && !types.into_iter().all(is_text)
+    {
+        conclave_value::common_type(&types, "foreign key")?;
+        unsupported!("a foreign key from {} to {}", types[0], types[1]);
+    }
+    Ok(())
+}
+
 fn name_parts<'t>(table: &'t Table, columns: &[usize]) -> Vec<&'t str> {
-    [&*table.name]
+    [ast::unqualified(&table.name)]
         .into_iter()
         .chain(columns.iter().map(|&column| &*table.columns[column].name))
         .collect()
@@ -319,21 +409,19 @@ fn index_name(
     catalog: &Catalog,
     table: &Table,
     given: Option<&str>,
-    columns: &[usize],
+    words: &[&str],
     suffix: &str,
 ) -> Result<String> {
-    let mut types = columns.iter().chain(&table.key).map(|&it| table.columns[it].declared.base);
-    if let Some(base) = types.find(|base| !base.is_indexable()) {
-        unsupported!("an index on a column of type {base}");
-    }
-    let is_taken =
-        |name: &str| catalog.is_name_taken(name) || table.name == name || table.has_index(name);
+    let is_taken = |name: &str| {
+        let key = beside(&table.name, name);
+        catalog.is_name_taken(&key) || table.name == key || table.has_index(name)
+    };
     match given {
         Some(name) if is_taken(name) => {
             fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
         }
         Some(name) => Ok(name.to_owned()),
-        None => Ok(invent_name(&name_parts(table, columns), suffix, is_taken)),
+        None => Ok(invent_name(&[&name_parts(table, &[]), words].concat(), suffix, is_taken)),
     }
 }
 
@@ -381,19 +469,16 @@ fn foreign_key(
         );
     };
     for (&column, &parent_column) in columns.iter().zip(&parent_columns) {
-        let types =
-            [table.columns[column].declared.base, parent.columns[parent_column].declared.base];
-        let is_text = |base| matches!(base, Type::Text | Type::Varchar);
-        if types[0] != types[1]
-            && !types.into_iter().all(Type::is_integer)
-            && !types.into_iter().all(is_text)
-        {
-            conclave_value::common_type(&types, "foreign key")?;
-            unsupported!("a foreign key from {} to {}", types[0], types[1]);
-        }
+        require_akin([
+            table.columns[column].declared.base,
+            parent.columns[parent_column].declared.base,
+        ])?;
     }
     let (name, parent) = (constraint_name(table, given, &own, "fkey"), key.parent.clone());
     Ok(ForeignKey {
+        oid: NEW_OID,
+        deferral: key.deferral,
+        is_unproven: false,
         name,
         columns,
         parent,

@@ -111,6 +111,7 @@ impl Executor<'_> {
                 // Routines have no owner whose name could be given.
                 Some(_) => unsupported!("current_user in a SECURITY DEFINER routine"),
             },
+            Builtin::Lock(request) => Box::pin(self.advisory_lock(request, arguments)).await?,
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
             Builtin::CancelBackend => Box::pin(self.signal(pid(), Signal::Cancel)).await?,
             Builtin::TerminateBackend => Box::pin(self.signal(pid(), Signal::Terminate)).await?,

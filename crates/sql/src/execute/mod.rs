@@ -4,8 +4,10 @@
 //! module, in that order. It knows none of them: an expression reaches a routine through [`Caller`].
 
 mod access;
+mod advisory;
 mod analysis;
 mod builtin;
+mod deferred;
 mod hold;
 mod pack;
 mod query;
@@ -27,13 +29,16 @@ use conclave_transaction::{Allowance, Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
+pub(crate) use self::advisory::{AdvisoryLocks, LockRequest};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
+pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::query::{Cursor, TableReader};
 use self::query::{Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
+pub(crate) use self::stream::{HeldCursor, HeldCursors};
 pub(crate) use self::tape::{Draws, Load, Positions};
 pub(crate) use self::work::{Mark, Work};
 use crate::activity::{Blockage, Report};

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::tape::Source;
 use super::{Executor, Origin, Work};
 use crate::Engine;
-use crate::catalog::{Catalog, ColumnDefault, Object, Sequence, SequenceId, relation_name};
+use crate::catalog::{Catalog, Object, Sequence, SequenceId, parse_name, spell_fully};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 
 const ROW_KEY: &[u8] = &[0];
@@ -101,7 +101,7 @@ impl Stocks {
 
 impl Executor<'_> {
     fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
-        let sequence = self.catalog().sequence(&relation_name(text))?.clone();
+        let sequence = self.catalog().sequence(&self.catalog().resolve(&parse_name(text)))?.clone();
         self.authorize_any(&sequence, privileges).map(|()| sequence)
     }
 
@@ -147,7 +147,7 @@ impl Executor<'_> {
             )
         };
         let sequence = match name {
-            Some(name) => self.catalog().sequence(&relation_name(name))?,
+            Some(name) => self.catalog().sequence(&self.catalog().resolve(&parse_name(name)))?,
             None => {
                 let latest = self.recall(|drawn| drawn.latest)?;
                 latest.and_then(|id| self.catalog().sequence_by_id(id)).ok_or_else(undefined)?
@@ -243,13 +243,49 @@ impl Executor<'_> {
     }
 
     pub(crate) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
-        let table = self.catalog().table(&relation_name(table))?;
-        Ok(match &table.columns[table.column(column)?].default {
-            Some(ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. }) => {
-                Value::text(format!("public.{}", conclave_syntax::quote_identifier(sequence)))
+        let table = self.catalog().table(&self.catalog().resolve(&parse_name(table)))?;
+        let owner = Some((table.name.clone(), table.column(column)?));
+        let mut dependents = self.catalog().dependents(&table.name);
+        let owned = dependents.find(|it| matches!(it, Object::Sequence(it) if it.owner == owner));
+        Ok(owned.map_or(Value::Null, |sequence| Value::text(spell_fully(sequence.name()))))
+    }
+
+    /// Where a sequence goes on with another increment. The read is part of the transaction, so no
+    /// instance takes more values before that commits.
+    pub(crate) async fn value_after_last(
+        &mut self,
+        sequence: &Sequence,
+        increment: i64,
+    ) -> Flow<i128> {
+        if self.work.is_fresh(sequence.tree) {
+            let (last, is_called) = self.sequence_state(sequence).await?;
+            return Ok(i128::from(last) + i128::from(if is_called { increment } else { 0 }));
+        }
+        let row = self.work.transaction.get(sequence.tree, ROW_KEY, Intent::Read).await?;
+        let last = row.and_then(<[u8]>::first_chunk).map(|it| i64::from_le_bytes(*it));
+        Ok(last.map_or(sequence.first, |last| i128::from(last) + i128::from(increment)))
+    }
+
+    /// The last value that any instance has taken, and whether one has been.
+    pub(crate) async fn sequence_state(&mut self, sequence: &Sequence) -> Flow<(i64, bool)> {
+        // The row is written outside transactions, so it is read outside this one.
+        let mut transaction = self.engine.database().begin();
+        let last = loop {
+            let attempt = async {
+                let row = transaction.get(sequence.tree, ROW_KEY, Intent::Read).await?;
+                let last = row.and_then(<[u8]>::first_chunk).map(|it| i64::from_le_bytes(*it));
+                transaction.confirm().await.map(|()| last)
+            };
+            match attempt.await {
+                Err(conclave_transaction::Error::Conflict) => transaction.restart().await?,
+                last => break last?,
             }
-            _ => Value::Null,
-        })
+        };
+        let before = sequence.first - i128::from(sequence.increment);
+        let is_called = sequence.first != sequence.start.into()
+            && (sequence.minimum.into()..=sequence.maximum.into()).contains(&before);
+        let shown = if is_called { before } else { sequence.first } as i64;
+        Ok(last.map_or((shown, is_called), |last| (last, true)))
     }
 }
 

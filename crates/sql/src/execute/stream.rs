@@ -13,6 +13,8 @@ use crate::{Client, Disconnected, Formats};
 /// A statement whose client takes its rows a few at a time.
 pub(crate) struct Portal {
     pub id: u64,
+    /// If `DECLARE` made it.
+    pub name: Option<String>,
     /// The number of the statement that opened it.
     pub statement: u32,
     pub plan: Arc<Plan>,
@@ -93,4 +95,14 @@ impl Executor<'_> {
             }
         }
     }
+}
+
+/// The cursors that were declared `WITH HOLD`, by their names.
+pub(crate) type HeldCursors = std::collections::BTreeMap<String, HeldCursor>;
+
+#[derive(Clone)]
+pub(crate) struct HeldCursor {
+    pub plan: Arc<Plan>,
+    pub rows: Arc<RowStore>,
+    pub position: usize,
 }

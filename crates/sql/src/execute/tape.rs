@@ -34,6 +34,8 @@ pub(crate) enum Source {
     Setting(SequenceId),
     /// Whether the session was found.
     Signal(Pid, Signal),
+    /// Whether an advisory lock was taken, or released.
+    Lock(super::LockRequest, [Option<i64>; 2]),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

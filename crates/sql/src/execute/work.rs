@@ -8,7 +8,7 @@ use conclave_value::Context;
 use smallvec::SmallVec;
 
 use super::tape::Tape;
-use super::{Drawn, Portal};
+use super::{Deferred, Drawn, HeldCursors, Portal};
 use crate::Engine;
 use crate::answers::Answers;
 use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
@@ -70,6 +70,9 @@ pub(crate) struct Work {
     pub fresh: Vec<FreshTree>,
     pub portals: Vec<Portal>,
     pub drawn: Drawn,
+    pub deferred: Deferred,
+    /// The session's cursors that outlive transactions, if this one has changed them.
+    pub held_cursors: Option<HeldCursors>,
 
     // Spare buffers.
     pub key: Vec<u8>,
@@ -84,6 +87,7 @@ pub(crate) struct Mark {
     configuration: Arc<Configuration>,
     lasting: Option<Arc<Configuration>>,
     statement: u32,
+    deferred: Deferred,
 }
 
 impl Work {
@@ -93,7 +97,7 @@ impl Work {
         configuration: Arc<Configuration>,
         now: i64,
     ) -> Self {
-        Self {
+        let mut work = Self {
             transaction,
             answers: Answers::default(),
             tape: Tape::default(),
@@ -123,8 +127,21 @@ impl Work {
             fresh: Vec::new(),
             portals: Vec::new(),
             drawn: Drawn::default(),
+            deferred: Deferred::default(),
+            held_cursors: None,
             key: Vec::with_capacity(64),
             value: Vec::with_capacity(128),
+        };
+        work.follow_path();
+        work
+    }
+
+    /// Gives the catalog the session's search path.
+    #[inline]
+    fn follow_path(&mut self) {
+        if self.catalog.path != self.configuration.path {
+            self.catalog = Arc::new(self.catalog.with_path(self.configuration.path.clone()));
+            self.catalog_changes += 1;
         }
     }
 
@@ -160,7 +177,8 @@ impl Work {
         self.isolation = self.initial.default_isolation;
         self.written.clear();
         self.portals.clear();
-        self.drawn = Drawn::default();
+        (self.drawn, self.deferred, self.held_cursors) = Default::default();
+        self.follow_path();
     }
 
     /// Charges a role for what its transaction holds, while statements of this total `depth` run.
@@ -183,6 +201,7 @@ impl Work {
     pub fn configure(&mut self, current: Arc<Configuration>, lasting: Option<Arc<Configuration>>) {
         self.context.zone = current.zone.clone();
         (self.configuration, self.lasting) = (current, lasting);
+        self.follow_path();
     }
 
     /// Sets the mode of this transaction alone.
@@ -236,6 +255,7 @@ impl Work {
             self.catalog =
                 Box::pin(engine.catalogs().catalog_at(engine, version, known, transaction)).await?;
         }
+        self.follow_path();
         self.is_catalog_read = true;
         Ok(())
     }
@@ -249,6 +269,7 @@ impl Work {
         let is_newer = !self.is_catalog_read && catalog.version > self.catalog.version;
         if is_newer {
             self.catalog = catalog;
+            self.follow_path();
         }
         Ok(is_newer)
     }
@@ -260,8 +281,35 @@ impl Work {
         }
     }
 
+    /// Also drops the comments on the parts that it has lost, and renews what uses its type.
     pub async fn put_object(&mut self, object: Object) -> Flow<()> {
-        self.change_catalog(object.key(), Some(object)).await
+        let (key, old) = (object.key(), self.catalog.object(&object.key()).cloned());
+        self.change_catalog(key.clone(), Some(object)).await?;
+        let Some(old) = old else { return Ok(()) };
+        self.drop_comments(&old).await?;
+        let catalog = self.catalog.clone();
+        let uses_it = |user: &&Object| {
+            user.types().iter().any(|it| it.user().is_some_and(|it| it.oid == old.oid() + 1))
+        };
+        for user in catalog.dependents(old.name()).filter(uses_it) {
+            let new = catalog.object(&key).and_then(Object::own_type).expect("it has a type");
+            let user = self.catalog.object(&user.key()).expect("nothing is dropped here");
+            let renewed = user.retyped(new);
+            if !user.types().into_iter().zip(renewed.types()).all(|(a, b)| a.is_same_version(b)) {
+                Box::pin(self.put_object(renewed)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Those on what is gone of `old`.
+    pub async fn drop_comments(&mut self, old: &Object) -> Flow<()> {
+        let catalog = self.catalog.clone();
+        let gone = old.oids().into_iter().filter(|&oid| catalog.owner_of(oid).is_none());
+        for comment in gone.flat_map(|oid| catalog.comments_on(oid)).collect::<Vec<_>>() {
+            self.change_catalog(comment.key(), None).await?;
+        }
+        Ok(())
     }
 
     pub async fn change_catalog(&mut self, key: ObjectKey, object: Option<Object>) -> Flow<()> {
@@ -291,6 +339,7 @@ impl Work {
             configuration: self.configuration.clone(),
             lasting: self.lasting.clone(),
             statement: self.statement,
+            deferred: self.deferred.clone(),
         }
     }
 
@@ -306,6 +355,7 @@ impl Work {
             self.catalog_changes += 1;
         }
         self.configure(mark.configuration.clone(), mark.lasting.clone());
+        self.deferred = mark.deferred.clone();
         self.portals.retain(|portal| portal.statement <= mark.statement);
     }
 }

@@ -68,7 +68,8 @@ impl Scan {
     }
 
     fn best_candidate(&self, conditions: &[Expression], order: Order) -> Candidate {
-        let candidates = self.table.paths().map(|path| self.candidate(path, conditions, order));
+        let paths = self.table.paths().filter(|&path| self.has_all_wanted_rows(path, conditions));
+        let candidates = paths.map(|path| self.candidate(path, conditions, order));
         candidates.max_by_key(|candidate| candidate.merit).expect("every table has its own tree")
     }
 
@@ -78,7 +79,8 @@ impl Scan {
         order: Order,
         sizes: &Sizes,
     ) -> Candidate {
-        let priced = self.table.paths().map(|path| {
+        let paths = self.table.paths().filter(|&path| self.has_all_wanted_rows(path, conditions));
+        let priced = paths.map(|path| {
             let candidate = self.candidate(path, conditions, order);
             let estimate = sizes.scan(self, &candidate.access, conditions);
             let sorting = if candidate.merit.is_ordered { 0.0 } else { cost::SORT * estimate.rows };
@@ -87,6 +89,16 @@ impl Scan {
         let (_, estimate, best) = priced.min_by(|a, b| a.0.total_cmp(&b.0)).expect("it has a path");
         self.estimate = Some(estimate);
         best
+    }
+
+    /// A partial index serves only if the conditions include each of its own.
+    fn has_all_wanted_rows(&self, path: Path, conditions: &[Expression]) -> bool {
+        let Some(index) = self.table.index(path) else { return true };
+        let moved = |slot, it: &Expression| Some(Expression::slot(self.base + slot, it.declared));
+        let is_known =
+            |own: Expression| own.substitute(&moved).is_some_and(|it| conditions.contains(&it));
+        let mut own = index.predicate.iter().flat_map(|it| it.bound.clone().into_conjuncts());
+        index.expressions.is_empty() && own.all(is_known)
     }
 
     fn candidate(&self, path: Path, conditions: &[Expression], order: Order) -> Candidate {

@@ -150,7 +150,7 @@ impl Planner<'_> {
         let is_key = |scan: &Scan| {
             let leads = |path| scan.table.columns_of(path).first().map(|column| scan.base + column);
             let output = candidate.subquery.query.outputs[0].as_slot();
-            output.is_some() && scan.table.paths().any(|path| leads(path) == output)
+            output.is_some() && scan.table.plain_paths().any(|path| leads(path) == output)
         };
         let is_plain =
             !candidate.logical.any(&|node| !matches!(node, Node::Scan(_) | Node::Filter { .. }));
@@ -297,7 +297,7 @@ impl Planner<'_> {
 /// Whether an uncorrelated `IN` may give a scan its keys, or keeps it from locking other rows.
 fn picks_rows(condition: &Expression, input: &Node) -> bool {
     let is_in_key = |scan: &Scan| {
-        let columns = scan.table.paths().flat_map(|path| scan.table.columns_of(path));
+        let columns = scan.table.plain_paths().flat_map(|path| scan.table.columns_of(path));
         columns.map(|column| scan.base + column).any(|slot| condition.reads_any(&[slot]))
     };
     input.any_scan(&|scan| scan.queues || is_in_key(scan))

@@ -88,6 +88,7 @@ pub(crate) enum Builtin {
     BlockingPids,
     CancelBackend,
     TerminateBackend,
+    Lock(crate::execute::LockRequest),
 }
 
 pub(crate) struct Subquery {
@@ -285,6 +286,7 @@ impl Expression {
                         | SetSetting
                         | CancelBackend
                         | TerminateBackend
+                        | Lock(_)
                 ),
             },
             _ => false,

@@ -125,6 +125,12 @@ pub(crate) enum Body {
     Query(Query),
     Modify(Box<Modify>),
     Call(Call),
+    /// A cursor, and the plan of its query.
+    Declare {
+        name: String,
+        is_held: bool,
+        inner: Arc<Plan>,
+    },
     /// `DO`.
     Block(Arc<Source>),
     CopyOut(Query, CopyOptions),
@@ -220,7 +226,7 @@ impl Plan {
             Body::Query(_) | Body::Call(_) => true,
             Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
             Body::Block(..) | Body::CopyOut(..) | Body::Define(_) => false,
-            Body::Explain(_) | Body::Analyze(_) => false,
+            Body::Declare { .. } | Body::Explain(_) | Body::Analyze(_) => false,
         }
     }
 

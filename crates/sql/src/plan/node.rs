@@ -169,6 +169,7 @@ pub(crate) struct List {
 #[derive(Clone, Serialize)]
 pub(crate) enum ListSource {
     Array(Expression),
+    Sequence(#[serde(serialize_with = "super::never_the_same")] Arc<crate::catalog::Sequence>),
     System(#[serde(serialize_with = "super::never_the_same")] &'static crate::system::SystemTable),
 }
 

@@ -251,7 +251,7 @@ impl Walk<'_> {
         let prefix = |columns: &[usize]| -> Vec<_> {
             columns.iter().map_while(|&column| resolve(&values[column], known)).collect()
         };
-        for path in table.paths() {
+        for path in table.plain_paths() {
             let mut columns = table.columns_of(path).to_vec();
             if path != Path::Primary && !table.is_unique(path) {
                 columns.extend(&table.key);
@@ -305,11 +305,11 @@ impl Walk<'_> {
                 }
                 Instruction::Run { plan, into, .. } => {
                     self.plan(plan, &mut known.clone());
-                    into.iter().flatten().for_each(|(slot, _)| learn(known, *slot, None));
+                    into.iter().flatten().for_each(|target| learn(known, target.slot, None));
                 }
                 Instruction::Open { plan, .. } => self.plan(plan, &mut known.clone()),
                 Instruction::Fetch { into, .. } => {
-                    into.iter().for_each(|(slot, _)| learn(known, *slot, None));
+                    into.iter().for_each(|target| learn(known, target.slot, None));
                 }
                 Instruction::JumpUnless(condition, target)
                     if (position..=range.end).contains(target) =>

@@ -7,9 +7,9 @@ use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value
 
 use super::control::Enclosure;
 use super::variables::{Kind, Record, Scalar};
-use super::{Body, Instruction, Program, Source, Targets, Variables};
+use super::{Body, Dynamic, DynamicMode, Instruction, Program, Source, Target, Targets, Variables};
 use crate::Field;
-use crate::bind::Binder;
+use crate::bind::{self, Binder};
 use crate::catalog::{Catalog, Routine};
 use crate::plan::{self, Expression, Operation, Plan, Uses};
 use crate::stop::{error, fail, unsupported};
@@ -43,7 +43,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         if let Some(name) =
             parameter.name.as_ref().filter(|_| parameter.is_input || !routine.is_sql)
         {
-            variables.declare(name, Some(&routine.name), Kind::Scalar(scalar));
+            variables.declare(name, Some(ast::unqualified(&routine.name)), Kind::Scalar(scalar));
         }
     }
     let (found, _row_count) = (variables.allocate(Type::Bool), variables.allocate(Type::Int8));
@@ -56,6 +56,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         borrowed_types: Vec::new(),
         found: found.slot,
         writes: false,
+        is_dynamic: false,
         callees: Vec::new(),
         tables: Vec::new(),
     };
@@ -151,17 +152,14 @@ impl Compiler<'_> {
     pub fn declare(&mut self, declaration: &ast::Declaration, label: Option<&str>) {
         let name = &declaration.name;
         let declared = match &declaration.declared {
-            VariableType::Scalar(declared) => Ok(*declared),
+            VariableType::Named(name) => self.catalog.declared(name),
             VariableType::TypeOf(other) => self.type_of(other),
-            VariableType::RowOf(table) => {
-                return self.declare_record(declaration, label, Some(table));
-            }
-            VariableType::Record => return self.declare_record(declaration, label, None),
+            VariableType::Record => return self.declare_record(declaration, label),
         };
         let scalar = self.variables.allocate(declared.clone().unwrap_or(Type::Text.into()));
         let scalar =
             Scalar { is_constant: declaration.constant, not_null: declaration.not_null, ..scalar };
-        if let VariableType::TypeOf(_) = declaration.declared {
+        if !matches!(declaration.declared, VariableType::Named(ast::TypeName::BuiltIn(_))) {
             self.program.borrowed_types.push((self.position(), scalar.declared));
         }
         match (declared, &declaration.initial) {
@@ -182,51 +180,53 @@ impl Compiler<'_> {
         match (self.variables.read(qualifier.as_deref(), name), qualifier) {
             (Some(value), _) => Ok(value?.declared),
             (None, Some(table)) => {
-                let table = self.catalog.table(table)?;
-                Ok(table.columns[table.column(name)?].declared)
+                let row = self.catalog.relation(&self.catalog.resolve(table))?.own_type();
+                Ok(bind::field(Expression::null(row.unwrap_or(Type::Void)), name)?.declared)
             }
             (None, None) => fail!(SYNTAX_ERROR, "\"{name}\" is not a known variable"),
         }
     }
 
-    fn declare_record(
-        &mut self,
-        declaration: &ast::Declaration,
-        label: Option<&str>,
-        table: Option<&String>,
-    ) {
-        let fields = table.map_or(Ok(Vec::new()), |name| {
-            let columns = self.catalog.table(name)?.live_columns();
-            Ok(columns
-                .map(|(_, column)| Field { name: column.name.clone(), declared: column.declared })
-                .collect())
-        });
-        let record =
-            self.variables.allocate_record(fields.clone().unwrap_or_default(), table.is_some());
+    fn declare_record(&mut self, declaration: &ast::Declaration, label: Option<&str>) {
+        let record = self.variables.allocate_record();
         self.variables.declare(&declaration.name, label, Kind::Record(record.clone()));
-        let clear = fields.and_then(|_| {
-            if declaration.initial.is_some() {
-                unsupported!("a record with an initial value");
-            }
-            let nothing = plan::Query { node: plan::Node::Once, outputs: Vec::new() };
-            let plan = Box::new(Plan::new(plan::Body::Query(nothing), None));
-            Ok(Instruction::Run { plan, into: Some(self.fill_record(record, &[])?), strict: false })
+        self.push_or_fail(match declaration.initial {
+            Some(_) => Err(SqlError::unsupported("a record with an initial value")),
+            None => Ok(Instruction::Assign(record.slot, record.shape())),
         });
-        self.push_or_fail(clear);
+    }
+
+    /// The row variable that `target` is a field of, if it is one, and the field's position.
+    fn row_with(&self, target: &Variable) -> Option<Result<(Scalar, usize)>> {
+        let Kind::Scalar(row) = self.variables.find(None, target.qualifier.as_deref()?)? else {
+            return None;
+        };
+        let position =
+            row.declared.base.fields()?.iter().position(|(name, _)| *name == *target.name);
+        let missing = || error!(UNDEFINED_COLUMN, "the record has no field \"{}\"", target.name);
+        Some(position.map(|position| (*row, position)).ok_or_else(missing))
+    }
+
+    /// `target := value`, where the target may be a field of a row.
+    pub fn assign_to(&mut self, target: &Variable, expr: &ast::Expr) -> Result<()> {
+        let Some((row, position)) = self.row_with(target).transpose()? else {
+            return self.scalar_target(target).map(|scalar| self.assign(scalar, expr));
+        };
+        let fields = bind::fields(&row.value()).unwrap_or_default();
+        let mut values: Vec<_> = fields.into_iter().map(|(_, value)| value).collect();
+        values[position] = self.value(expr, values[position].declared);
+        let value =
+            self.bind(|binder| binder.convert_row(values, row.declared.base, Coercion::Procedural));
+        self.push(Instruction::Assign(row.slot, value));
+        Ok(())
     }
 
     /// What an assignment to `target` writes, and the record that it is a field of, if any.
     pub fn target(&mut self, target: &Variable) -> Result<Kind> {
         let Variable { qualifier, name } = target;
-        if let Some(qualifier) = qualifier
-            && let Some(Kind::Record(record)) = self.variables.find(None, qualifier)
-        {
-            if !record.is_fixed {
-                unsupported!(
-                    "assigning to one field of a record that is not of a table's row type"
-                );
-            }
-            return record.field(qualifier, name).map(Kind::Scalar);
+        // A row whose type is not there yet looks like any other variable.
+        if qualifier.as_ref().is_some_and(|it| self.variables.find(None, it).is_some()) {
+            unsupported!("assigning to one field of a record here");
         }
         match self.variables.find(qualifier.as_deref(), name).cloned() {
             Some(Kind::Scalar(Scalar { is_constant: true, .. })) => {
@@ -252,34 +252,52 @@ impl Compiler<'_> {
         if let [only] = targets
             && let Kind::Record(mut record) = self.target(only)?
         {
-            if !record.is_fixed {
-                record.fields = fields.to_vec();
-                self.variables.reshape(record.clone());
-            }
+            record.fields = fields.to_vec();
+            self.variables.reshape(record.clone());
             return self.fill_record(record, fields);
         }
-        let scalars: Vec<_> =
-            targets.iter().map(|target| self.scalar_target(target)).collect::<Result<_>>()?;
-        self.fill(&scalars, fields)
+        let mut filled = Targets::new();
+        for (position, target) in targets.iter().enumerate() {
+            let Some((row, field)) = self.row_with(target).transpose()? else {
+                let scalar = self.scalar_target(target)?;
+                if targets.len() == 1 {
+                    return self.fill(&[scalar], fields);
+                }
+                filled.push(Target::whole(
+                    scalar.slot,
+                    checked(scalar, converted(self.catalog, fields, position, scalar.declared)?),
+                ));
+                continue;
+            };
+            let declared = row.declared.base.fields().unwrap_or_default()[field].1;
+            let value = converted(self.catalog, fields, position, declared)?;
+            filled.push(Target { slot: row.slot, field: Some((row.declared.base, field)), value });
+        }
+        Ok(filled)
     }
 
     fn fill_record(&self, record: Record, fields: &[Field]) -> Result<Targets> {
-        let mut targets = self.fill(&record.scalars()?, fields)?;
-        targets.push((record.slot, record.shape()));
+        let mut targets = fill_each(self.catalog, &record.scalars()?, fields)?;
+        targets.push(Target::whole(record.slot, record.shape()));
         Ok(targets)
     }
 
-    /// Targets beyond the row's columns get nulls.
     pub fn fill(&self, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
-        let mut binder = Binder::new(self.catalog, Vec::new());
-        let target = |(position, &scalar): (usize, &Scalar)| {
-            let value =
-                fields.get(position).map(|field| Expression::slot(position, field.declared));
-            let value =
-                binder.convert(value.unwrap_or_default(), scalar.declared, Coercion::Procedural)?;
-            Ok((scalar.slot, checked(scalar, value)))
-        };
-        scalars.iter().enumerate().map(target).collect()
+        fill(self.catalog, scalars, fields)
+    }
+
+    pub fn dynamic(
+        &mut self,
+        command: &ast::Dynamic,
+        into: Vec<Scalar>,
+        mode: DynamicMode,
+    ) -> Instruction {
+        let text = self.value(&command.text, Type::Text);
+        let using =
+            command.using.iter().map(|it| self.bind(|binder| binder.value(it, None))).collect();
+        (self.program.writes, self.program.is_dynamic) =
+            (self.routine.volatile || self.program.writes, true);
+        Instruction::Execute(Box::new(Dynamic { text, using, into, mode }))
     }
 
     pub fn plan(&self, statement: &Statement) -> Result<Box<Plan>> {
@@ -346,7 +364,7 @@ impl Compiler<'_> {
     /// For a statement whose rows are the routine's.
     pub fn fill_result(&self, row: &[Scalar], fields: Option<&[Field]>) -> Result<Targets> {
         match fields {
-            Some(fields) if fields.len() == row.len() => self.fill(row, fields),
+            Some(fields) if fields.len() == width(row, fields) => self.fill(row, fields),
             _ => fail!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
         }
     }
@@ -421,6 +439,54 @@ impl Compiler<'_> {
             self.push(Instruction::Emit(vec![Expression::constant(Value::text(""), Type::Void)]));
         }
     }
+}
+
+/// One column of a row, or a null if it has no such, as a value of this type.
+fn converted(
+    catalog: &Catalog,
+    fields: &[Field],
+    position: usize,
+    declared: DeclaredType,
+) -> Result<Expression> {
+    let value = fields.get(position).map(|field| Expression::slot(position, field.declared));
+    Binder::new(catalog, Vec::new()).convert(
+        value.unwrap_or_default(),
+        declared,
+        Coercion::Procedural,
+    )
+}
+
+/// The fields of the one variable, if the columns go to those.
+fn spread(
+    scalars: &[Scalar],
+    fields: &[Field],
+) -> Option<&'static [(conclave_value::Text, DeclaredType)]> {
+    let ([only], false) = (scalars, matches!(fields, [it] if it.declared.base.is_row())) else {
+        return None;
+    };
+    only.declared.base.fields()
+}
+
+/// How many columns the variables take.
+pub(super) fn width(scalars: &[Scalar], fields: &[Field]) -> usize {
+    spread(scalars, fields).map_or(scalars.len(), <[_]>::len)
+}
+
+/// Targets beyond the row's columns get nulls.
+pub(super) fn fill(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
+    let Some(own) = spread(scalars, fields) else { return fill_each(catalog, scalars, fields) };
+    let values = own.iter().enumerate().map(|(at, field)| converted(catalog, fields, at, field.1));
+    let (base, values) = (scalars[0].declared.base, values.collect::<Result<_>>()?);
+    let row = Binder::new(catalog, Vec::new()).convert_row(values, base, Coercion::Procedural)?;
+    Ok(vec![Target::whole(scalars[0].slot, row)])
+}
+
+fn fill_each(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
+    let target = |(position, &scalar): (usize, &Scalar)| {
+        let value = converted(catalog, fields, position, scalar.declared)?;
+        Ok(Target::whole(scalar.slot, checked(scalar, value)))
+    };
+    scalars.iter().enumerate().map(target).collect()
 }
 
 /// A position in a routine's body means nothing to the client that called it.

@@ -5,13 +5,15 @@ use conclave_value::{Coercion, Result, SqlState, Type, Value};
 
 use super::compile::{Compiler, checked, or_fail};
 use super::variables::{Kind, Scalar};
-use super::{Instruction, Protection, Raise, Targets};
+use super::{DynamicMode, Instruction, Protection, Raise, Targets};
 use crate::Field;
 use crate::plan::{Expression, Operation, Slot};
 use crate::stop::error;
 
 /// The target of a jump that has yet to be set.
 const LATER: usize = usize::MAX;
+/// The name of a variable that no routine can mention.
+const ELEMENTS: &str = "the array of FOREACH";
 
 /// A block or a loop, and the jumps out of it and to its next turn.
 #[derive(Default)]
@@ -108,10 +110,11 @@ impl Compiler<'_> {
         let level = self.variables.level();
         match step {
             Step::Block(block) => self.block(block),
-            Step::Assign { target, value } => match self.scalar_target(target) {
-                Ok(scalar) => self.assign(scalar, value),
-                Err(error) => drop(self.push_or_fail(Err(error))),
-            },
+            Step::Assign { target, value } => self.assignment(target, value),
+            Step::AssignElement { target, subscript, value } => {
+                self.assign_element(target, subscript, value)
+            }
+            Step::Execute { command, into } => self.execute(command, into.as_ref()),
             Step::If { branches, otherwise } => {
                 self.branches(
                     branches,
@@ -130,14 +133,17 @@ impl Compiler<'_> {
                 let jump = self.push(Instruction::Jump(LATER));
                 self.enclosures[0].exits.push(jump);
             }
-            Step::ReturnNext(_) | Step::ReturnQuery(_) if !self.routine.returns_set => {
+            Step::ReturnNext(_) | Step::ReturnQuery(_) | Step::ReturnExecute(_)
+                if !self.routine.returns_set =>
+            {
                 self.reject(error!(
                     DATATYPE_MISMATCH,
                     "cannot return several rows from a non-SETOF function"
                 ));
             }
             Step::ReturnNext(value) => self.give(value.as_ref(), true),
-            Step::ReturnQuery(query) => self.return_rows(&Statement::Query(query.clone())),
+            Step::ReturnQuery(statement) => self.return_rows(statement),
+            Step::ReturnExecute(command) => self.return_dynamic_rows(command),
             Step::Raise(raise) => self.raise(raise),
             Step::Reraise => {
                 let state = self.handler("RAISE without parameters");
@@ -158,16 +164,7 @@ impl Compiler<'_> {
                     strict: false,
                 }));
             }
-            Step::GetRowCount(target) => {
-                let count = Expression::slot(self.program.found + 1, Type::Int8);
-                let assign = self.scalar_target(target).map(|scalar| {
-                    let count = self.bind(|binder| {
-                        binder.convert(count, scalar.declared, Coercion::Procedural)
-                    });
-                    Instruction::Assign(scalar.slot, checked(scalar, count))
-                });
-                self.push_or_fail(assign);
-            }
+            Step::GetRowCount(target) => self.row_count(target),
             Step::Sql { statement, into } => {
                 let run = self.statement(statement, into.as_ref());
                 self.push_or_fail(run);
@@ -253,6 +250,21 @@ impl Compiler<'_> {
             }
             LoopKind::Range { variable, reverse, from, to, by } => {
                 self.count(label, variable, *reverse, [Some(from), Some(to), by.as_ref()], body);
+            }
+            LoopKind::Elements { targets, array } => {
+                let value = self.bind(|binder| binder.value(array, None));
+                let array = Expr {
+                    kind: ast::ExprKind::Column { table: None, name: ELEMENTS.to_owned() },
+                    position: 0,
+                };
+                let (scalar, array) = (self.variables.allocate(value.declared), &array);
+                let error = error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
+                self.variables.declare(ELEMENTS, None, Kind::Scalar(scalar));
+                self.push(Instruction::Assign(scalar.slot, or_fail(value, error)));
+                let into = |this: &mut Self, fields: Option<&[Field]>| {
+                    this.targets(targets, fields.unwrap_or_default())
+                };
+                self.each_row(label, &elements_of(array, targets.len() > 1), false, into, run_body);
             }
             LoopKind::Rows { targets, statement } => {
                 let into = |this: &mut Self, fields: Option<&[Field]>| {
@@ -471,4 +483,78 @@ impl Compiler<'_> {
         })));
         self.land([skip]);
     }
+}
+
+impl Compiler<'_> {
+    fn assignment(&mut self, target: &ast::Variable, value: &Expr) {
+        if let Err(error) = self.assign_to(target, value) {
+            self.push_or_fail(Err(error));
+        }
+    }
+
+    fn assign_element(&mut self, target: &ast::Variable, subscript: &Expr, value: &Expr) {
+        let expr = |kind| Expr { kind, position: 0 };
+        let cast = |value: &Expr, declared| {
+            expr(ast::ExprKind::Cast(Box::new(value.clone()), ast::TypeName::BuiltIn(declared)))
+        };
+        let current =
+            self.variables.read(target.qualifier.as_deref(), &target.name).and_then(Result::ok);
+        let element = current.and_then(|array| array.base().element()).unwrap_or(Type::Text);
+        let array = expr(ast::ExprKind::Column {
+            table: target.qualifier.clone(),
+            name: target.name.clone(),
+        });
+        let arguments =
+            vec![array, cast(subscript, Type::Int4.into()), cast(value, element.into())];
+        let call = ast::FunctionCall { name: "[]=".to_owned(), arguments, ..Default::default() };
+        self.assignment(target, &expr(ast::ExprKind::Function(Box::new(call))));
+    }
+
+    fn row_count(&mut self, target: &ast::Variable) {
+        let count = Expression::slot(self.program.found + 1, Type::Int8);
+        let assign = self.scalar_target(target).map(|scalar| {
+            let count =
+                self.bind(|binder| binder.convert(count, scalar.declared, Coercion::Procedural));
+            Instruction::Assign(scalar.slot, checked(scalar, count))
+        });
+        self.push_or_fail(assign);
+    }
+
+    fn execute(&mut self, command: &ast::Dynamic, into: Option<&ast::IntoClause>) {
+        let targets = into.iter().flat_map(|into| &into.targets).map(|it| self.scalar_target(it));
+        let mode = DynamicMode::First { strict: into.is_some_and(|into| into.strict) };
+        let execute =
+            targets.collect::<Result<_>>().map(|scalars| self.dynamic(command, scalars, mode));
+        self.push_or_fail(execute);
+    }
+
+    fn return_dynamic_rows(&mut self, command: &ast::Dynamic) {
+        let row = self.result_row();
+        let execute = self.dynamic(command, row, DynamicMode::Return);
+        self.push(execute);
+    }
+}
+
+/// `FOREACH` is a loop over this query. With several targets, each element is taken apart.
+fn elements_of(array: &Expr, is_spread: bool) -> Statement {
+    let call = Box::new(ast::FunctionCall {
+        name: "unnest".to_owned(),
+        arguments: vec![array.clone()],
+        ..Default::default()
+    });
+    let (item, from) = match is_spread {
+        true => (
+            ast::SelectItem::Wildcard { table: None },
+            vec![ast::FromItem::Function { call, with_ordinality: false, alias: None }],
+        ),
+        false => (
+            ast::SelectItem::Expr {
+                expr: Expr { kind: ast::ExprKind::Function(call), position: 0 },
+                alias: None,
+            },
+            Vec::new(),
+        ),
+    };
+    let select = ast::Select { items: vec![item], from, ..Default::default() };
+    Statement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()))
 }

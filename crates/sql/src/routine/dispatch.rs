@@ -22,7 +22,11 @@ pub(crate) async fn run(
 ) -> Flow<Outcome> {
     Changer::new(executor).enter(plan, frame).await?;
     match &plan.body {
-        Body::Modify(modify) if plan.preludes.is_empty() && modify.source.is_single() => {
+        Body::Modify(modify)
+            if plan.preludes.is_empty()
+                && modify.source.is_single()
+                && modify.table.triggers.is_empty() =>
+        {
             Changer::new(executor).modify_one(modify, frame, rows).await
         }
         Body::Call(it) => {
@@ -59,9 +63,11 @@ fn run_other<'s>(
             Ok(Outcome::of("EXPLAIN"))
         }),
         Body::Analyze(inner) => Box::pin(analyze(executor, inner, frame, rows)),
-        Body::Call(_) | Body::CopyOut(..) => Box::pin(async {
-            Err(SqlError::unsupported("COPY TO in a routine, or with a data-modifying WITH,")
-                .into())
+        Body::Declare { .. } | Body::Call(_) | Body::CopyOut(..) => Box::pin(async {
+            Err(SqlError::unsupported(
+                "DECLARE or COPY TO in a routine, or with a data-modifying WITH,",
+            )
+            .into())
         }),
     }
 }

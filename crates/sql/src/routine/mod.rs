@@ -9,6 +9,7 @@ mod compile;
 mod control;
 mod dispatch;
 mod run;
+mod trigger;
 mod variables;
 
 use std::ops::Range;
@@ -16,13 +17,13 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Condition, RaiseLevel};
 use conclave_transaction::TreeId;
-use conclave_value::{DeclaredType, Result, SqlError, SqlState};
+use conclave_value::{DeclaredType, Result, SqlError, SqlState, Type};
 
 pub(crate) use self::dispatch::run as run_statement;
 pub(crate) use self::run::call;
 pub(crate) use self::variables::Variables;
 use crate::Field;
-use crate::catalog::{Basis, Catalog, Grants, Routine, RoutineId};
+use crate::catalog::{Basis, Catalog, Grants, Routine, RoutineId, Table, parse_search_path};
 use crate::plan::{Expression, Plan, Slot, Uses};
 use crate::stop::unsupported;
 
@@ -53,11 +54,45 @@ pub(crate) struct Program {
     pub writes: bool,
     pub callees: Vec<RoutineId>,
     /// The tables that it reads or changes itself, by the trees of their rows.
-    pub tables: Vec<TreeId>,
+    tables: Vec<TreeId>,
+    /// It has an `EXECUTE`, and so may use any.
+    is_dynamic: bool,
 }
 
-/// Where a row's values go: each expression is over a frame that is just the row.
-pub(crate) type Targets = Vec<(Slot, Expression)>;
+/// Where a row's values go.
+pub(crate) type Targets = Vec<Target>;
+
+#[derive(Clone)]
+pub(crate) struct Target {
+    pub slot: Slot,
+    /// The type of the row in the slot, and which of its fields, if only that is replaced.
+    field: Option<(Type, usize)>,
+    /// Over a frame that is just the row.
+    value: Expression,
+}
+
+impl Target {
+    fn whole(slot: Slot, value: Expression) -> Self {
+        Self { slot, field: None, value }
+    }
+}
+
+/// `EXECUTE`.
+pub(crate) struct Dynamic {
+    text: Expression,
+    using: Vec<Expression>,
+    into: Vec<variables::Scalar>,
+    mode: DynamicMode,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum DynamicMode {
+    First {
+        strict: bool,
+    },
+    /// Each row is added to the routine's result.
+    Return,
+}
 
 pub(crate) enum Instruction {
     Assign(Slot, Expression),
@@ -84,6 +119,7 @@ pub(crate) enum Instruction {
     },
     /// Adds a row to the routine's result.
     Emit(Vec<Expression>),
+    Execute(Box<Dynamic>),
     Raise(Box<Raise>),
     /// Raises again what the block whose `SQLSTATE` is in this slot has caught.
     Reraise(Slot),
@@ -126,6 +162,7 @@ impl Source {
     /// The body of a `DO` statement.
     pub fn anonymous(block: &ast::Block) -> Self {
         let routine = Routine {
+            oid: crate::catalog::NEW_OID,
             id: RoutineId::default(),
             name: "inline_code_block".to_owned(),
             is_procedure: true,
@@ -136,7 +173,9 @@ impl Source {
             body: String::new(),
             strict: false,
             volatile: true,
+            immutable: false,
             security_definer: false,
+            search_path: None,
             grants: Grants::default(),
         };
         Self { routine: Arc::new(routine), body: Ok(Body::Procedural(block.clone())) }
@@ -144,11 +183,28 @@ impl Source {
 
     /// Fails if the body has a mistake that does not depend on the catalog.
     pub fn validate(self, catalog: &Catalog) -> Result<()> {
-        compile::compile(catalog, Arc::new(self)).1
+        match self.routine.returns {
+            // It can be compiled only for a table.
+            Some(Type::Trigger) => self.body.map(drop),
+            _ => compile::compile(&self.routine.own_view(catalog), Arc::new(self)).1,
+        }
+    }
+}
+
+impl Routine {
+    /// The catalog, with the search path by which this finds names.
+    fn own_view(&self, catalog: &Catalog) -> Catalog {
+        catalog.with_path(
+            self.search_path.as_deref().map_or_else(|| catalog.path.clone(), parse_search_path),
+        )
     }
 }
 
 impl Program {
+    pub fn may_use(&self, table: &Table) -> bool {
+        self.is_dynamic || self.tables.contains(&table.tree)
+    }
+
     pub fn is_volatile(&self) -> bool {
         self.source.routine.volatile
     }
@@ -161,16 +217,21 @@ impl Program {
     fn recompile(&self, catalog: &Catalog, position: usize) -> Result<Arc<Self>> {
         let program = Self::of_source(catalog, &self.source);
         let mut pairs = self.borrowed_types.iter().zip(&program.borrowed_types);
-        if pairs
-            .any(|((declared_at, before), (_, after))| *declared_at < position && before != after)
-        {
+        if pairs.any(|((declared_at, before), (_, after))| {
+            *declared_at < position && !(before == after && before.base.is_same_version(after.base))
+        }) {
             unsupported!("changing the type of a column while a variable has that type");
         }
         Ok(program)
     }
 
     fn of_source(catalog: &Catalog, source: &Arc<Source>) -> Arc<Self> {
-        let (program, basis) = catalog.derive(|it| compile::compile(it, source.clone()).0);
+        let (program, basis) = source.routine.own_view(catalog).derive(|it| {
+            // A trigger's program rests on its function too.
+            it.overloads(&source.routine.name);
+            compile::compile(it, source.clone()).0
+        });
+        let basis = if source.routine.search_path.is_some() { basis.for_any_path() } else { basis };
         Arc::new(Self { basis, ..program })
     }
 }

@@ -8,7 +8,10 @@ use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::BoxFuture;
 
-use super::{Instruction, Program, Protection, Raise, Source, Targets, dispatch};
+use super::{
+    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
+    compile, dispatch,
+};
 use crate::catalog::{RoutineId, Table};
 use crate::execute::{Executor, Frame, Mark, Outcome, RowStore};
 use crate::plan::{Body, Expression, Plan, Slot};
@@ -139,8 +142,18 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
 }
 
 fn store(executor: &Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
-    for (slot, value) in targets {
-        frame.slots[*slot] = value.evaluate(row, &executor.work.context)?;
+    for Target { slot, field, value } in targets {
+        let (value, old) = (value.evaluate(row, &executor.work.context)?, &frame.slots[*slot]);
+        frame.slots[*slot] = match *field {
+            None => value,
+            Some((base, position)) => {
+                let fields = base.fields().unwrap_or_default();
+                let mut values =
+                    old.items().map_or_else(|| vec![Value::Null; fields.len()], <[_]>::to_vec);
+                values[position] = value;
+                Value::record(fields.iter().map(|(name, _)| name.clone()).collect(), values)?
+            }
+        };
     }
     Ok(())
 }
@@ -244,6 +257,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 }
             }
             Instruction::Emit(values) => self.executor.add_row(values, frame, rows).await?,
+            Instruction::Execute(command) => {
+                Box::pin(self.run_dynamic(program, command, frame, rows)).await?
+            }
             Instruction::Raise(raise) => Box::pin(self.raise(raise, frame)).await?,
             Instruction::Reraise(state) => {
                 return Err(self.activation.error(*state).clone().into());
@@ -259,6 +275,72 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             Instruction::Fail(error) => return Err(error.clone().into()),
         }
         Ok(())
+    }
+
+    async fn run_dynamic(
+        &mut self,
+        program: &Program,
+        command: &Dynamic,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        let (text, mut arguments) = (self.executor.value(&command.text, frame).await?, Vec::new());
+        let Some(text) = text.as_str() else {
+            fail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        };
+        for argument in &command.using {
+            arguments.push(self.executor.value(argument, frame).await?);
+        }
+        // A role pays for the statement as for one that it sends.
+        let mut charge = crate::Charge::default();
+        charge.resize(64 * text.len(), self.executor.engine)?;
+        let types: Vec<_> = command.using.iter().map(Expression::base).collect();
+        let (mut result, mut fields, routine) =
+            (RowStore::default(), Vec::new(), &program.source.routine);
+        for statement in conclave_syntax::parse(text)? {
+            let plan = crate::bind::bind(
+                &routine.own_view(self.executor.catalog()),
+                &statement.tree,
+                &types,
+            )?;
+            if plan.writes() && !routine.volatile {
+                fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
+            }
+            (result, fields) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
+            let mut own = Frame::new(&arguments, plan.slot_count);
+            let outcome =
+                dispatch::run(self.executor, &plan, &mut own, &mut result, usize::MAX).await?;
+            frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
+        }
+        let targets = compile::fill(self.executor.catalog(), &command.into, &fields)?;
+        match (command.mode, result.len()) {
+            (DynamicMode::First { strict: true }, 0) => {
+                fail!(NO_DATA_FOUND, "query returned no rows")
+            }
+            (DynamicMode::First { strict: true }, 2..) => {
+                fail!(TOO_MANY_ROWS, "query returned more than one row")
+            }
+            (DynamicMode::First { .. }, _) => store(
+                self.executor,
+                &targets,
+                result.get(0).unwrap_or(&vec![Value::Null; fields.len()]),
+                frame,
+            ),
+            _ if fields.len() != compile::width(&command.into, &fields) => {
+                fail!(DATATYPE_MISMATCH, "structure of query does not match function result type")
+            }
+            (DynamicMode::Return, count) => {
+                frame.slots[program.found] = Value::Bool(count > 0);
+                for row in (0..count).filter_map(|position| result.get(position)) {
+                    store(self.executor, &targets, row, frame)?;
+                    rows.push(
+                        command.into.iter().map(|it| frame.slots[it.slot].clone()),
+                        self.executor.engine,
+                    )?;
+                }
+                Ok(())
+            }
+        }
     }
 
     async fn open_loop(

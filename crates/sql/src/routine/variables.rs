@@ -4,9 +4,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use conclave_value::{DeclaredType, Result, Type, Value};
 
-use crate::Field;
 use crate::plan::{Expression, Operation, Slot};
 use crate::stop::{error, fail, unsupported};
+use crate::{Field, bind};
 
 /// Every record has room for this many fields, so that no slot depends on the catalog.
 const RECORD_WIDTH: usize = 64;
@@ -49,8 +49,6 @@ pub(super) struct Scalar {
 pub(super) struct Record {
     pub slot: Slot,
     pub fields: Vec<Field>,
-    /// It is of a table's row type, and keeps those fields.
-    pub is_fixed: bool,
 }
 
 impl Scalar {
@@ -122,10 +120,10 @@ impl Variables {
         scalar
     }
 
-    pub(super) fn allocate_record(&mut self, fields: Vec<Field>, is_fixed: bool) -> Record {
+    pub(super) fn allocate_record(&mut self) -> Record {
         let slot = self.types.len();
         self.types.resize(slot + 1 + RECORD_WIDTH, Type::Void);
-        Record { slot, fields, is_fixed }
+        Record { slot, fields: Vec::new() }
     }
 
     pub(super) fn declare(&mut self, name: &str, label: Option<&str>, kind: Kind) {
@@ -167,17 +165,33 @@ impl Variables {
                 record.field(qualifier, name).map(|field| record.guarded(qualifier, field.value())),
             );
         }
+        if let Some(Kind::Scalar(row)) = qualifier.and_then(|qualifier| self.find(None, qualifier))
+            && row.declared.base.fields().is_some()
+        {
+            return Some(bind::field(row.value(), name));
+        }
         Some(match self.find(qualifier, name)? {
             Kind::Scalar(scalar) => Ok(scalar.value()),
-            Kind::Record(_) => {
-                Err(conclave_value::SqlError::unsupported("a whole record as a value"))
-            }
+            Kind::Record(record) => record.scalars().map(|scalars| {
+                let names = record.fields.iter().map(|field| field.name.as_str().into()).collect();
+                record.guarded(
+                    name,
+                    bind::row(scalars.into_iter().map(Scalar::value).collect(), names),
+                )
+            }),
         })
     }
 
     /// For `record.*`.
     pub fn fields(&self, name: &str) -> Option<Vec<(Expression, String)>> {
-        let Kind::Record(record) = self.find(None, name)? else { return None };
+        let record = match self.find(None, name)? {
+            Kind::Record(record) => record,
+            Kind::Scalar(row) => {
+                return Some(
+                    bind::fields(&row.value())?.into_iter().map(|(a, b)| (b, a)).collect(),
+                );
+            }
+        };
         let values =
             record.scalars().ok()?.into_iter().map(|field| record.guarded(name, field.value()));
         Some(values.zip(record.fields.iter().map(|field| field.name.clone())).collect())

@@ -7,11 +7,13 @@ use conclave_value::{SqlError, Type, Value};
 
 use super::script::Ending;
 use super::step::{Arguments, Run, Step, result_fields};
+use crate::change::Changer;
 use crate::configuration::{Configuration, Isolation};
+use crate::execute::LockRequest;
 use crate::execute::{Executor, Mark, Outcome};
 use crate::respond::Responder;
 use crate::statement::Statement;
-use crate::stop::{Flow, error, fail};
+use crate::stop::{Flow, Stop, error, fail};
 use crate::{Field, Formats, Response, Severity};
 
 const SAVEPOINTS_MAX: usize = 100_000;
@@ -61,6 +63,17 @@ impl Block {
         })
     }
 
+    /// Makes the checks that were deferred until the commit. If one fails, that is a rollback.
+    pub async fn discharge(&mut self, executor: &mut Executor<'_>) -> Flow<()> {
+        let outcome = Changer::new(executor).discharge_deferred(true).await;
+        if let Err(Stop::Error(_)) = outcome {
+            // An origin takes a hub's answers for those of statements, and would not see this one.
+            executor.identity()?;
+            self.verdict = Some(Ending::RolledBack);
+        }
+        outcome
+    }
+
     pub fn has_savepoints(&self) -> bool {
         !self.savepoints.is_empty()
     }
@@ -79,6 +92,14 @@ impl Block {
                             "VACUUM cannot run inside a transaction block"
                         )
                     }
+                    Some(
+                        ast::Statement::Declare { is_held: false, .. } | ast::Statement::Lock(_),
+                    ) if !self.is_explicit && executor.work.statement == 1 => {
+                        fail!(
+                            NO_ACTIVE_SQL_TRANSACTION,
+                            "this statement can only be used in transaction blocks"
+                        )
+                    }
                     Some(_) => run_planned(run, executor).await,
                     None => Box::pin(self.command(run, executor)).await,
                 }
@@ -91,6 +112,18 @@ impl Block {
             Step::Fail(error) => {
                 executor.work.statement += 1;
                 Err(error.clone().into())
+            }
+            framing if let Some(name) = framing.described_cursor() => {
+                let fields = Responder::new(executor).cursor_fields(name)?;
+                if let Step::Describe(_, None) = framing {
+                    executor.work.answers.put(&Response::ParameterDescription(Vec::new()))?;
+                }
+                let formats = if let Step::Describe(_, Some(it)) = framing {
+                    it.clone()
+                } else {
+                    Formats::default()
+                };
+                executor.work.answers.put(&Response::RowDescription(fields, formats))
             }
             framing => {
                 if framing.to_be_planned().is_some() {
@@ -130,7 +163,19 @@ impl Block {
                 current.is_read_only = executor.work.configuration.is_read_only;
                 executor.work.configure(Arc::new(current), Some(startup));
                 executor.work.drawn.forgets_earlier |= *tree == DiscardAll;
+                if *tree == DiscardAll {
+                    Responder::new(executor).close_cursor(None)?;
+                    executor.advisory_lock(LockRequest::UNLOCK_ALL, &[]).await?;
+                }
                 if *tree == DiscardAll { "DISCARD ALL" } else { "RESET" }
+            }
+            Some(Nothing(tag)) => tag,
+            Some(Close(name)) => Responder::new(executor).close_cursor(name.as_deref())?,
+            Some(Fetch { name, count, gives_rows }) => {
+                executor.work.read_catalog(executor.engine).await?;
+                executor.begin_statement()?;
+                let formats = gives_rows.then_some(&run.formats);
+                return Responder::new(executor).fetch(name, *count, formats, run.describes).await;
             }
             Some(Show(name)) => show(name.as_deref(), run, executor).map(|()| "SHOW")?,
             Some(Prepare { .. }) if let Arguments::Naming(prepared) = &run.arguments => {
@@ -175,6 +220,9 @@ impl Block {
                     )?;
                 }
                 let commits = *control == Commit && !self.is_failed;
+                if commits && !executor.work.deferred.is_empty() {
+                    Box::pin(self.discharge(executor)).await?;
+                }
                 self.verdict = Some(if commits { Ending::Committed } else { Ending::RolledBack });
                 if commits { "COMMIT" } else { "ROLLBACK" }
             }
@@ -292,7 +340,10 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     run.bind(&work.catalog, &work.context)?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     (executor.queues, executor.is_query) = (work.is_interactive, plan.is_plain_query());
-    if !work.portals.is_empty() && !plan.is_plain_query() {
+    if !work.portals.is_empty()
+        && !plan.is_plain_query()
+        && !matches!(plan.body, crate::plan::Body::Declare { .. })
+    {
         Box::pin(Responder::new(executor).drain_portals()).await?;
     }
     if let Some(fields) = run.describes.then(|| result_fields(plan)).flatten() {

@@ -31,7 +31,7 @@ use self::step::Step;
 use crate::activity::{Activity, Listing, Pid};
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
-use crate::execute::{Drawn, Origin, Work};
+use crate::execute::{AdvisoryLocks, Drawn, HeldCursors, Origin, Work};
 use crate::stop::{Stop, blames_a_failure, not_serving};
 use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
@@ -56,6 +56,8 @@ pub(crate) struct Identity {
     pub startup: Arc<Configuration>,
     /// By earlier transactions.
     pub drawn: Drawn,
+    pub held_cursors: HeldCursors,
+    pub locks: AdvisoryLocks,
 }
 
 impl Identity {
@@ -120,6 +122,8 @@ impl Session {
             deadline: Deadline::default(),
             startup: configuration.clone(),
             drawn: Drawn::default(),
+            held_cursors: HeldCursors::new(),
+            locks: AdvisoryLocks::default(),
         };
         Ok(Self {
             identity,
@@ -148,9 +152,17 @@ impl Session {
     /// Makes the session known to those who ask `engine` about its sessions, also while it is idle.
     pub fn list_in(&mut self, engine: &Engine) -> Pid {
         if !self.identity.listing.as_ref().is_some_and(|listing| listing.is_in(engine)) {
+            self.forfeit_locks();
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
         }
         self.identity.pid()
+    }
+
+    /// A client must not go on believing that it has a lock that ended with an incarnation.
+    fn forfeit_locks(&self) {
+        if self.identity.locks.forfeit() {
+            self.identity.canceller.terminate();
+        }
     }
 
     /// For `pg_stat_activity`: `host:port`.
@@ -334,6 +346,16 @@ impl Session {
         let work = &mut script.work;
         work.answers.deliver(client, &work.configuration, false);
         self.identity.drawn.absorb(take(&mut work.drawn));
+        if let Some(mut cursors) = work.held_cursors.take() {
+            // A rollback takes a cursor's declaration back, but not what was fetched from it.
+            cursors.retain(|name, _| {
+                ending == Ending::Committed || self.identity.held_cursors.contains_key(name)
+            });
+            self.identity.held_cursors = cursors;
+        }
+        if let Some(released) = self.identity.locks.release(true) {
+            Box::pin(released).await;
+        }
         match (ending, work.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,
             (Ending::Failed, _) => self.state = State::Failed,
@@ -458,6 +480,7 @@ impl Session {
     /// Lets go of an evicted engine, so that its memory is freed. The transaction that was open
     /// fails with 57P03 at its next statement.
     pub fn release_engine(&mut self) {
+        self.forfeit_locks();
         if let State::Open(_, script) = &self.state {
             self.state = match script.block.is_failed {
                 true => State::Failed,

@@ -75,6 +75,14 @@ impl Names {
             Request::Describe(Target::Statement(name)) => {
                 self.statement(&name).map(|found| Step::Describe(found.clone(), None))
             }
+            // It may be a cursor's, which is described as a fetch from it is.
+            Request::Describe(Target::Portal(name))
+                if !name.is_empty() && self.portal(&name).is_err() =>
+            {
+                let text = format!("FETCH {}", conclave_syntax::quote_identifier(&shown(&name)));
+                let fetch = Statement::parse(Template { text, types: Vec::new() });
+                fetch.map(|fetch| Step::Describe(Prepared::new(fetch), Some(Formats::default())))
+            }
             Request::Describe(Target::Portal(name)) => self.portal(&name).map(|portal| {
                 Step::Describe(portal.prepared.clone(), Some(portal.formats.clone()))
             }),

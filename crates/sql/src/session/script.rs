@@ -242,6 +242,7 @@ impl Script {
                         (only_reads && plan.is_plain_query(), scans || plan.uses.scans);
                 }
                 _ if step.is_framing()
+                    && step.described_cursor().is_none()
                     && step.to_be_planned().is_none_or(|prepared| prepared.fits(&work.catalog)) => {
                 }
                 // What follows may mean something else by the time that it runs.
@@ -352,6 +353,17 @@ impl Script {
                     }
                 }
                 Err(stop) => return Err(stop),
+            }
+        }
+        if !executor.work.deferred.is_empty() && self.block.ending(self.closes) == Ending::Committed
+        {
+            match Box::pin(self.block.discharge(&mut executor)).await {
+                Err(Stop::Error(mut error)) => {
+                    executor.redact(&mut error);
+                    executor.work.answers.put(&Response::Error(error))?;
+                    failed = Some(self.steps.len().saturating_sub(self.first + 1));
+                }
+                outcome => outcome?,
             }
         }
         self.work.answers.require_caught_up()?;

@@ -129,6 +129,16 @@ impl Step {
             || matches!(self.control(), Some(Commit | Rollback | RollbackTo(_)))
     }
 
+    /// The cursor whose columns this asks for.
+    pub fn described_cursor(&self) -> Option<&str> {
+        match (self, self.tree()?) {
+            (Self::Describe(..), ast::Statement::Fetch { name, gives_rows: true, .. }) => {
+                Some(name)
+            }
+            _ => None,
+        }
+    }
+
     /// The statement whose plan a framing step needs.
     pub fn to_be_planned(&self) -> Option<&Prepared> {
         match self {

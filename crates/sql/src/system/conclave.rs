@@ -219,11 +219,9 @@ fn constraints(catalog: &Catalog) -> Rows {
         let row = |name: &str, parent, definition| {
             vec![text(&table.name), text(name), parent, optional(definition)]
         };
-        rows.extend(
-            table.checks.iter().map(|check| {
-                row(&check.name, Value::Null, Some(format!("CHECK ({})", check.text)))
-            }),
-        );
+        rows.extend(table.checks.iter().map(|check| {
+            row(&check.name, Value::Null, Some(format!("CHECK ({})", check.condition.text)))
+        }));
         rows.extend(
             table
                 .foreign_keys

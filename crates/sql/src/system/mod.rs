@@ -5,6 +5,7 @@
 
 mod conclave;
 mod functions;
+mod parts;
 mod psql;
 mod sessions;
 
@@ -15,9 +16,13 @@ use conclave_value::{Context, Type, Value};
 
 pub(crate) use self::conclave::view;
 pub(crate) use self::functions::{SystemFunction, cast_to, function, row_type_of};
+pub(crate) use self::parts::constraints;
 pub(crate) use self::psql::translate;
+use crate::catalog::Oid;
 use crate::execute::Executor;
 use crate::stop::Flow;
+
+pub(crate) const PUBLIC_OID: Oid = 2200;
 
 pub(crate) struct SystemRelation {
     pub schema: &'static str,
@@ -84,6 +89,10 @@ fn declare_column(text: &'static str) -> Option<SystemColumn> {
 pub(crate) fn relation(schema: Option<&str>, name: &str) -> Option<&'static SystemRelation> {
     let schema = schema.or(name.starts_with("pg_").then_some("pg_catalog"))?;
     RELATIONS.iter().find(|relation| (relation.schema, relation.name) == (schema, name))
+}
+
+pub(crate) fn oid_of(table: &str) -> Oid {
+    relation(None, table).map_or(0, |relation| relation.oid)
 }
 
 impl SystemTable {

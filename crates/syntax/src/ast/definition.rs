@@ -5,6 +5,16 @@ use conclave_value::{DeclaredType, Type};
 use super::{Expr, Sourced};
 
 #[derive(Clone, Debug, PartialEq)]
+pub enum TypeName {
+    BuiltIn(DeclaredType),
+    /// A type that only the catalog knows, or an array of it.
+    Named {
+        name: String,
+        is_array: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct CreateTable {
     pub name: String,
     pub if_not_exists: bool,
@@ -16,7 +26,7 @@ pub struct CreateTable {
 #[derive(Clone, Debug, PartialEq)]
 pub struct ColumnDefinition {
     pub name: String,
-    pub declared: DeclaredType,
+    pub declared: TypeName,
     /// Also set for serial and identity columns, but not for those of the primary key.
     pub not_null: bool,
     pub default: Option<ColumnDefault>,
@@ -33,6 +43,15 @@ pub enum ColumnDefault {
 pub struct Constraint {
     pub name: Option<String>,
     pub kind: ConstraintKind,
+    /// `NOT VALID`: the rows that are there already need not meet it.
+    pub is_unproven: bool,
+}
+
+/// When a constraint is checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Deferral {
+    pub is_deferrable: bool,
+    pub is_initially_deferred: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +70,7 @@ pub struct ForeignKey {
     pub parent_columns: Vec<String>,
     pub on_delete: ReferentialAction,
     pub on_update: ReferentialAction,
+    pub deferral: Deferral,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,14 +92,59 @@ pub struct AlterTable {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum AlterAction {
-    AddColumn { column: ColumnDefinition, constraints: Vec<Constraint>, if_not_exists: bool },
-    DropColumn { name: String, if_exists: bool, cascade: bool },
+    AddColumn {
+        column: ColumnDefinition,
+        constraints: Vec<Constraint>,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
     AddConstraint(Constraint),
-    DropConstraint { name: String, if_exists: bool, cascade: bool },
-    SetDefault { column: String, default: Option<Sourced<Expr>> },
-    SetNotNull { column: String, not_null: bool },
-    RenameColumn { from: String, to: String },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    SetDefault {
+        column: String,
+        default: Option<Sourced<Expr>>,
+    },
+    SetNotNull {
+        column: String,
+        not_null: bool,
+    },
+    RenameColumn {
+        from: String,
+        to: String,
+    },
     Rename(String),
+    RenameConstraint {
+        from: String,
+        to: String,
+    },
+    ValidateConstraint(String),
+    SetType {
+        column: String,
+        declared: TypeName,
+        using: Option<Sourced<Expr>>,
+    },
+    AddIdentity {
+        column: String,
+        always: bool,
+        options: SequenceOptions,
+    },
+    DropIdentity {
+        column: String,
+        if_exists: bool,
+    },
+    /// Absent for all triggers.
+    EnableTrigger {
+        name: Option<String>,
+        is_enabled: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -89,11 +154,15 @@ pub struct CreateIndex {
     pub unique: bool,
     pub table: String,
     pub columns: Vec<IndexColumn>,
+    pub predicate: Option<Sourced<Expr>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct IndexColumn {
-    pub name: String,
+    /// Usually just a column.
+    pub value: Sourced<Expr>,
+    /// One of those that order text by its bytes, as all do here.
+    pub operator_class: Option<String>,
     pub descending: bool,
     pub nulls_first: bool,
 }
@@ -106,7 +175,15 @@ pub struct SequenceOptions {
     pub maximum: Option<i64>,
     pub start: Option<i64>,
     pub cache: Option<i64>,
-    pub cycle: bool,
+    pub cycle: Option<bool>,
+    /// `Some(None)` for `RESTART` at the start.
+    pub restart: Option<Option<i64>>,
+    /// A table and its column, or `Some(None)` for `OWNED BY NONE`.
+    pub owner: Option<Option<(String, String)>>,
+    /// Of an identity column's sequence.
+    pub name: Option<String>,
+    /// `NO MINVALUE` and `NO MAXVALUE`.
+    pub unlimited: [bool; 2],
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -114,10 +191,10 @@ pub struct CreateRoutine {
     pub name: String,
     pub or_replace: bool,
     pub is_procedure: bool,
-    /// The columns of `RETURNS TABLE` follow the others, as `Out` parameters.
+    /// The columns of `RETURNS TABLE` follow the others.
     pub parameters: Vec<RoutineParameter>,
     /// Absent for a procedure, and for a function whose `Out` parameters say what it returns.
-    pub returns: Option<DeclaredType>,
+    pub returns: Option<TypeName>,
     /// `RETURNS SETOF` or `RETURNS TABLE`.
     pub returns_set: bool,
     pub language: Language,
@@ -126,7 +203,10 @@ pub struct CreateRoutine {
     pub strict: bool,
     /// False if declared `STABLE` or `IMMUTABLE`.
     pub volatile: bool,
+    pub immutable: bool,
     pub security_definer: bool,
+    /// From `SET search_path`.
+    pub search_path: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,8 +219,8 @@ pub enum Language {
 pub struct RoutineParameter {
     pub name: Option<String>,
     pub mode: ParameterMode,
-    /// Without a modifier, which PostgreSQL discards here.
-    pub base: Type,
+    /// PostgreSQL discards its modifier.
+    pub declared: TypeName,
     pub default: Option<Sourced<Expr>>,
 }
 
@@ -149,6 +229,9 @@ pub enum ParameterMode {
     In,
     Out,
     InOut,
+    Variadic,
+    /// A column of `RETURNS TABLE`.
+    Table,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -170,13 +253,21 @@ pub enum ObjectKind {
     /// A function or a procedure.
     Routine,
     Role,
+    Type,
+    Schema,
+    // These belong to a table.
+    Column,
+    Constraint,
+    Trigger,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ObjectName {
     pub name: String,
     /// A routine's input types, if they were given.
-    pub arguments: Option<Vec<Type>>,
+    pub arguments: Option<Vec<TypeName>>,
+    /// That which a column, a constraint or a trigger belongs to.
+    pub table: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -195,8 +286,9 @@ pub struct Grant {
     pub privileges: Option<Vec<Privilege>>,
     /// `Table` stands for views too.
     pub kind: ObjectKind,
-    /// Absent for `ALL TABLES IN SCHEMA public` and the like.
+    /// Absent for `ALL TABLES IN SCHEMA schema` and the like.
     pub objects: Option<Vec<ObjectName>>,
+    pub schema: Option<String>,
     /// "public" stands for everyone.
     pub roles: Vec<String>,
 }
@@ -211,4 +303,41 @@ pub enum Privilege {
     References,
     Usage,
     Execute,
+    // These are recorded, though only administrators change the schema.
+    Trigger,
+    Create,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TypeDefinition {
+    Enum(Vec<String>),
+    Composite(Vec<(String, TypeName)>),
+}
+
+/// `ALTER TYPE … ADD VALUE`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct AddLabel {
+    pub name: String,
+    pub label: String,
+    pub if_not_exists: bool,
+    /// Another label, and whether the new one goes after it.
+    pub beside: Option<(String, bool)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTrigger {
+    pub name: String,
+    pub table: String,
+    pub or_replace: bool,
+    /// Present for a constraint trigger.
+    pub deferral: Option<Deferral>,
+    pub is_before: bool,
+    /// Each is `INSERT`, `DELETE`, `UPDATE` or `TRUNCATE`.
+    pub events: Vec<&'static str>,
+    /// `UPDATE OF`.
+    pub columns: Vec<String>,
+    pub is_for_each_row: bool,
+    pub condition: Option<Sourced<Expr>>,
+    pub function: String,
+    pub arguments: Vec<String>,
 }

@@ -1,8 +1,8 @@
 //! Scalar expressions.
 
-use conclave_value::{DeclaredType, Type, Value};
+use conclave_value::{Type, Value};
 
-use super::{OrderItem, Query};
+use super::{OrderItem, Query, TypeName, unqualified};
 
 #[derive(Clone, Debug)]
 pub struct Expr {
@@ -84,7 +84,7 @@ pub enum ExprKind {
         otherwise: Option<Box<Expr>>,
     },
     /// `CAST(x AS t)`, `x::t` and `t 'literal'`.
-    Cast(Box<Expr>, DeclaredType),
+    Cast(Box<Expr>, TypeName),
     Coalesce(Vec<Expr>),
     NullIf(Box<Expr>, Box<Expr>),
     Greatest(Vec<Expr>),
@@ -153,7 +153,7 @@ impl Expr {
     fn own_name(&self) -> Option<&str> {
         match &self.kind {
             ExprKind::Column { name, .. } => Some(name),
-            ExprKind::Function(call) => Some(&call.name),
+            ExprKind::Function(call) => Some(unqualified(&call.name)),
             ExprKind::Cast(inner, _) | ExprKind::Subscript(inner, _) => inner.own_name(),
             ExprKind::Field(_, name) => Some(name),
             ExprKind::Array(_) | ExprKind::ArrayOf(_) => Some("array"),
@@ -171,7 +171,8 @@ impl Expr {
 
     fn fallback_name(&self) -> Option<&str> {
         match &self.kind {
-            ExprKind::Cast(_, target) => Some(target.base.internal_name()),
+            ExprKind::Cast(_, TypeName::BuiltIn(target)) => Some(target.base.internal_name()),
+            ExprKind::Cast(_, TypeName::Named { name, .. }) => Some(unqualified(name)),
             ExprKind::Case { .. } => Some("case"),
             ExprKind::Subscript(array, _) => array.fallback_name(),
             _ => None,

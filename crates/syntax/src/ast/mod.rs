@@ -1,8 +1,8 @@
 //! The tree that the parser produces.
 //!
-//! Names are already folded to lower case unless quoted, and cut to 63 bytes. Tables, routines and
-//! the like all live in the schema `public`, so their names carry no schema; only what a query
-//! reads may come from another one. Syntax that is mere shorthand is expanded by the parser, and
+//! Names are already folded to lower case unless quoted, and cut to 63 bytes. The name of a table, a routine
+//! or the like is one string, which [`qualified`] makes if it has a schema.
+//! Syntax that is mere shorthand is expanded by the parser, and
 //! the variant it expands to says so.
 
 mod definition;
@@ -22,4 +22,19 @@ pub use statement::*;
 pub struct Sourced<T> {
     pub tree: T,
     pub text: String,
+}
+
+/// Parts a schema from a name. No client's text has it, and messages show it as a dot.
+const SCHEMA_SEPARATOR: char = '\0';
+
+pub fn qualified(schema: &str, name: &str) -> String {
+    [schema, SCHEMA_SEPARATOR.encode_utf8(&mut [0]), name].concat()
+}
+
+pub fn schema_of(name: &str) -> Option<&str> {
+    name.split_once(SCHEMA_SEPARATOR).map(|(schema, _)| schema)
+}
+
+pub fn unqualified(name: &str) -> &str {
+    name.split_once(SCHEMA_SEPARATOR).map_or(name, |(_, name)| name)
 }

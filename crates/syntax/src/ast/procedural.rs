@@ -1,8 +1,8 @@
 //! PL/pgSQL.
 
-use conclave_value::{DeclaredType, SqlState};
+use conclave_value::SqlState;
 
-use super::{Expr, Query, Statement};
+use super::{Expr, Query, Statement, TypeName};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Block {
@@ -23,11 +23,10 @@ pub struct Declaration {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum VariableType {
-    Scalar(DeclaredType),
+    /// Also `table%ROWTYPE`.
+    Named(TypeName),
     /// `table.column%TYPE`, or `variable%TYPE`.
     TypeOf(Variable),
-    /// `table%ROWTYPE`, or just the table's name.
-    RowOf(String),
     Record,
 }
 
@@ -60,6 +59,17 @@ pub enum Step {
         target: Variable,
         value: Expr,
     },
+    /// `target[subscript] := value`.
+    AssignElement {
+        target: Variable,
+        subscript: Expr,
+        value: Expr,
+    },
+    Execute {
+        command: Box<Dynamic>,
+        into: Option<IntoClause>,
+    },
+    ReturnExecute(Box<Dynamic>),
     If {
         branches: Vec<(Expr, Vec<Step>)>,
         otherwise: Vec<Step>,
@@ -87,7 +97,7 @@ pub enum Step {
     },
     Return(Option<Expr>),
     ReturnNext(Option<Expr>),
-    ReturnQuery(Box<Query>),
+    ReturnQuery(Statement),
     Raise(Box<Raise>),
     /// `RAISE;`
     Reraise,
@@ -130,6 +140,11 @@ pub enum LoopKind {
         to: Box<Expr>,
         by: Option<Expr>,
     },
+    /// `FOREACH`.
+    Elements {
+        targets: Vec<Variable>,
+        array: Expr,
+    },
     /// The statement is a query, or has `RETURNING`.
     Rows {
         targets: Vec<Variable>,
@@ -168,4 +183,11 @@ pub enum RaiseLevel {
     Notice,
     Warning,
     Exception,
+}
+
+/// What follows `EXECUTE`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Dynamic {
+    pub text: Expr,
+    pub using: Vec<Expr>,
 }

@@ -170,7 +170,8 @@ pub struct OnConflict {
 pub enum ConflictTarget {
     /// Only with `DO NOTHING`.
     Any,
-    Columns(Vec<String>),
+    /// The columns or expressions of an index, and what implies its predicate.
+    Index(Vec<Expr>, Option<Expr>),
     Constraint(String),
 }
 

@@ -43,6 +43,21 @@ pub enum Statement {
     },
     /// Absent for `DEALLOCATE ALL`.
     Deallocate(Option<String>),
+    Declare {
+        name: String,
+        is_held: bool,
+        query: Box<Query>,
+    },
+    /// `FETCH`, or without the rows `MOVE`. No count stands for all.
+    Fetch {
+        name: String,
+        count: Option<u32>,
+        gives_rows: bool,
+    },
+    /// Absent for `CLOSE ALL`.
+    Close(Option<String>),
+    /// A statement with which a pool undoes what no session here can have done. This is its tag.
+    Nothing(&'static str),
     Vacuum(Vec<String>),
     Analyze(Vec<String>),
 
@@ -60,11 +75,47 @@ pub enum Statement {
         if_not_exists: bool,
         options: SequenceOptions,
     },
-    /// `ALTER SEQUENCE … RESTART`, at its start if there is no value.
-    RestartSequence {
+    AlterSequence {
         name: String,
-        value: Option<i64>,
+        if_exists: bool,
+        options: SequenceOptions,
     },
+    CreateType {
+        name: String,
+        definition: TypeDefinition,
+    },
+    AddLabel(AddLabel),
+    CreateTrigger(Box<CreateTrigger>),
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    /// Only of those whose common functions are built in.
+    CreateExtension,
+    Comment {
+        kind: ObjectKind,
+        object: ObjectName,
+        text: Option<String>,
+    },
+    SetOwner {
+        kind: ObjectKind,
+        object: ObjectName,
+        owner: String,
+    },
+    /// Of an index or a sequence.
+    Rename {
+        kind: ObjectKind,
+        from: String,
+        to: String,
+        if_exists: bool,
+    },
+    /// No names stand for all.
+    SetConstraints {
+        names: Vec<String>,
+        is_deferred: bool,
+    },
+    /// `LOCK` in a mode that keeps no reader or writer out.
+    Lock(Vec<String>),
     CreateView {
         name: String,
         or_replace: bool,

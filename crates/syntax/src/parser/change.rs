@@ -53,14 +53,13 @@ impl Parser<'_> {
     fn on_conflict(&mut self) -> Result<OnConflict> {
         let target = match self.after("on constraint", Self::name)? {
             Some(name) => ConflictTarget::Constraint(name),
-            None if self.at("(") => ConflictTarget::Columns(
-                self.parenthesized(|parser| parser.list(Self::indexed_column))?,
-            ),
+            None if self.at("(") => {
+                let column = |parser: &mut Self| parser.index_column().map(|it| it.value.tree);
+                let columns = self.parenthesized(|parser| parser.list(column))?;
+                ConflictTarget::Index(columns, self.after("where", Self::expression)?)
+            }
             None => ConflictTarget::Any,
         };
-        if self.at("where") {
-            return Err(self.unsupported("a partial index"));
-        }
         if self.eat("do nothing") {
             return Ok(OnConflict { target, action: ConflictAction::Nothing });
         }

@@ -1,6 +1,6 @@
 //! Definitions of tables, indexes, sequences and views.
 
-use conclave_value::{Result, SqlError, SqlState, Type};
+use conclave_value::{Result, Type};
 
 use super::Parser;
 use super::expression::Precedence;
@@ -23,8 +23,12 @@ impl Parser<'_> {
         match self.symbol() {
             "function" | "procedure" => self.create_routine(or_replace),
             "view" => self.create_view(or_replace),
+            "trigger" | "constraint" => self.create_trigger(or_replace),
             _ if or_replace => Err(self.unknown_object("CREATE")),
             "table" => self.create_table(),
+            "type" => self.create_type(),
+            "schema" => self.create_schema(),
+            "extension" => self.create_extension(),
             "unique" | "index" => self.create_index(),
             "role" | "user" => self.create_role(),
             "sequence" => {
@@ -96,21 +100,17 @@ impl Parser<'_> {
         let mut column = match self.eat_one_of(SERIAL_TYPES) {
             Some(base) => ColumnDefinition {
                 name,
-                declared: base.into(),
+                declared: TypeName::BuiltIn(base.into()),
                 not_null: true,
                 default: Some(ColumnDefault::Serial),
             },
             None => ColumnDefinition {
                 name,
-                declared: self.declared_type()?,
+                declared: self.type_name()?,
                 not_null: false,
                 default: None,
             },
         };
-        if column.declared.base == Type::Void {
-            let message = format!("column \"{}\" has pseudo-type void", column.name);
-            return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
-        }
         let mut nullable = false;
         loop {
             let name = self.after("constraint", Self::name)?;
@@ -129,8 +129,7 @@ impl Parser<'_> {
                     )));
                 }
             } else if name.is_some() || self.at_any("primary unique check references") {
-                constraints
-                    .push(Constraint { name, kind: self.constraint_kind(Some(&column.name))? });
+                constraints.push(self.constraint(name, Some(&column.name))?);
             } else if nullable && column.not_null {
                 return Err(self.invalid(format!(
                     "conflicting NULL/NOT NULL declarations for column \"{}\"",
@@ -168,20 +167,18 @@ impl Parser<'_> {
     }
 
     fn table_constraint(&mut self) -> Result<Constraint> {
-        Ok(Constraint {
-            name: self.after("constraint", Self::name)?,
-            kind: self.constraint_kind(None)?,
-        })
+        let name = self.after("constraint", Self::name)?;
+        self.constraint(name, None)
     }
 
     /// A constraint on the `column` that it follows, or else on those that it lists.
-    fn constraint_kind(&mut self, column: Option<&str>) -> Result<ConstraintKind> {
+    fn constraint(&mut self, name: Option<String>, column: Option<&str>) -> Result<Constraint> {
         let columns = |parser: &mut Self| {
             parser.refuse(&["using index", "nulls not distinct"])?;
             parser.eat("nulls distinct");
             column.map_or_else(|| parser.name_list(), |column| Ok(vec![column.to_owned()]))
         };
-        let kind = if self.eat("primary key") {
+        let mut kind = if self.eat("primary key") {
             ConstraintKind::PrimaryKey(columns(self)?)
         } else if self.eat("unique") {
             ConstraintKind::Unique(columns(self)?)
@@ -195,9 +192,32 @@ impl Parser<'_> {
             ConstraintKind::ForeignKey(self.references(columns)?)
         };
         self.storage_parameters()?;
-        while self.eat("not deferrable") || self.eat("initially immediate") {}
-        self.refuse(&["not valid", "no inherit", "using index"])?;
-        Ok(kind)
+        let (is_early, deferral) = (self.eat("not valid"), self.deferral());
+        let is_unproven = is_early || self.eat("not valid");
+        match &mut kind {
+            ConstraintKind::ForeignKey(key) => key.deferral = deferral,
+            _ if deferral.is_deferrable => {
+                return Err(self.unsupported("deferring anything but a foreign key"));
+            }
+            ConstraintKind::Check(_) => {}
+            _ if is_unproven => return Err(self.unsupported("marking a key NOT VALID")),
+            _ => {}
+        }
+        self.refuse(&["no inherit", "using index"])?;
+        Ok(Constraint { name, kind, is_unproven })
+    }
+
+    pub(super) fn deferral(&mut self) -> Deferral {
+        let mut deferral = Deferral::default();
+        loop {
+            if self.eat("initially deferred") {
+                deferral = Deferral { is_deferrable: true, is_initially_deferred: true };
+            } else if self.eat("deferrable") {
+                deferral.is_deferrable = true;
+            } else if !self.eat("not deferrable") && !self.eat("initially immediate") {
+                return deferral;
+            }
+        }
     }
 
     fn references(&mut self, columns: Vec<String>) -> Result<ForeignKey> {
@@ -223,7 +243,14 @@ impl Parser<'_> {
             (action("on update")?, action("on delete")?.unwrap_or_default());
         let on_update = if early_update.is_some() { early_update } else { action("on update")? }
             .unwrap_or_default();
-        Ok(ForeignKey { columns, parent, parent_columns, on_delete, on_update })
+        Ok(ForeignKey {
+            columns,
+            parent,
+            parent_columns,
+            on_delete,
+            on_update,
+            deferral: Deferral::default(),
+        })
     }
 
     fn create_index(&mut self) -> Result<Statement> {
@@ -237,62 +264,68 @@ impl Parser<'_> {
         if !self.eat("using btree") && self.at("using") {
             return Err(self.unsupported("an index that is not a B-tree"));
         }
-        let column = |parser: &mut Self| {
-            let name = parser.indexed_column()?;
-            let (descending, nulls_first) = parser.direction();
-            Ok(IndexColumn { name, descending, nulls_first })
-        };
-        let columns = self.parenthesized(|parser| parser.list(column))?;
+        let columns = self.parenthesized(|parser| parser.list(Self::index_column))?;
         self.refuse(&["nulls not distinct"])?;
         self.eat("nulls distinct");
         self.storage_parameters()?;
-        if self.at("where") {
-            return Err(self.unsupported("a partial index"));
-        }
+        let predicate = self.after("where", |parser| parser.sourced(Self::expression))?;
         Ok(Statement::CreateIndex(Box::new(CreateIndex {
             name,
             if_not_exists,
             unique,
             table,
             columns,
+            predicate,
         })))
     }
 
-    pub(super) fn indexed_column(&mut self) -> Result<String> {
-        if self.at("(") || matches!(self.symbol_at(1), "(" | ".") {
-            return Err(self.unsupported("an index on an expression"));
+    pub(super) fn index_column(&mut self) -> Result<IndexColumn> {
+        let value = self.sourced(|parser| parser.expression_above(Precedence::Cast))?;
+        self.after("collate", Self::collation)?;
+        self.eat("pg_catalog .");
+        let operator_class =
+            (self.at_name() && !self.at("nulls")).then(|| self.name()).transpose()?;
+        if operator_class.as_ref().is_some_and(|class| !class.ends_with("_pattern_ops")) {
+            return Err(self.unsupported("this operator class"));
         }
-        let name = self.name()?;
-        if self.at_name() && !self.at("nulls") {
-            Err(self.unsupported("an operator class"))
+        let (descending, nulls_first) = self.direction();
+        Ok(IndexColumn { value, operator_class, descending, nulls_first })
+    }
+
+    /// Returns false if none of these comes next.
+    fn rare_sequence_option(&mut self, options: &mut SequenceOptions) -> Result<bool> {
+        if self.eat("as") {
+            options.base = Some(self.declared_type()?.base);
+        } else if let Some(cycle) = self.eat_one_of(&[("cycle", true), ("no cycle", false)]) {
+            options.cycle = Some(cycle);
+        } else if let Some(end) = self.eat_one_of(&[("no minvalue", 0), ("no maxvalue", 1)]) {
+            options.unlimited[end] = true;
+        } else if self.eat("restart") {
+            let has_value = self.eat("with") || self.peek().kind == Kind::Number || self.at("-");
+            options.restart = Some(has_value.then(|| self.signed_integer()).transpose()?);
+        } else if self.eat("owned by") {
+            options.owner = Some(if self.eat("none") { None } else { Some(self.column_name()?) });
+        } else if self.eat("sequence name") {
+            options.name = Some(self.object_name()?);
         } else {
-            Ok(name)
+            return Ok(false);
         }
+        Ok(true)
     }
 
     fn sequence_options(&mut self) -> Result<SequenceOptions> {
         let mut options = SequenceOptions::default();
         loop {
-            self.refuse(&["owned by", "restart", "sequence name"])?;
             let option = match self.symbol() {
                 "increment" => &mut options.increment,
                 "minvalue" => &mut options.minimum,
                 "maxvalue" => &mut options.maximum,
                 "start" => &mut options.start,
                 "cache" => &mut options.cache,
-                _ => {
-                    if self.eat("as") {
-                        options.base = Some(self.declared_type()?.base);
-                    } else if self.eat("cycle") {
-                        options.cycle = true;
-                    } else if !self.eat("no cycle")
-                        && !self.eat("no minvalue")
-                        && !self.eat("no maxvalue")
-                    {
-                        return Ok(options);
-                    }
-                    continue;
-                }
+                _ => match self.rare_sequence_option(&mut options)? {
+                    true => continue,
+                    false => return Ok(options),
+                },
             };
             _ = self.eat("increment by")
                 || self.eat("start with")
@@ -308,43 +341,48 @@ impl Parser<'_> {
         if self.eat_any("role user") {
             return Ok(Statement::AlterRole { name: self.name()?, options: self.role_options()? });
         }
-        if self.eat("sequence") {
-            return self.restart_sequence();
-        }
-        if !self.eat("table") {
-            return Err(self.unknown_object("ALTER"));
-        }
+        let kind = self.object_kind().ok_or_else(|| self.unknown_object("ALTER"))?;
         let if_exists = self.eat("if exists");
         self.eat("only");
-        let name = self.object_name()?;
+        let object = self.object_of_kind(kind)?;
+        if let Some(owner) = self.after("owner to", Self::label)? {
+            return Ok(Statement::SetOwner { kind, object, owner });
+        }
+        let name = object.name;
+        match kind {
+            ObjectKind::Table => {}
+            ObjectKind::Index | ObjectKind::Sequence if self.at("rename to") => {
+                self.expect("rename to")?;
+                return Ok(Statement::Rename { kind, from: name, to: self.name()?, if_exists });
+            }
+            ObjectKind::Sequence if !self.at("set") => {
+                return Ok(Statement::AlterSequence {
+                    name,
+                    if_exists,
+                    options: self.sequence_options()?,
+                });
+            }
+            ObjectKind::Type if self.at("add value") => return self.add_label(name),
+            _ => {
+                return Err(self.unsupported(format!("this form of ALTER {kind:?}").to_uppercase()));
+            }
+        }
         let actions =
             if self.eat("rename") { vec![self.rename()?] } else { self.list(Self::alter_action)? };
         Ok(Statement::AlterTable(Box::new(AlterTable { name, if_exists, actions })))
-    }
-
-    fn restart_sequence(&mut self) -> Result<Statement> {
-        self.refuse(&["if exists"])?;
-        let name = self.object_name()?;
-        if self.eat("restart") {
-            let has_value =
-                self.eat("with") || (self.peek().kind != Kind::Word && !self.at_statement_end());
-            let value = has_value.then(|| self.signed_integer()).transpose()?;
-            if self.at_statement_end() {
-                return Ok(Statement::RestartSequence { name, value });
-            }
-        }
-        Err(self.unsupported("ALTER SEQUENCE with anything but RESTART"))
     }
 
     fn rename(&mut self) -> Result<AlterAction> {
         if let Some(name) = self.after("to", Self::name)? {
             return Ok(AlterAction::Rename(name));
         }
-        self.refuse(&["constraint"])?;
-        self.eat("column");
-        let from = self.name()?;
-        self.expect("to")?;
-        Ok(AlterAction::RenameColumn { from, to: self.name()? })
+        let is_constraint = !self.eat("column") && self.eat("constraint");
+        let (from, to) = (self.name()?, self.expect("to").and_then(|()| self.name())?);
+        Ok(if is_constraint {
+            AlterAction::RenameConstraint { from, to }
+        } else {
+            AlterAction::RenameColumn { from, to }
+        })
     }
 
     fn alter_action(&mut self) -> Result<AlterAction> {
@@ -369,20 +407,20 @@ impl Parser<'_> {
                 AlterAction::DropColumn { name, if_exists, cascade }
             });
         }
+        if let Some(name) = self.after("validate constraint", Self::name)? {
+            return Ok(AlterAction::ValidateConstraint(name));
+        }
+        if let Some(is_enabled) =
+            self.eat_one_of(&[("enable trigger", true), ("disable trigger", false)])
+        {
+            self.refuse(&["all"])?;
+            let name = if self.eat("user") { None } else { Some(self.name()?) };
+            return Ok(AlterAction::EnableTrigger { name, is_enabled });
+        }
         if self.at("alter") && self.symbol_at(1) != "constraint" {
             _ = self.eat("alter column") || self.eat("alter");
-            let column = self.name()?;
-            if let Some(not_null) =
-                self.eat_one_of(&[("set not null", true), ("drop not null", false)])
-            {
-                return Ok(AlterAction::SetNotNull { column, not_null });
-            }
-            if self.eat("drop default") || self.at("set default") {
-                return Ok(AlterAction::SetDefault {
-                    column,
-                    default: self
-                        .after("set default", |parser| parser.sourced(Self::expression))?,
-                });
+            if let Some(action) = self.column_action()? {
+                return Ok(action);
             }
         }
         const MISSING: &str = "add alter attach cluster detach disable drop enable force inherit no not of options owner replica reset restart set type validate";
@@ -393,20 +431,37 @@ impl Parser<'_> {
         })
     }
 
+    fn column_action(&mut self) -> Result<Option<AlterAction>> {
+        let column = self.name()?;
+        let expression = |parser: &mut Self| parser.sourced(Self::expression);
+        Ok(Some(
+            if let Some(not_null) =
+                self.eat_one_of(&[("set not null", true), ("drop not null", false)])
+            {
+                AlterAction::SetNotNull { column, not_null }
+            } else if self.eat("drop default") || self.at("set default") {
+                AlterAction::SetDefault { column, default: self.after("set default", expression)? }
+            } else if self.eat("type") || self.eat("set data type") {
+                let declared = self.type_name()?;
+                self.after("collate", Self::collation)?;
+                AlterAction::SetType { column, declared, using: self.after("using", expression)? }
+            } else if self.eat("drop identity") {
+                AlterAction::DropIdentity { column, if_exists: self.eat("if exists") }
+            } else if self.eat("add") {
+                let Some(ColumnDefault::Identity { always, options }) = self.column_default()?
+                else {
+                    return Err(self.unexpected());
+                };
+                AlterAction::AddIdentity { column, always, options }
+            } else {
+                return Ok(None);
+            },
+        ))
+    }
+
     /// What follows the word `DROP`.
     pub(super) fn drop(&mut self) -> Result<Statement> {
-        const KINDS: &[(&str, ObjectKind)] = &[
-            ("table", ObjectKind::Table),
-            ("index", ObjectKind::Index),
-            ("sequence", ObjectKind::Sequence),
-            ("view", ObjectKind::View),
-            ("function", ObjectKind::Function),
-            ("procedure", ObjectKind::Procedure),
-            ("routine", ObjectKind::Routine),
-            ("role", ObjectKind::Role),
-            ("user", ObjectKind::Role),
-        ];
-        let kind = self.eat_one_of(KINDS).ok_or_else(|| self.unknown_object("DROP"))?;
+        let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;
         let if_exists = self.eat("if exists");
         let objects = self.list(|parser| parser.object_of_kind(kind))?;
         Ok(Statement::Drop(DropStatement { kind, objects, if_exists, cascade: self.cascade() }))

@@ -178,7 +178,7 @@ impl Parser<'_> {
             Precedence::Membership => self.membership(left),
             Precedence::Cast => self
                 .expect("::")
-                .and_then(|()| Ok(ExprKind::Cast(Box::new(left.expr), self.declared_type()?))),
+                .and_then(|()| Ok(ExprKind::Cast(Box::new(left.expr), self.type_name()?))),
             Precedence::TimeZone => {
                 self.expect("at time zone")?;
                 Ok(call("timezone", vec![self.expression_above(precedence)?, left.expr]))

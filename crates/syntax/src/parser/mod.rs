@@ -4,6 +4,7 @@
 mod change;
 mod definition;
 mod expression;
+mod objects;
 mod operand;
 mod procedural;
 mod query;
@@ -11,13 +12,15 @@ mod routine;
 mod statement;
 mod types;
 
-use conclave_value::{Result, SqlError, SqlState};
+use std::collections::BTreeMap;
+
+use conclave_value::{Result, SqlError};
 pub(crate) use operand::number_literal;
 
-use crate::DEPTH_MAX;
 use crate::ast::Sourced;
 use crate::keywords::{Reservation, is_among, names_missing_feature, reservation};
 use crate::lexer::{Kind, TOKENS_MAX, Token, syntax_error, tokenize, too_complex};
+use crate::{DEPTH_MAX, Referent};
 
 pub(crate) struct Parser<'a> {
     source: &'a str,
@@ -31,9 +34,63 @@ pub(crate) struct Parser<'a> {
     copied: usize,
     /// The blocks and loops of PL/pgSQL around this point. Empty in plain SQL.
     enclosing: Vec<procedural::Enclosing>,
+    /// The names met so far, by where they start, if anyone wants them.
+    references: Option<BTreeMap<usize, Reference>>,
+    /// The entries of `WITH` that are in sight, which hide relations.
+    common_tables: Vec<String>,
+}
+
+struct Reference {
+    referent: Referent,
+    name: String,
+    end: usize,
 }
 
 impl<'a> Parser<'a> {
+    /// See [`crate::rewrite`].
+    pub fn rewrite(
+        &mut self,
+        replace: impl Fn(Referent, &str) -> Option<String>,
+    ) -> Result<String> {
+        self.references = Some(BTreeMap::new());
+        match self.at_any("select with values table") || self.at("(") {
+            true if self.query().is_ok() && self.peek().kind == Kind::End => {}
+            _ => {
+                (self.next, self.references) = (0, Some(BTreeMap::new()));
+                self.expression()?;
+            }
+        }
+        let mut text = self.source.to_owned();
+        for (start, Reference { referent, name, end }) in
+            self.references.take().into_iter().flatten().rev()
+        {
+            if let Some(new) = replace(referent, &name) {
+                text.replace_range(start..end, &new);
+            }
+        }
+        Ok(text)
+    }
+
+    /// Notes that the tokens from `first` up to here name something.
+    fn note(&mut self, referent: Referent, first: usize, name: &str) {
+        if let Some(references) = &mut self.references {
+            let (start, end) = (self.tokens[first].start, self.tokens[self.next - 1].end);
+            references.insert(
+                start as usize,
+                Reference { referent, name: name.to_owned(), end: end as usize },
+            );
+        }
+    }
+
+    fn referring(
+        &mut self,
+        referent: Referent,
+        parse: impl FnOnce(&mut Self) -> Result<String>,
+    ) -> Result<String> {
+        let first = self.next;
+        parse(self).inspect(|name| self.note(referent, first, name))
+    }
+
     pub fn whole<T>(source: &'a str, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let mut parser = Self {
             source,
@@ -43,6 +100,8 @@ impl<'a> Parser<'a> {
             deepest: 0,
             copied: 0,
             enclosing: Vec::new(),
+            references: None,
+            common_tables: Vec::new(),
         };
         let tree = parse(&mut parser)?;
         if parser.peek().kind == Kind::End { Ok(tree) } else { Err(parser.unexpected()) }
@@ -283,12 +342,11 @@ impl<'a> Parser<'a> {
         }
     }
 
-    /// The name of something in the schema `public`.
-    fn object_name(&mut self) -> Result<String> {
-        let position = self.peek().position;
+    /// The name of something that lives in a schema.
+    pub fn object_name(&mut self) -> Result<String> {
         match self.qualified_name()? {
-            (Some(schema), _) if schema != "public" => Err(no_such_schema(&schema).at(position)),
-            (_, name) => Ok(name),
+            (Some(schema), name) => in_schema(&schema, name),
+            (None, name) => Ok(name),
         }
     }
 
@@ -309,9 +367,9 @@ impl<'a> Parser<'a> {
     }
 }
 
-fn no_such_schema(schema: &str) -> SqlError {
+fn in_schema(schema: &str, name: String) -> Result<String> {
     if is_among(schema, "pg_catalog information_schema pg_temp") {
-        return SqlError::unsupported(format_args!("this use of the schema {schema}"));
+        return Err(SqlError::unsupported(format_args!("this use of the schema {schema}")));
     }
-    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist"))
+    Ok(crate::ast::qualified(schema, &name))
 }

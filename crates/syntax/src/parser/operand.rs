@@ -2,9 +2,10 @@
 
 use conclave_value::{DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Type, Value};
 
+use super::Parser;
 use super::expression::{Precedence, call};
-use super::{Parser, no_such_schema};
-use crate::ast::{Expr, ExprKind, Frame, FrameBound, FrameUnit, FunctionCall, Window};
+use crate::Referent;
+use crate::ast::{Expr, ExprKind, Frame, FrameBound, FrameUnit, FunctionCall, TypeName, Window};
 use crate::keywords::{Reservation, reservation};
 use crate::lexer::Kind;
 
@@ -158,7 +159,7 @@ impl Parser<'_> {
         let now = Expr { kind: call(name, Vec::new()), position };
         Ok(ExprKind::Cast(
             Box::new(now),
-            DeclaredType { base, modifier: Some(Modifier::Fraction(digits)) },
+            TypeName::BuiltIn(DeclaredType { base, modifier: Some(Modifier::Fraction(digits)) }),
         ))
     }
 
@@ -179,7 +180,7 @@ impl Parser<'_> {
     fn cast(&mut self) -> Result<ExprKind> {
         let operand = self.expression()?;
         self.expect("as")?;
-        Ok(ExprKind::Cast(Box::new(operand), self.declared_type()?))
+        Ok(ExprKind::Cast(Box::new(operand), self.type_name()?))
     }
 
     fn null_if(&mut self) -> Result<ExprKind> {
@@ -248,12 +249,15 @@ impl Parser<'_> {
             return Ok(None);
         }
         let is_unlimited_char = self.at_any("char character") && self.ahead(1).kind == Kind::String;
-        let declared = self
-            .declared_type()
-            .map(|declared| if is_unlimited_char { Type::Char.into() } else { declared })?;
+        let mut declared = self.type_name()?;
+        if is_unlimited_char {
+            declared = TypeName::BuiltIn(Type::Char.into());
+        }
         let position = self.peek().position;
         let mut text = self.expect_token(Kind::String)?;
-        if declared.base == Type::Interval && self.at_any("year month day hour minute second") {
+        if declared == TypeName::BuiltIn(Type::Interval.into())
+            && self.at_any("year month day hour minute second")
+        {
             // A field also truncates, which changes nothing only if the number is whole.
             if text.trim().parse::<i64>().is_err()
                 || self.symbol_at(1) == "to"
@@ -295,6 +299,7 @@ impl Parser<'_> {
             }
             names.push(self.label()?);
         }
+        self.note(Referent::Column, self.next - 1, names.last().map_or("", String::as_str));
         let (name, table) = (names.pop().unwrap_or_default(), names.pop());
         if names.len() <= 1 {
             Ok(ExprKind::Column { table, name })
@@ -319,13 +324,15 @@ impl Parser<'_> {
     }
 
     pub(super) fn function_call(&mut self) -> Result<FunctionCall> {
-        let mut call = FunctionCall { name: self.label()?, ..FunctionCall::default() };
-        if let Some(name) = self.after(".", Self::label)? {
-            let schema = std::mem::replace(&mut call.name, name);
-            if !matches!(&*schema, "public" | "pg_catalog" | "information_schema") {
-                return Err(no_such_schema(&schema));
-            }
-        }
+        let name = self.referring(Referent::Function, |parser| {
+            let first = parser.label()?;
+            Ok(match parser.after(".", Self::label)? {
+                None => first,
+                Some(name) if matches!(&*first, "pg_catalog" | "information_schema") => name,
+                Some(name) => super::in_schema(&first, name)?,
+            })
+        })?;
+        let mut call = FunctionCall { name, ..FunctionCall::default() };
         call.star = self.eat("( * )");
         if !call.star && !self.eat("( )") {
             self.parenthesized(|parser| parser.arguments(&mut call))?;
@@ -359,8 +366,9 @@ impl Parser<'_> {
                 // A dump writes `nextval('s'::regclass)`, and here a sequence is known by its name.
                 let names_sequence = matches!(&*call.name, "nextval" | "currval" | "setval")
                     && parser.peek().kind == Kind::String
-                    && parser.symbol_at(1) == "::"
-                    && parser.symbol_at(2) == "regclass";
+                    && call.arguments.is_empty()
+                    && (parser.symbol_at(1) != "::" || parser.symbol_at(2) == "regclass")
+                    && matches!(parser.symbol_at(1), "::" | "," | ")");
                 call.arguments.push(if names_sequence {
                     parser.sequence_name()?
                 } else {
@@ -377,7 +385,9 @@ impl Parser<'_> {
 
     fn sequence_name(&mut self) -> Result<Expr> {
         let name = self.advance();
-        self.expect(":: regclass").map(|()| string_literal(&name.text, name.position))
+        self.note(Referent::Sequence, self.next - 1, &name.text);
+        self.eat(":: regclass");
+        Ok(string_literal(&name.text, name.position))
     }
 
     pub(super) fn window(&mut self) -> Result<Window> {

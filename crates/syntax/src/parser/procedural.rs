@@ -98,24 +98,26 @@ impl Parser<'_> {
         if self.eat("record") {
             return Ok(VariableType::Record);
         }
-        self.eat("public .");
-        let start = self.next;
-        if self.symbol_at(1) == "%" || (self.symbol_at(1) == "." && self.symbol_at(3) == "%") {
-            let variable = self.variable()?;
-            let is_row = variable.qualifier.is_none() && self.eat("% rowtype");
-            return if is_row {
-                Ok(VariableType::RowOf(variable.name))
-            } else {
-                self.expect("% type").map(|()| VariableType::TypeOf(variable))
+        let rest = if self.symbol_at(1) == "." { 3 } else { 1 };
+        if self.symbol_at(rest) == "%" && self.symbol_at(rest + 1) == "rowtype" {
+            let name = self.object_name()?;
+            return self
+                .expect("% rowtype")
+                .map(|()| VariableType::Named(TypeName::Named { name, is_array: false }));
+        } else if self.symbol_at(rest) == "." && self.symbol_at(5) == "%" {
+            let table = self.name().and_then(|schema| {
+                self.expect(".").and_then(|()| Ok(qualified(&schema, &self.label()?)))
+            })?;
+            let column = Variable {
+                qualifier: Some(table),
+                name: self.expect(".").and_then(|()| self.label())?,
             };
+            return self.expect("% type").map(|()| VariableType::TypeOf(column));
+        } else if self.symbol_at(rest) == "%" {
+            let variable = self.variable()?;
+            return self.expect("% type").map(|()| VariableType::TypeOf(variable));
         }
-        match self.declared_type() {
-            Err(error) if error.state == SqlState::UNDEFINED_OBJECT => {
-                self.next = start;
-                self.name().map(VariableType::RowOf)
-            }
-            declared => declared.map(VariableType::Scalar),
-        }
+        self.type_name().map(VariableType::Named)
     }
 
     fn variable(&mut self) -> Result<Variable> {
@@ -168,19 +170,21 @@ impl Parser<'_> {
 
     fn step(&mut self) -> Result<Step> {
         let label = self.opening_label()?;
-        let assigns_at = |distance| matches!(self.symbol_at(distance), ":=" | "=");
-        let is_assignment = assigns_at(1) || (self.symbol_at(1) == "." && assigns_at(3));
+        let assigns_at = |distance| matches!(self.symbol_at(distance), ":=" | "=" | "[");
+        let is_assignment =
+            (assigns_at(1) && !self.at("return")) || (self.symbol_at(1) == "." && assigns_at(3));
         let rest: fn(&mut Self) -> Result<Step> = match self.symbol() {
             _ if is_assignment && label.is_none() => Self::assign,
             "declare" | "begin" => return Ok(Step::Block(Box::new(self.block(label)?))),
-            "loop" | "while" | "for" => return self.looping(label),
-            "foreach" | "execute" | "open" | "fetch" | "move" | "close" => {
+            "loop" | "while" | "for" | "foreach" => return self.looping(label),
+            "open" | "fetch" | "move" | "close" => {
                 return Err(
                     self.unsupported(format_args!("{} in PL/pgSQL", self.symbol().to_uppercase()))
                 );
             }
             _ if label.is_some() => return Err(self.unexpected()),
             "if" => Self::conditional,
+            "execute" => Self::execute_step,
             "case" => Self::case_step,
             "exit" | "continue" => Self::jump,
             "return" => Self::return_step,
@@ -205,8 +209,33 @@ impl Parser<'_> {
 
     fn assign(&mut self) -> Result<Step> {
         let target = self.variable()?;
-        self.advance();
-        Ok(Step::Assign { target, value: self.step_expression()? })
+        let subscript = self.after("[", Self::subscripts)?.map(<[Expr; 1]>::try_from);
+        self.expect_one_of(&[(":=", ()), ("=", ())])?;
+        let value = self.step_expression()?;
+        match subscript {
+            None => Ok(Step::Assign { target, value }),
+            Some(Ok([subscript])) => Ok(Step::AssignElement { target, subscript, value }),
+            Some(Err(_)) => Err(self.unsupported("assigning to a slice")),
+        }
+    }
+
+    fn execute_step(&mut self) -> Result<Step> {
+        self.expect("execute")?;
+        let (text, early) = (self.expression()?, self.after("into", Self::targets)?);
+        let using = self.list_after("using", Self::expression)?;
+        let into = if early.is_some() { early } else { self.after("into", Self::targets)? };
+        Ok(Step::Execute { command: Box::new(Dynamic { text, using }), into })
+    }
+
+    fn targets(&mut self) -> Result<IntoClause> {
+        Ok(IntoClause { strict: self.eat("strict"), targets: self.list(Self::variable)? })
+    }
+
+    fn foreach_header(&mut self) -> Result<LoopKind> {
+        let targets = self.list(Self::variable)?;
+        self.refuse(&["slice"])?;
+        self.expect("in array")?;
+        Ok(LoopKind::Elements { targets, array: self.expression()? })
     }
 
     fn conditional(&mut self) -> Result<Step> {
@@ -238,6 +267,7 @@ impl Parser<'_> {
     fn looping(&mut self, label: Option<String>) -> Result<Step> {
         let kind = match self.after("while", Self::expression)? {
             Some(condition) => LoopKind::While(condition),
+            None if self.eat("foreach") => self.foreach_header()?,
             None => self.after("for", Self::for_header)?.unwrap_or(LoopKind::Forever),
         };
         self.expect("loop")?;
@@ -289,10 +319,11 @@ impl Parser<'_> {
     }
 
     fn return_step(&mut self) -> Result<Step> {
-        self.refuse(&["return query execute"])?;
-        if self.eat("return query") {
-            self.refuse(&["insert", "update", "delete"])?;
-            return Ok(Step::ReturnQuery(Box::new(self.query()?)));
+        if let Some(text) = self.after("return query execute", Self::expression)? {
+            let using = self.list_after("using", Self::expression)?;
+            return Ok(Step::ReturnExecute(Box::new(Dynamic { text, using })));
+        } else if self.eat("return query") {
+            return self.row_statement().map(Step::ReturnQuery);
         }
         let step = if self.eat("return next") {
             Step::ReturnNext
@@ -421,9 +452,7 @@ impl Parser<'_> {
                 || self.advance().kind == Kind::End;
         }
         let clause_start = self.next;
-        let into = self.after("into", |parser| {
-            Ok(IntoClause { strict: parser.eat("strict"), targets: parser.list(Self::variable)? })
-        })?;
+        let into = self.after("into", Self::targets)?;
         let clause_length = self.next - clause_start;
         self.tokens[start..self.next].rotate_right(clause_length);
         self.next = start + clause_length;

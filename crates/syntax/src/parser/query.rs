@@ -4,14 +4,15 @@ use conclave_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::Parser;
 use super::expression::Precedence;
+use crate::Referent;
 use crate::ast::*;
 use crate::keywords::needs_as;
 use crate::lexer::Kind;
 
 impl Parser<'_> {
     pub(super) fn query(&mut self) -> Result<Query> {
-        let with = self.with_clause()?;
-        self.query_after(with)
+        let (outside, with) = (self.common_tables.len(), self.with_clause()?);
+        self.query_after(with).inspect(|_| self.common_tables.truncate(outside))
     }
 
     /// Whether the parenthesis that comes next holds a query and nothing else. In
@@ -55,18 +56,20 @@ impl Parser<'_> {
 
     pub(super) fn with_clause(&mut self) -> Result<Option<With>> {
         self.after("with", |parser| {
-            Ok(With {
-                recursive: parser.eat("recursive"),
-                tables: parser.list(Self::common_table)?,
-            })
+            let recursive = parser.eat("recursive");
+            Ok(With { recursive, tables: parser.list(|parser| parser.common_table(recursive))? })
         })
     }
 
-    fn common_table(&mut self) -> Result<CommonTable> {
+    fn common_table(&mut self, is_recursive: bool) -> Result<CommonTable> {
         let (name, columns) = (self.name()?, self.optional_name_list()?);
         self.expect("as")?;
         _ = self.eat("materialized") || self.eat("not materialized");
+        let outside = self.common_tables.len();
+        self.common_tables.extend(is_recursive.then(|| name.clone()));
         let statement = self.parenthesized(Self::row_statement)?;
+        self.common_tables.truncate(outside);
+        self.common_tables.extend(self.references.is_some().then(|| name.clone()));
         self.refuse(&["cycle"])?;
         Ok(CommonTable { name, columns, statement })
     }
@@ -190,7 +193,7 @@ impl Parser<'_> {
         columns: impl FnOnce(&mut Self) -> Result<Vec<String>>,
     ) -> Result<Query> {
         let position = self.peek().position;
-        let (schema, name) = self.qualified_name()?;
+        let (schema, name) = self.read_relation()?;
         let item = |name| SelectItem::Expr {
             expr: Expr { kind: ExprKind::Column { table: None, name }, position },
             alias: None,
@@ -341,8 +344,18 @@ impl Parser<'_> {
         }
         self.eat("only");
         let position = self.peek().position;
-        let (schema, name) = self.qualified_name()?;
+        let (schema, name) = self.read_relation()?;
         Ok(FromItem::Table { schema, name, alias: self.alias()?, position })
+    }
+
+    fn read_relation(&mut self) -> Result<(Option<String>, String)> {
+        let (start, (schema, name)) = (self.next, self.qualified_name()?);
+        match &schema {
+            None if self.common_tables.contains(&name) => {}
+            None => self.note(Referent::Relation, start, &name),
+            Some(schema) => self.note(Referent::Relation, start, &qualified(schema, &name)),
+        }
+        Ok((schema, name))
     }
 
     fn alias(&mut self) -> Result<Option<Alias>> {

@@ -23,7 +23,9 @@ impl Parser<'_> {
             body: String::new(),
             strict: false,
             volatile: true,
+            immutable: false,
             security_definer: false,
+            search_path: None,
         };
         if !routine.is_procedure {
             self.routine_result(&mut routine)?;
@@ -51,12 +53,13 @@ impl Parser<'_> {
         Ok(Statement::CreateRoutine(Box::new(routine)))
     }
 
-    fn routine_parameter(&mut self) -> Result<RoutineParameter> {
+    pub(super) fn routine_parameter(&mut self) -> Result<RoutineParameter> {
         const MODES: &[(&str, ParameterMode)] = &[
             ("in out", ParameterMode::InOut),
             ("inout", ParameterMode::InOut),
             ("in", ParameterMode::In),
             ("out", ParameterMode::Out),
+            ("variadic", ParameterMode::Variadic),
         ];
         let early_mode = self.eat_one_of(MODES);
         let begins_type = self.at("double precision")
@@ -66,10 +69,10 @@ impl Parser<'_> {
             );
         let name = if begins_type { None } else { Some(self.name()?) };
         let mode = early_mode.or_else(|| self.eat_one_of(MODES)).unwrap_or(ParameterMode::In);
-        let base = self.declared_type()?.base;
+        let declared = self.type_name()?;
         let default =
             if self.eat_any("default =") { Some(self.sourced(Self::expression)?) } else { None };
-        Ok(RoutineParameter { name, mode, base, default })
+        Ok(RoutineParameter { name, mode, declared, default })
     }
 
     fn routine_result(&mut self, routine: &mut CreateRoutine) -> Result<()> {
@@ -77,8 +80,8 @@ impl Parser<'_> {
             let column = |parser: &mut Self| {
                 Ok(RoutineParameter {
                     name: Some(parser.name()?),
-                    mode: ParameterMode::Out,
-                    base: parser.declared_type()?.base,
+                    mode: ParameterMode::Table,
+                    declared: parser.type_name()?,
                     default: None,
                 })
             };
@@ -86,8 +89,10 @@ impl Parser<'_> {
             routine.returns_set = true;
             return Ok(());
         }
-        let has_outputs =
-            routine.parameters.iter().any(|parameter| parameter.mode != ParameterMode::In);
+        let has_outputs = routine
+            .parameters
+            .iter()
+            .any(|parameter| matches!(parameter.mode, ParameterMode::Out | ParameterMode::InOut));
         if self.at("returns null") || !self.eat("returns") {
             return if has_outputs {
                 Ok(())
@@ -97,12 +102,7 @@ impl Parser<'_> {
         }
         routine.returns_set = self.eat("setof");
         if !(has_outputs && self.eat("record")) {
-            // The name may well be a table's, whose rows the function would return.
-            let declared = self.declared_type().map_err(|error| match error.state {
-                SqlState::UNDEFINED_OBJECT => self.unsupported("returning a table's row type"),
-                _ => error,
-            })?;
-            routine.returns = Some(declared.base.into());
+            routine.returns = Some(self.type_name()?);
         }
         Ok(())
     }
@@ -115,17 +115,11 @@ impl Parser<'_> {
             routine.security_definer = definer;
             return Ok(());
         }
-        // The usual guard of a SECURITY DEFINER routine. With one schema, the path cannot matter.
-        if self.eat("set search_path") {
-            return if self.eat("from current") {
-                Ok(())
-            } else {
-                self.expect_one_of(&[("to", ()), ("=", ())])
-                    .and_then(|()| self.list(Self::option_value))
-                    .map(|_| ())
-            };
+        if self.eat("set search_path to") || self.eat("set search_path =") {
+            return self.search_path().map(|path| routine.search_path = Some(path));
         }
         self.refuse(&["set", "begin atomic", "return", "window"])?;
+        routine.immutable |= self.at("immutable");
         if let Some(volatile) =
             self.eat_one_of(&[("volatile", true), ("stable", false), ("immutable", false)])
         {
@@ -146,20 +140,6 @@ impl Parser<'_> {
         } else {
             Ok(())
         }
-    }
-
-    pub(super) fn object_of_kind(&mut self, kind: ObjectKind) -> Result<ObjectName> {
-        let name = if kind == ObjectKind::Role { self.name()? } else { self.object_name()? };
-        if !matches!(kind, ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine)
-            || !self.at("(")
-        {
-            return Ok(ObjectName { name, arguments: None });
-        }
-        let inputs = self
-            .optional_items(Self::routine_parameter)?
-            .into_iter()
-            .filter(|parameter| parameter.mode != ParameterMode::Out);
-        Ok(ObjectName { name, arguments: Some(inputs.map(|parameter| parameter.base).collect()) })
     }
 
     pub(super) fn create_role(&mut self) -> Result<Statement> {
@@ -217,19 +197,14 @@ impl Parser<'_> {
             ("function", ObjectKind::Function),
             ("procedure", ObjectKind::Procedure),
             ("routine", ObjectKind::Routine),
+            ("schema", ObjectKind::Schema),
         ];
-        // Every role has these already, so there are no objects whose grants would change.
-        let is_given = preposition == "to"
-            && (self.eat("usage on schema public")
-                || (self.eat("connect on database") && self.name().is_ok()));
-        if is_given {
-            self.expect("to")?;
-            return Ok(Box::new(Grant {
-                privileges: None,
-                kind: ObjectKind::Table,
-                objects: Some(Vec::new()),
-                roles: self.list(Self::name)?,
-            }));
+        // Every role has this already, so there are no objects whose grants would change.
+        if preposition == "to" && self.eat("connect on database") {
+            self.name().and_then(|_| self.expect("to"))?;
+            let (kind, objects, roles) =
+                (ObjectKind::Table, Some(Vec::new()), self.list(Self::name)?);
+            return Ok(Box::new(Grant { privileges: None, kind, objects, schema: None, roles }));
         }
         let privileges = if self.eat("all privileges") || self.eat("all") {
             None
@@ -241,7 +216,6 @@ impl Parser<'_> {
         }
         self.expect("on")?;
         self.refuse(&[
-            "schema",
             "database",
             "domain",
             "foreign",
@@ -251,17 +225,11 @@ impl Parser<'_> {
             "tablespace",
             "type",
         ])?;
-        let (kind, objects) = match self.eat_one_of(EVERY) {
-            Some(kind) if self.eat("in schema public") => (kind, None),
-            Some(_) => {
-                return Err(self
-                    .expect("in schema")
-                    .and_then(|()| self.name())
-                    .map_or_else(|error| error, |schema| super::no_such_schema(&schema)));
-            }
+        let (kind, objects, schema) = match self.eat_one_of(EVERY) {
+            Some(kind) => (kind, None, Some(self.expect("in schema").and_then(|()| self.name())?)),
             None => {
                 let kind = self.eat_one_of(KINDS).unwrap_or(ObjectKind::Table);
-                (kind, Some(self.list(|parser| parser.object_of_kind(kind))?))
+                (kind, Some(self.list(|parser| parser.object_of_kind(kind))?), None)
             }
         };
         self.expect(preposition)?;
@@ -270,7 +238,7 @@ impl Parser<'_> {
         self.refuse(&["with grant option"])?;
         // No privilege can be passed on, so there is nothing for REVOKE to cascade to.
         _ = preposition == "from" && self.cascade();
-        Ok(Box::new(Grant { privileges, kind, objects, roles }))
+        Ok(Box::new(Grant { privileges, kind, objects, schema, roles }))
     }
 
     fn privilege(&mut self) -> Result<Privilege> {
@@ -283,6 +251,8 @@ impl Parser<'_> {
             ("references", Privilege::References),
             ("usage", Privilege::Usage),
             ("execute", Privilege::Execute),
+            ("trigger", Privilege::Trigger),
+            ("create", Privilege::Create),
         ];
         self.eat_one_of(PRIVILEGES).ok_or_else(|| match self.peek().kind {
             Kind::Word | Kind::QuotedName => {

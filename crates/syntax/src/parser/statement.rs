@@ -7,8 +7,8 @@ use crate::ast::*;
 use crate::keywords::is_among;
 use crate::lexer::Kind;
 
-const MISSING_STATEMENTS: &str = "checkpoint close cluster comment declare fetch import listen load lock \
-    merge move notify reassign refresh reindex security unlisten";
+const MISSING_STATEMENTS: &str =
+    "checkpoint cluster import listen load merge notify reassign refresh reindex security";
 
 const OBJECT_KINDS: &str = "access aggregate cast collation constraint conversion data database default \
     domain event extension foreign function global group index language large local materialized operator \
@@ -30,12 +30,7 @@ impl Parser<'_> {
     }
 
     pub(super) fn statement(&mut self) -> Result<Statement> {
-        self.refuse(&[
-            "prepare transaction",
-            "commit prepared",
-            "rollback prepared",
-            "set constraints",
-        ])?;
+        self.refuse(&["prepare transaction", "commit prepared", "rollback prepared"])?;
         let rest: fn(&mut Self) -> Result<Statement> = match self.symbol() {
             "begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint"
             | "release" => {
@@ -48,12 +43,18 @@ impl Parser<'_> {
             "set" => Self::set,
             "reset" => |parser| parser.setting_or_all().map(Statement::Reset),
             "show" => |parser| parser.setting_or_all().map(Statement::Show),
-            "discard" => |parser| {
-                parser
-                    .refuse(&["plans", "sequences", "temp", "temporary"])
-                    .and_then(|()| parser.expect("all"))
-                    .map(|()| Statement::DiscardAll)
+            "discard" => Self::discard,
+            "unlisten" => {
+                |parser| parser.setting_or_star().map(|()| Statement::Nothing("UNLISTEN"))
+            }
+            "declare" => Self::declare,
+            "fetch" => |parser| parser.fetch(true),
+            "move" => |parser| parser.fetch(false),
+            "close" => |parser| {
+                Ok(Statement::Close(if parser.eat("all") { None } else { Some(parser.name()?) }))
             },
+            "comment" => Self::comment,
+            "lock" => Self::lock,
             "prepare" => Self::prepare,
             "execute" => Self::execute,
             "deallocate" => Self::deallocate,
@@ -81,6 +82,61 @@ impl Parser<'_> {
         } else {
             self.unexpected()
         }
+    }
+
+    fn discard(&mut self) -> Result<Statement> {
+        self.refuse(&["sequences"])?;
+        self.expect_one_of(&[
+            ("all", Statement::DiscardAll),
+            ("plans", Statement::Nothing("DISCARD PLANS")),
+            ("temp", Statement::Nothing("DISCARD TEMP")),
+            ("temporary", Statement::Nothing("DISCARD TEMP")),
+        ])
+    }
+
+    fn setting_or_star(&mut self) -> Result<()> {
+        if self.eat("*") { Ok(()) } else { self.name().map(drop) }
+    }
+
+    fn declare(&mut self) -> Result<Statement> {
+        let name = self.name()?;
+        self.refuse(&["binary"])?;
+        // A cursor that is declared to scroll is refused only when it is asked to.
+        while self.eat("no scroll") || self.eat_any("scroll insensitive asensitive") {}
+        self.expect("cursor")?;
+        let is_held = !self.eat("without hold") && self.eat("with hold");
+        self.expect("for")?;
+        Ok(Statement::Declare { name, is_held, query: Box::new(self.query()?) })
+    }
+
+    fn fetch(&mut self, gives_rows: bool) -> Result<Statement> {
+        self.refuse(&["prior", "first", "last", "absolute", "relative", "backward", "-"])?;
+        self.eat_any("next forward");
+        let count = match self.peek().kind {
+            Kind::Number => match u32::try_from(self.signed_integer()?) {
+                Ok(count @ 1..) => Some(count),
+                _ => return Err(self.unsupported("fetching this number of rows")),
+            },
+            _ => (!self.eat("all")).then_some(1),
+        };
+        self.eat_any("from in");
+        Ok(Statement::Fetch { name: self.name()?, count, gives_rows })
+    }
+
+    fn lock(&mut self) -> Result<Statement> {
+        self.eat("table");
+        let tables = self.list(|parser| {
+            parser.eat("only");
+            parser.object_name()
+        })?;
+        if !["in access share mode", "in row share mode", "in row exclusive mode"]
+            .iter()
+            .any(|it| self.eat(it))
+        {
+            return Err(self.unsupported("LOCK in a mode that keeps writers out"));
+        }
+        self.eat("nowait");
+        Ok(Statement::Lock(tables))
     }
 
     fn call(&mut self) -> Result<Statement> {
@@ -153,6 +209,13 @@ impl Parser<'_> {
     }
 
     fn set(&mut self) -> Result<Statement> {
+        if self.eat("session authorization default") {
+            return Ok(Statement::Set { name: "role".into(), value: None, local: false });
+        } else if self.eat("constraints") {
+            let names = if self.eat("all") { Vec::new() } else { self.list(Self::object_name)? };
+            let is_deferred = self.expect_one_of(&[("deferred", true), ("immediate", false)])?;
+            return Ok(Statement::SetConstraints { names, is_deferred });
+        }
         self.refuse(&["session authorization", "transaction snapshot", "xml option"])?;
         if self.eat("session characteristics as transaction") {
             return Ok(Statement::Transaction(TransactionControl::SetDefaultModes(
@@ -172,8 +235,17 @@ impl Parser<'_> {
         }
         self.refuse(&["interval"])?;
         let is_default = self.eat("default") || (name == "timezone" && self.eat("local"));
-        let value = if is_default { None } else { Some(self.list(Self::option_value)?.join(", ")) };
+        let value = match &*name {
+            _ if is_default => None,
+            "search_path" => Some(self.search_path()?),
+            _ => Some(self.list(Self::option_value)?.join(", ")),
+        };
         Ok(Statement::Set { name, value, local })
+    }
+
+    pub(super) fn search_path(&mut self) -> Result<String> {
+        let schemas = self.list(Self::option_value)?;
+        Ok(schemas.iter().map(|it| crate::quote_identifier(it)).collect::<Vec<_>>().join(", "))
     }
 
     fn setting_name(&mut self) -> Result<String> {

@@ -3,6 +3,8 @@
 use conclave_value::{DeclaredType, Modifier, Result, SqlError, SqlState, Type};
 
 use super::Parser;
+use crate::Referent;
+use crate::ast::TypeName;
 use crate::keywords::is_among;
 use crate::lexer::Kind;
 
@@ -33,6 +35,22 @@ const MISSING_TYPES: &str = "aclitem any anyarray anyelement bit box cid cidr ci
     varbit xid xid8 xml";
 
 impl Parser<'_> {
+    pub fn type_name(&mut self) -> Result<TypeName> {
+        let start = self.next;
+        match self.declared_type() {
+            Err(error) if error.state == SqlState::UNDEFINED_OBJECT => {
+                self.next = start;
+                let name = self.referring(Referent::Type, Self::object_name)?;
+                if self.at_any("( %") {
+                    return Err(self.unsupported(format_args!("this use of the type {name}")));
+                }
+                Ok(TypeName::Named { name, is_array: self.brackets()? })
+            }
+            declared => declared.map(TypeName::BuiltIn),
+        }
+    }
+
+    /// A built-in type.
     pub(super) fn declared_type(&mut self) -> Result<DeclaredType> {
         let declared = self.element_type()?;
         if !self.brackets()? {
@@ -89,9 +107,6 @@ impl Parser<'_> {
                 Err(SqlError::unsupported(format_args!("the type {name}")))
             }
             Some(base) => Ok(base),
-            None if self.at("%") || self.at(".") => {
-                Err(self.unsupported("this way of naming a type"))
-            }
             None => Err(SqlError::new(
                 SqlState::UNDEFINED_OBJECT,
                 format!("type \"{name}\" does not exist"),

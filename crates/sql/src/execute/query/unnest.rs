@@ -18,6 +18,14 @@ pub(super) async fn next(
         for list in &unnest.lists {
             arrays.push(match &list.source {
                 ListSource::Array(array) => executor.value(array, frame).await?,
+                ListSource::Sequence(sequence) => {
+                    let (last, is_called) = executor.sequence_state(sequence).await?;
+                    Value::list([Value::list([
+                        Value::Int(last),
+                        Value::Int(0),
+                        Value::Bool(is_called),
+                    ])])
+                }
                 ListSource::System(table) => table.read(executor).await?,
             });
         }

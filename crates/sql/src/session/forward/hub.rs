@@ -168,6 +168,7 @@ fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>)
             request.role,
             request.is_read_only,
             request.default_isolation,
+            request.path,
         );
         let mut work =
             Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);

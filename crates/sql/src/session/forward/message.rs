@@ -46,6 +46,7 @@ pub(super) struct Request<'a> {
     pub role: Option<Arc<str>>,
     pub is_read_only: bool,
     pub default_isolation: Isolation,
+    pub path: crate::catalog::SearchPath,
     pub draws: Cow<'a, Draws>,
     /// The answers that have left, and how many of the calls gave them.
     pub given: Option<Seal>,

@@ -164,6 +164,7 @@ impl Script {
             role: configuration.role.clone(),
             is_read_only: configuration.is_read_only,
             default_isolation: configuration.default_isolation,
+            path: configuration.path.clone(),
             draws: Cow::Borrowed(&work.tape.draws),
             given: work.answers.given(),
             answered: self.first,

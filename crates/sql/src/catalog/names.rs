@@ -1,0 +1,205 @@
+//! Schemas, and what a name means under a search path.
+//!
+//! An object is kept under its *key*: its bare name in `public`, and its qualified name elsewhere.
+//! Every name that a client writes goes through [`Catalog::resolve`] or one of its relatives, and
+//! all other lookups take keys.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use conclave_syntax::ast::{TypeName, qualified, schema_of, unqualified};
+use conclave_syntax::{Referent, quote_identifier};
+use conclave_value::{DeclaredType, Result, Type};
+
+use super::{Catalog, Named, Object, Routine, Schema};
+use crate::stop::{error, fail};
+
+pub(crate) const PUBLIC: &str = "public";
+
+/// The schemas in which names are looked for. Absent for just `public`.
+pub(crate) type SearchPath = Option<Arc<[String]>>;
+
+/// Splits `a, "B"` or `a."B"` into names.
+fn split_names(text: &str, separator: char) -> Vec<String> {
+    let (mut names, mut is_quoted) = (vec![String::new()], false);
+    let mut characters = text.chars().peekable();
+    while let Some(next) = characters.next() {
+        let name = names.last_mut().expect("it starts with one");
+        match next {
+            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => name.push(next),
+            '"' => is_quoted = !is_quoted,
+            _ if is_quoted => name.push(next),
+            _ if next == separator => names.push(String::new()),
+            _ => name.extend((!next.is_whitespace()).then_some(next.to_ascii_lowercase())),
+        }
+    }
+    names
+}
+
+pub(crate) fn parse_search_path(text: &str) -> SearchPath {
+    let mut schemas = split_names(text, ',');
+    schemas.retain(|schema| !matches!(&**schema, "" | "$user" | "pg_catalog" | "pg_temp"));
+    (schemas != [PUBLIC]).then(|| schemas.into())
+}
+
+/// The name that a text such as `public."Orders"` spells.
+pub(crate) fn parse_name(text: &str) -> Cow<'_, str> {
+    let is_plain =
+        |it: &str| it.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    if is_plain(text) {
+        return text.into();
+    } else if let Some(name) = text.strip_prefix("public.").filter(|name| is_plain(name)) {
+        return qualified(PUBLIC, name).into();
+    }
+    match &split_names(text, '.')[..] {
+        [.., schema, name] => qualified(schema, name).into(),
+        names => names.concat().into(),
+    }
+}
+
+pub(crate) fn schema_name(key: &str) -> &str {
+    schema_of(key).unwrap_or(PUBLIC)
+}
+
+pub(crate) fn key_in<'n>(schema: &str, name: &'n str) -> Cow<'n, str> {
+    if schema == PUBLIC { name.into() } else { qualified(schema, name).into() }
+}
+
+/// The key of `name` in the schema that has `other`.
+pub(crate) fn beside<'n>(other: &str, name: &'n str) -> Cow<'n, str> {
+    key_in(schema_name(other), name)
+}
+
+/// With its schema, as SQL would have it.
+pub(crate) fn spell_fully(key: &str) -> String {
+    format!("{}.{}", quote_identifier(schema_name(key)), quote_identifier(unqualified(key)))
+}
+
+impl Catalog {
+    /// The keys that a name could stand for, the likeliest first.
+    fn candidates<'n>(&'n self, name: &'n str) -> impl Iterator<Item = Cow<'n, str>> {
+        let searched = self.path.as_deref().filter(|_| schema_of(name).is_none());
+        let only = searched.is_none().then(|| key_in(schema_name(name), unqualified(name)));
+        searched.into_iter().flatten().map(|schema| key_in(schema, name)).chain(only)
+    }
+
+    fn resolve_as<'n>(&'n self, name: &'n str, is_meant: fn(&Named) -> bool) -> Cow<'n, str> {
+        if self.path.is_none() && schema_of(name).is_none() {
+            return name.into();
+        }
+        let found = self.candidates(name).find(|key| self.named(key).is_some_and(is_meant));
+        found
+            .or_else(|| self.candidates(name).next())
+            .unwrap_or_else(|| qualified("pg_catalog", name).into())
+    }
+
+    /// The key of the relation, index or type that a client's name means; or, if there is none, a
+    /// key that has nothing.
+    pub fn resolve<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
+        self.resolve_as(name, |named| named.relation.is_some() || named.indexed.is_some())
+    }
+
+    pub fn resolve_routine<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
+        self.resolve_as(name, |named| !named.overloads.is_empty())
+    }
+
+    /// All that a call could mean. One in an earlier schema hides those with the same arguments.
+    pub fn visible_routines(&self, name: &str) -> Vec<&Arc<Routine>> {
+        let mut visible: Vec<&Arc<Routine>> = Vec::new();
+        for routine in self.candidates(name).flat_map(|key| self.overloads(&key)) {
+            let hides = |it: &&Arc<Routine>| {
+                it.name != routine.name && it.input_types() == routine.input_types()
+            };
+            if !visible.iter().any(hides) {
+                visible.push(routine);
+            }
+        }
+        visible
+    }
+
+    pub fn schema(&self, name: &str) -> Option<&Arc<Schema>> {
+        if let Object::Schema(schema) = self.relation(&Schema::key(name)).ok()? {
+            Some(schema)
+        } else {
+            None
+        }
+    }
+
+    /// Those of the search path that exist.
+    pub fn searched_schemas(&self) -> impl Iterator<Item = &str> {
+        let listed = self.path.iter().flat_map(|path| path.iter().map(String::as_str));
+        let all = listed.chain(self.path.is_none().then_some(PUBLIC));
+        all.filter(|schema| *schema == PUBLIC || self.schema(schema).is_some())
+    }
+
+    /// The key for a new object.
+    pub fn place(&self, name: &str) -> Result<String> {
+        match schema_of(name).or_else(|| self.searched_schemas().next()) {
+            None => fail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
+            Some(schema) if schema != PUBLIC && self.schema(schema).is_none() => {
+                fail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")
+            }
+            Some(schema) => Ok(key_in(schema, unqualified(name)).into_owned()),
+        }
+    }
+
+    /// A catalog that has nothing but those of these types that users have defined.
+    pub fn of_types(types: impl Iterator<Item = Type>) -> Self {
+        let mut catalog = Self::default();
+        for object in types.filter_map(Type::user).map(|user| Object::Type(Type::User(user))) {
+            catalog.contents.set(object.key(), Some(object));
+        }
+        catalog
+    }
+
+    pub fn declared(&self, name: &TypeName) -> Result<DeclaredType> {
+        let (name, is_array) = match name {
+            TypeName::BuiltIn(declared) => return Ok(*declared),
+            TypeName::Named { name, is_array } => (name, *is_array),
+        };
+        let base = self.relation(&self.resolve(name)).ok().and_then(Object::own_type);
+        let base = if is_array { base.and_then(Type::array) } else { base };
+        Ok(base.ok_or_else(|| error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))?.into())
+    }
+
+    /// Whether the bare name finds it.
+    pub fn is_visible(&self, key: &str) -> bool {
+        let name = unqualified(key);
+        self.resolve(name) == key || self.resolve_routine(name) == key
+    }
+
+    /// As SQL would have it, with its schema if that is needed.
+    pub fn spell(&self, key: &str) -> String {
+        if self.is_visible(key) { quote_identifier(unqualified(key)) } else { spell_fully(key) }
+    }
+
+    /// The text of a query or an expression, with the names of objects as `spell` gives their keys.
+    pub fn respell(&self, text: &str, spell: impl Fn(&str) -> String) -> Result<String> {
+        conclave_syntax::rewrite(text, |referent, name| self.respelt(referent, name, &spell))
+    }
+
+    pub fn respelt(
+        &self,
+        referent: Referent,
+        name: &str,
+        spell: impl Fn(&str) -> String,
+    ) -> Option<String> {
+        let relation = |name: &str| {
+            Some(self.resolve(name)).filter(|it| self.is_name_taken(it)).map(|it| spell(&it))
+        };
+        match referent {
+            Referent::Relation | Referent::Type => relation(name),
+            Referent::Sequence => {
+                Some(format!("'{}'::regclass", relation(&parse_name(name))?.replace('\'', "''")))
+            }
+            Referent::Function => match self.resolve_routine(name) {
+                key if !self.overloads(&key).is_empty() => Some(spell(&key)),
+                // PostgreSQL has it only in an extension.
+                key => {
+                    (unqualified(&key) == "uuid_generate_v4").then(|| "gen_random_uuid".to_owned())
+                }
+            },
+            Referent::Column => None,
+        }
+    }
+}

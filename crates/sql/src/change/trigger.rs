@@ -1,0 +1,202 @@
+//! Fires triggers, and discharges what a transaction has deferred.
+//!
+//! A trigger's function is compiled for its table as a routine of `NEW`, `OLD` and `TG_OP`. Those
+//! that fire before a change are called at once, and the others after the statement's foreign keys
+//! have been checked.
+
+use conclave_value::{Type, Value};
+
+use super::Changer;
+use crate::catalog::{Object, Table, Trigger};
+use crate::execute::{Duty, Frame, RowStore};
+use crate::plan::{Action, Expression, Modify, OnConflict};
+use crate::stop::{Flow, error};
+
+/// What a change of rows adds to the depth of calls, in the units of a plan's nesting.
+const NESTING: usize = 32;
+
+fn event_of(old: Option<&[Value]>, new: Option<&[Value]>) -> &'static str {
+    match (old, new) {
+        (None, _) => "INSERT",
+        (_, None) => "DELETE",
+        _ => "UPDATE",
+    }
+}
+
+fn arguments(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -> Flow<Vec<Value>> {
+    let record = |row: &[Value]| {
+        let fields =
+            table.live_columns().map(|(at, it)| (it.name.as_str().into(), row[at].clone()));
+        let (names, values): (Vec<_>, _) = fields.unzip();
+        Value::record(names.into(), values)
+    };
+    let [old_row, new_row] = [old, new].map(|row| row.map_or(Ok(Value::Null), record));
+    Ok(vec![new_row?, old_row?, Value::text(event_of(old, new))])
+}
+
+impl Changer<'_, '_> {
+    /// Whether something must see each row as it is changed, which a bulk load does not allow.
+    pub(super) fn needs_each_row(&self, modify: &Modify) -> bool {
+        let (table, deferred) = (&modify.table, &self.executor.work.deferred);
+        table.triggers.iter().any(|trigger| trigger.is_enabled)
+            || table
+                .foreign_keys
+                .iter()
+                .any(|it| it.is_unproven || deferred.defers(&it.name, it.deferral))
+            || table.checks.iter().any(|check| check.is_unproven)
+    }
+
+    /// The events that the statement stands for.
+    pub(super) fn begin_events(&mut self, modify: &Modify) -> &'static [&'static str] {
+        let (events, assignments): (&[_], &[_]) = match &modify.action {
+            Action::Insert {
+                on_conflict: Some(OnConflict { assignments: Some(all), .. }), ..
+            } => (&["INSERT", "UPDATE"], all),
+            Action::Insert { .. } => (&["INSERT"], &[]),
+            Action::Update { assignments, .. } => (&["UPDATE"], assignments),
+            Action::Delete { .. } => (&["DELETE"], &[]),
+        };
+        self.assigned = assignments.iter().map(|(column, _)| *column).collect();
+        events
+    }
+
+    fn fired<'t>(
+        &self,
+        table: &'t Table,
+        event: &str,
+        is_before: bool,
+        is_for_each_row: bool,
+    ) -> Vec<&'t Trigger> {
+        let fires = |it: &&Trigger| {
+            (it.is_enabled, it.is_before, it.is_for_each_row) == (true, is_before, is_for_each_row)
+                && it.events.iter().any(|own| own == event)
+                && (event != "UPDATE"
+                    || it.columns.is_empty()
+                    || it.columns.iter().any(|it| self.assigned.contains(it)))
+        };
+        table.triggers.iter().filter(fires).collect()
+    }
+
+    async fn fire(&mut self, trigger: &Trigger, arguments: Vec<Value>) -> Flow<Value> {
+        let arguments: Vec<_> =
+            arguments.into_iter().map(|it| Expression::constant(it, Type::Void)).collect();
+        let (mut frame, mut rows) = (Frame::default(), RowStore::default());
+        frame.nesting = NESTING;
+        (self.executor.caller)(self.executor, trigger.routine(), &arguments, &mut frame, &mut rows)
+            .await?;
+        Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
+    }
+
+    pub(crate) async fn fire_for_statement(
+        &mut self,
+        table: &Table,
+        event: &str,
+        is_before: bool,
+    ) -> Flow<()> {
+        for trigger in self.fired(table, event, is_before, false) {
+            let values = vec![Value::Null, Value::Null, Value::text(event)];
+            match is_before {
+                true => drop(self.fire(trigger, values).await?),
+                false => self.pending.1.push_back(Duty { oid: trigger.oid, values }),
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the triggers alter the new row. Returns false if one has called the change off.
+    pub(super) async fn fire_before(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        mut new: Option<&mut [Value]>,
+    ) -> Flow<bool> {
+        for trigger in self.fired(table, event_of(old, new.as_deref()), true, true) {
+            let returned = self.fire(trigger, arguments(table, old, new.as_deref())?).await?;
+            let Some(fields) = returned.items() else { return Ok(false) };
+            if let Some(new) = &mut new {
+                table
+                    .live_columns()
+                    .zip(fields)
+                    .for_each(|((at, _), value)| new[at] = value.clone());
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn fire_before_in(
+        &mut self,
+        modify: &Modify,
+        (has_old, has_new): (bool, bool),
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let old = has_old.then(|| modify.before_image(frame).to_vec());
+        let new = has_new.then(|| &mut frame.slots[modify.new..][..modify.table.width()]);
+        self.fire_before(&modify.table, old.as_deref(), new).await
+    }
+
+    pub(super) fn note_after_row(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        for trigger in self.fired(table, event_of(old, new), false, true) {
+            self.pending
+                .1
+                .push_back(Duty { oid: trigger.oid, values: arguments(table, old, new)? });
+        }
+        Ok(())
+    }
+
+    /// Does it now, unless it is to be deferred and this is not the transaction's end.
+    pub(super) async fn discharge(&mut self, duty: Duty, is_last_chance: bool) -> Flow<()> {
+        self.executor.tick().await?;
+        let Some(Object::Table(table)) = self.executor.catalog().owner_of(duty.oid).cloned() else {
+            return Ok(());
+        };
+        let deferred = &mut self.executor.work.deferred;
+        let may_wait = |name, deferral| !is_last_chance && deferred.defers(name, deferral);
+        if let Some(key) = table.foreign_keys.iter().find(|key| key.oid == duty.oid) {
+            if !may_wait(&key.name, key.deferral) {
+                return self.verify_key(&table, key, &duty.values).await;
+            }
+        } else if let Some(trigger) = table.triggers.iter().find(|it| it.oid == duty.oid)
+            && !may_wait(&trigger.name, trigger.deferral)
+        {
+            return self.fire(trigger, duty.values).await.map(drop);
+        }
+        deferred.add(duty);
+        Ok(())
+    }
+
+    /// Fires the triggers of a statement that changes no single rows.
+    pub(crate) async fn finish_statement(&mut self) -> Flow<()> {
+        self.settle_references().await
+    }
+
+    /// After `SET CONSTRAINTS`, or before a commit.
+    pub(crate) async fn discharge_deferred(&mut self, is_last_chance: bool) -> Flow<()> {
+        self.executor.work.read_catalog(self.executor.engine).await?;
+        loop {
+            for duty in self.executor.work.deferred.take() {
+                self.discharge(duty, is_last_chance).await?;
+            }
+            // A trigger may have deferred more.
+            if !is_last_chance || self.executor.work.deferred.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Rows that are waiting for a trigger must keep their shape.
+    pub(crate) fn refuse_if_pending(&mut self, table: &Table) -> Flow<()> {
+        let mut duties = self.executor.work.deferred.clone().take().into_iter();
+        match duties.any(|duty| table.triggers.iter().any(|trigger| trigger.oid == duty.oid)) {
+            true => {
+                Err(error!(OBJECT_IN_USE, "table \"{}\" has pending trigger events", table.name)
+                    .into())
+            }
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The rarer parts of `ALTER TABLE`: types, identities, and the names and validity of constraints.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, AlterAction, TypeName};
+use conclave_value::{Cast, Coercion, DeclaredType, Modifier, Type, Value};
+
+use super::table::{require_akin, require_indexable, validate_default};
+use super::{Definer, invent_name};
+use crate::bind::Binder;
+use crate::catalog::*;
+use crate::execute::Frame;
+use crate::stop::{Flow, error, fail, unsupported};
+
+/// Whether every value of the one is a value of the other, and is stored the same.
+fn only_widens(from: DeclaredType, to: DeclaredType) -> bool {
+    let is_roomier = match (from.modifier, to.modifier) {
+        (_, None) => true,
+        (Some(Modifier::Length(old)), Some(Modifier::Length(new))) => {
+            old <= new && to.base == Type::Varchar
+        }
+        (
+            Some(Modifier::Numeric { precision, scale }),
+            Some(Modifier::Numeric { precision: new, scale: own }),
+        ) => precision <= new && scale == own,
+        (old, new) => old == new,
+    };
+    is_roomier
+        && Cast::find(from.base, to.base, Coercion::Implicit).is_some_and(|cast| cast.is_noop())
+}
+
+fn no_constraint(table: &Table, name: &str) -> conclave_value::SqlError {
+    error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", table.name)
+}
+
+impl Definer<'_, '_> {
+    pub(super) fn column_type(&self, name: &str, declared: &TypeName) -> Flow<DeclaredType> {
+        let declared = self.catalog().declared(declared)?;
+        let element = declared.base.element().unwrap_or(declared.base);
+        let definition = element.user().and_then(|user| self.catalog().relation(&user.name).ok());
+        if declared.base.is_pseudo() || element.oid() == Type::Record.oid() {
+            fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {declared}");
+        } else if element.is_reference()
+            || matches!(definition, Some(Object::Table(_) | Object::View(_)))
+        {
+            unsupported!("a column of type {declared}");
+        }
+        Ok(declared)
+    }
+
+    pub(super) fn sequence_name(&self, table: &Table, column: &str) -> String {
+        let is_taken = |name: &str| self.catalog().is_name_taken(&beside(&table.name, name));
+        beside(&table.name, &invent_name(&[ast::unqualified(&table.name), column], "seq", is_taken))
+            .into_owned()
+    }
+
+    pub(super) async fn alter_rarer_part(
+        &mut self,
+        old: &Arc<Table>,
+        action: &AlterAction,
+    ) -> Flow<()> {
+        let mut new = Table::clone(old);
+        match action {
+            AlterAction::SetType { column, declared, using } => {
+                let declared = self.column_type(column, declared)?;
+                return self.set_type(old, old.column(column)?, declared, using.as_ref()).await;
+            }
+            AlterAction::RenameConstraint { from, to } => {
+                return self.rename_part(old, from, to).await;
+            }
+            AlterAction::ValidateConstraint(name) => {
+                if let Some(position) = new.foreign_keys.iter().position(|key| key.name == *name) {
+                    new.foreign_keys[position].is_unproven = false;
+                    return self.put_with_verified_key(old, new, position).await;
+                }
+                let check = new.checks.iter_mut().find(|check| check.name == *name);
+                check.ok_or_else(|| no_constraint(old, name))?.is_unproven = false;
+                return self.put_verified(old, new).await;
+            }
+            AlterAction::AddIdentity { column: name, always, options } => {
+                let position = old.column(name)?;
+                let column = &mut new.columns[position];
+                if !column.not_null || column.default.is_some() {
+                    fail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "column \"{name}\" must be NOT NULL, and have no default"
+                    );
+                }
+                let sequence =
+                    options.name.clone().unwrap_or_else(|| self.sequence_name(old, name));
+                let options =
+                    ast::SequenceOptions { base: Some(column.declared.base), ..options.clone() };
+                self.claim_name(&sequence, false)?;
+                self.create_sequence(&sequence, &options, Some((old.name.clone(), position)))
+                    .await?;
+                column.default = Some(ColumnDefault::Identity { sequence, always: *always });
+            }
+            AlterAction::DropIdentity { column, if_exists } => {
+                let Some(ColumnDefault::Identity { sequence, .. }) =
+                    new.columns[old.column(column)?].default.take()
+                else {
+                    let error = error!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "column \"{column}\" is not an identity column"
+                    );
+                    return self.excuse(error, *if_exists);
+                };
+                self.remove(&self.catalog().relation(&sequence)?.clone()).await?;
+            }
+            AlterAction::EnableTrigger { name, is_enabled } => {
+                name.as_ref().map(|name| super::triggers::find_trigger(old, name)).transpose()?;
+                let meant = new
+                    .triggers
+                    .iter_mut()
+                    .filter(|it| name.as_ref().is_none_or(|name| it.name == *name));
+                meant.for_each(|trigger| trigger.is_enabled = *is_enabled);
+            }
+            _ => unreachable!("`alter` knows the others"),
+        }
+        self.put_table(new).await
+    }
+
+    /// Renames a constraint or an index.
+    pub(super) async fn rename_part(&mut self, old: &Table, from: &str, to: &str) -> Flow<()> {
+        if old.has_index(from) {
+            self.claim_name(&beside(&old.name, to), false)?;
+        } else if old.has_constraint(to) {
+            fail!(
+                DUPLICATE_OBJECT,
+                "constraint \"{to}\" for relation \"{}\" already exists",
+                old.name
+            );
+        }
+        let mut new = old.clone();
+        let names =
+            ([&mut new.key_name].into_iter().chain(new.indexes.iter_mut().map(|it| &mut it.name)))
+                .chain(new.checks.iter_mut().map(|it| &mut it.name))
+                .chain(new.foreign_keys.iter_mut().map(|it| &mut it.name));
+        to.clone_into(
+            { names }.find(|name| *name == from).ok_or_else(|| no_constraint(old, from))?,
+        );
+        new.checks.sort_by(|a, b| a.name.cmp(&b.name));
+        self.executor.await_access(old).await?;
+        self.put_table(new).await
+    }
+
+    async fn set_type(
+        &mut self,
+        old: &Arc<Table>,
+        position: usize,
+        declared: DeclaredType,
+        using: Option<&ast::Sourced<ast::Expr>>,
+    ) -> Flow<()> {
+        let (mut new, was) = (Table::clone(old), &old.columns[position]);
+        new.columns[position].declared = declared;
+        let mut binder = Binder::new(self.catalog(), Vec::new());
+        let column = ast::Expr {
+            kind: ast::ExprKind::Column { table: None, name: was.name.clone() },
+            position: 0,
+        };
+        let value = binder.value_of_row(old, using.map_or(&column, |using| &using.tree))?;
+        let keeps_rows = value.as_slot() == Some(position) && only_widens(was.declared, declared);
+        let (value, slot_count) =
+            (binder.assigned(value, &new.columns[position])?, binder.finish().0);
+        validate_default(self.catalog(), &new.columns[position], &self.executor.work.context)?;
+        new.paths().try_for_each(|path| require_indexable(&new, new.columns_of(path)))?;
+        new.bind_formulas()?;
+        let is_child = old.foreign_keys.iter().any(|key| key.columns.contains(&position));
+        let is_parent = self
+            .catalog()
+            .referrers(old)
+            .iter()
+            .any(|it| it.key().parent_columns.contains(&position));
+        if is_child || is_parent {
+            require_akin([was.declared.base, declared.base])?;
+            // Any other conversion among such types keeps a value, or fails.
+            if using.is_some_and(|_| {
+                !value.operands.iter().chain([&value]).any(|it| it.as_slot() == Some(position))
+            }) || matches!(value.operation, crate::plan::Operation::Function(_))
+                || (!keeps_rows && !declared.base.is_integer() && !declared.base.is_string())
+            {
+                unsupported!("changing the values of a column of a foreign key");
+            }
+        }
+        if let Some(ColumnDefault::Identity { sequence, .. }) = &was.default {
+            let options = ast::SequenceOptions { base: Some(declared.base), ..Default::default() };
+            self.alter_sequence(sequence, false, &options).await?;
+        }
+        let mut formulas =
+            old.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+        if keeps_rows && !formulas.any(|formula| formula.reads(position)) {
+            return self.put_table(new).await;
+        }
+        new.columns[position].missing = Value::Null;
+        new.lay_out();
+        let (paths, mut frame) = (old.paths().collect::<Vec<_>>(), Frame::new(&[], slot_count));
+        self.changer().rebuild(old, new, &paths, Some((position, &value, &mut frame))).await
+    }
+}

@@ -1,0 +1,148 @@
+//! What can be said of an object without changing what it does: its comment, its name, its owner.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, ObjectKind, ObjectName, unqualified};
+
+use super::Definer;
+use super::drop::find_object;
+use super::triggers::find_trigger;
+use crate::catalog::*;
+use crate::stop::{Flow, error, fail};
+use crate::system;
+
+impl Definer<'_, '_> {
+    /// The system table that lists the object, its oid there, and the number of its column.
+    fn address(&self, kind: ObjectKind, name: &ObjectName) -> Flow<(&'static str, Oid, usize)> {
+        let Some(table) = &name.table else {
+            if (kind, &*name.name) == (ObjectKind::Schema, PUBLIC) {
+                return Ok(("pg_namespace", system::PUBLIC_OID, 0));
+            }
+            return Ok(match find_object(self.catalog(), kind, name)? {
+                Object::Table(table) if kind == ObjectKind::Index => {
+                    let path =
+                        table.paths().find(|&path| table.name_of(path) == unqualified(&name.name));
+                    ("pg_class", table.oid_of(path.expect("it was found by that")), 0)
+                }
+                Object::Type(base) => ("pg_type", base.oid(), 0),
+                Object::Routine(routine) => ("pg_proc", routine.oid, 0),
+                Object::Schema(schema) => ("pg_namespace", schema.oid, 0),
+                Object::Role(role) => ("pg_authid", role.oid, 0),
+                relation => ("pg_class", relation.oid(), 0),
+            });
+        };
+        let name = &name.name;
+        if let (ObjectKind::Column, Object::View(view)) = (kind, self.catalog().relation(table)?) {
+            let position = view.columns.iter().position(|column| column.name == *name);
+            let missing = || {
+                error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist")
+            };
+            return Ok(("pg_class", view.oid, position.ok_or_else(missing)? + 1));
+        }
+        let table = self.catalog().table(table)?;
+        Ok(match kind {
+            ObjectKind::Column => ("pg_class", table.oid, table.column(name)? + 1),
+            ObjectKind::Trigger => ("pg_trigger", find_trigger(table, name)?.oid, 0),
+            _ => match system::constraints(table).find(|it| it.name == name) {
+                Some(constraint) => ("pg_constraint", constraint.oid, 0),
+                None => fail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                ),
+            },
+        })
+    }
+
+    pub(super) async fn comment(
+        &mut self,
+        kind: ObjectKind,
+        name: &ObjectName,
+        text: Option<&str>,
+    ) -> Flow<()> {
+        let (class, oid, column) = self.address(kind, name)?;
+        let comment = text.filter(|text| !text.is_empty()).map(|text| {
+            Object::Comment(Arc::new(Comment {
+                oid,
+                column,
+                class: system::oid_of(class),
+                text: text.to_owned(),
+            }))
+        });
+        self.executor.work.change_catalog(ObjectKey::Comment(oid, column), comment).await
+    }
+
+    /// Administrators own everything. A role that is named gets all privileges instead, and one that
+    /// does not exist, as in most dumps, gets nothing.
+    pub(super) async fn set_owner(
+        &mut self,
+        kind: ObjectKind,
+        name: &ObjectName,
+        owner: &str,
+    ) -> Flow<()> {
+        let is_role = self.catalog().role(owner).is_some_and(|role| !role.is_superuser);
+        let kind = match (kind, self.catalog().relation(&name.name)) {
+            (ObjectKind::Table | ObjectKind::View, Ok(_)) => ObjectKind::Table,
+            _ => self.address(kind, name).map(|_| kind)?,
+        };
+        if !is_role || matches!(kind, ObjectKind::Type | ObjectKind::Index | ObjectKind::Role) {
+            return Ok(());
+        }
+        let (objects, roles) = (Some(vec![name.clone()]), vec![owner.to_owned()]);
+        self.grant(&ast::Grant { privileges: None, kind, objects, schema: None, roles }, true).await
+    }
+
+    /// Of an index or a sequence.
+    pub(super) async fn rename(
+        &mut self,
+        kind: ObjectKind,
+        from: &str,
+        to: &str,
+        if_exists: bool,
+    ) -> Flow<()> {
+        let wanted = ObjectName { name: from.to_owned(), arguments: None, table: None };
+        let old = match find_object(self.catalog(), kind, &wanted) {
+            Ok(Object::Table(table)) => {
+                return self.rename_part(&table, unqualified(from), to).await;
+            }
+            Ok(Object::Sequence(sequence)) => sequence,
+            Ok(_) => unreachable!("the parser takes only those kinds"),
+            Err(error) => return self.excuse(error, if_exists),
+        };
+        let name = beside(from, to).into_owned();
+        self.claim_name(&name, false)?;
+        self.executor.work.change_catalog(ObjectKey::Relation(from.to_owned()), None).await?;
+        self.executor
+            .work
+            .put_object(Object::Sequence(Arc::new(Sequence {
+                name: name.clone(),
+                ..Sequence::clone(&old)
+            })))
+            .await?;
+        for table in self.catalog().tables().cloned().collect::<Vec<_>>() {
+            let mut new = Table::clone(&table);
+            for default in new.columns.iter_mut().flat_map(|column| &mut column.default) {
+                match default {
+                    ColumnDefault::Serial { sequence }
+                    | ColumnDefault::Identity { sequence, .. }
+                        if sequence == from =>
+                    {
+                        name.clone_into(sequence)
+                    }
+                    // Stored texts spell names in full.
+                    ColumnDefault::Text(text) => {
+                        let [from, to] =
+                            [from, &name].map(|it| format!("'{}'::regclass", spell_fully(it)));
+                        *text = text.replace(&from, &to);
+                    }
+                    _ => {}
+                }
+            }
+            if new.columns.iter().zip(&table.columns).any(|(a, b)| a.default != b.default) {
+                self.executor.await_access(&table).await?;
+                self.put_table(new).await?;
+            }
+        }
+        self.require_sound_views(from)
+    }
+}

@@ -1,0 +1,119 @@
+//! Triggers, and when constraints are checked.
+
+use conclave_syntax::ast;
+use conclave_value::{Result, Type};
+
+use super::Definer;
+use super::drop::depended_on;
+use crate::catalog::*;
+use crate::stop::{Flow, error, fail, unsupported};
+
+pub(super) fn find_trigger<'t>(table: &'t Table, name: &str) -> Result<&'t Trigger> {
+    let found = table.triggers.iter().find(|trigger| trigger.name == name);
+    found.ok_or_else(|| {
+        error!(UNDEFINED_OBJECT, "trigger \"{name}\" for table \"{}\" does not exist", table.name)
+    })
+}
+
+/// A condition is kept as text, which names columns.
+pub(super) fn refuse_if_in_condition(table: &Table, column: &str) -> Result<()> {
+    let mentions = |text: &String| text.to_lowercase().contains(&column.to_lowercase());
+    match table.triggers.iter().find(|trigger| trigger.condition.iter().any(mentions)) {
+        Some(trigger) => {
+            unsupported!("changing a column that the condition of trigger {} uses", trigger.name)
+        }
+        None => Ok(()),
+    }
+}
+
+impl Definer<'_, '_> {
+    pub(super) async fn create_trigger(&mut self, create: &ast::CreateTrigger) -> Flow<()> {
+        let ast::CreateTrigger { name, function, is_before, is_for_each_row, .. } = create.clone();
+        if let Object::View(_) = self.catalog().relation(&create.table)? {
+            unsupported!("a trigger on a view");
+        }
+        let mut table = Table::clone(self.catalog().table(&create.table)?);
+        match self.catalog().trigger_function(&function) {
+            None => fail!(UNDEFINED_FUNCTION, "function {function}() does not exist"),
+            Some(routine) if routine.returns != Some(Type::Trigger) || routine.is_sql => {
+                fail!(INVALID_OBJECT_DEFINITION, "function {function} must return type trigger")
+            }
+            Some(_) if is_for_each_row && create.events.contains(&"TRUNCATE") => {
+                unsupported!("TRUNCATE FOR EACH ROW")
+            }
+            Some(_) if !create.or_replace && find_trigger(&table, &name).is_ok() => {
+                fail!(
+                    DUPLICATE_OBJECT,
+                    "trigger \"{name}\" for relation \"{}\" already exists",
+                    table.name
+                )
+            }
+            Some(_) => table.triggers.retain(|trigger| trigger.name != name),
+        }
+        table.triggers.push(Trigger {
+            oid: NEW_OID,
+            events: create.events.iter().map(|&event| event.to_owned()).collect(),
+            columns: table.distinct_columns(&create.columns)?,
+            condition: create.condition.as_ref().map(|condition| condition.text.clone()),
+            arguments: create.arguments.clone(),
+            is_constraint: create.deferral.is_some(),
+            deferral: create.deferral.unwrap_or_default(),
+            is_enabled: true,
+            name,
+            function,
+            is_before,
+            is_for_each_row,
+        });
+        table.triggers.sort_by(|a, b| a.name.cmp(&b.name));
+        self.executor.await_access(&table).await?;
+        self.put_table(table).await
+    }
+
+    pub(super) async fn drop_triggers(
+        &mut self,
+        table: &Table,
+        is_meant: impl Fn(&Trigger) -> bool,
+    ) -> Flow<()> {
+        let mut table = table.clone();
+        table.triggers.retain(|trigger| !is_meant(trigger));
+        self.executor.await_access(&table).await?;
+        self.put_table(table).await
+    }
+
+    pub(super) async fn drop_triggers_of(&mut self, gone: &Routine, cascade: bool) -> Flow<()> {
+        let is_meant =
+            |trigger: &Trigger| gone.parameters.is_empty() && trigger.function == gone.name;
+        for user in self.catalog().dependents(&gone.name).cloned().collect::<Vec<_>>() {
+            let Object::Table(table) = user else { continue };
+            match table.triggers.iter().find(|trigger| is_meant(trigger)) {
+                Some(_) if cascade => self.drop_triggers(&table, is_meant).await?,
+                Some(trigger) => {
+                    let dependent = format!("trigger {} on table {}", trigger.name, table.name);
+                    return Err(depended_on(&format!("function {}", gone.name), &dependent).into());
+                }
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn set_constraints(
+        &mut self,
+        names: &[String],
+        is_deferred: bool,
+    ) -> Flow<()> {
+        for name in names.iter().map(|name| ast::unqualified(name)) {
+            let has_it = |table: &&std::sync::Arc<Table>| {
+                table.has_constraint(name) || find_trigger(table, name).is_ok()
+            };
+            if self.catalog().tables().find(has_it).is_none() {
+                fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
+            }
+            self.executor.work.deferred.set_mode(Some(name.to_owned()), is_deferred);
+        }
+        if names.is_empty() {
+            self.executor.work.deferred.set_mode(None, is_deferred);
+        }
+        self.changer().discharge_deferred(false).await
+    }
+}

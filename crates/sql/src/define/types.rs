@@ -1,0 +1,145 @@
+//! Enums, composite types and schemas.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{self, TypeDefinition};
+use conclave_value::{Labeled, Shape, UserType};
+
+use super::Definer;
+use super::drop::depended_on;
+use crate::catalog::*;
+use crate::stop::{Flow, error, fail, unsupported};
+
+/// Rows hold an enum's rank, so room is left between ranks for the labels that may be added.
+const RANK_GAP: i64 = 1 << 32;
+
+fn labeled(number: i64, label: &str) -> Flow<Arc<Labeled>> {
+    if label.len() > 63 {
+        fail!(INVALID_NAME, "invalid enum label \"{label}\"");
+    }
+    Ok(Arc::new(Labeled { number, label: label.into() }))
+}
+
+impl Definer<'_, '_> {
+    pub(super) async fn create_type(
+        &mut self,
+        name: &str,
+        definition: &TypeDefinition,
+    ) -> Flow<()> {
+        if self.catalog().is_name_taken(name) {
+            fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        let (names, shape): (Vec<_>, _) = match definition {
+            TypeDefinition::Enum(labels) => {
+                let ranked =
+                    labels.iter().zip(1..).map(|(label, rank)| labeled(rank * RANK_GAP, label));
+                (labels.iter().collect(), Shape::Enum(ranked.collect::<Flow<_>>()?))
+            }
+            TypeDefinition::Composite(fields) => {
+                let typed = fields
+                    .iter()
+                    .map(|(name, it)| Ok((name.as_str().into(), self.column_type(name, it)?)));
+                (
+                    fields.iter().map(|(name, _)| name).collect(),
+                    Shape::Row(typed.collect::<Flow<_>>()?),
+                )
+            }
+        };
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some(twice) = names.into_iter().find(|name| !seen.insert(*name)) {
+            fail!(DUPLICATE_COLUMN, "\"{twice}\" specified more than once");
+        }
+        let defined = UserType::new(self.catalog().next_oid()? + 1, name, shape).intern();
+        self.executor.work.put_object(Object::Type(defined)).await
+    }
+
+    pub(super) async fn add_label(&mut self, add: &ast::AddLabel) -> Flow<()> {
+        let ast::AddLabel { name, label, if_not_exists, beside } = add;
+        let (oid, mut labels) = match self.catalog().relation(name) {
+            Ok(Object::Type(old)) if let Some(labels) = old.labels() => {
+                (old.oid(), labels.to_vec())
+            }
+            Ok(_) => fail!(WRONG_OBJECT_TYPE, "{name} is not an enum"),
+            Err(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+        };
+        if labels.iter().any(|it| it.label == **label) {
+            return self.excuse(
+                error!(DUPLICATE_OBJECT, "enum label \"{label}\" already exists"),
+                *if_not_exists,
+            );
+        }
+        let position = match beside {
+            None => labels.len(),
+            Some((other, is_after)) => match labels.iter().position(|it| it.label == **other) {
+                Some(position) => position + usize::from(*is_after),
+                None => fail!(INVALID_PARAMETER_VALUE, "\"{other}\" is not an existing enum label"),
+            },
+        };
+        let below = labels[..position].last().map_or(0, |it| it.number);
+        let rank =
+            labels.get(position).map_or(below + RANK_GAP, |above| below.midpoint(above.number));
+        if rank == below {
+            unsupported!("adding yet another label at this place");
+        }
+        labels.insert(position, labeled(rank, label)?);
+        self.executor
+            .work
+            .put_object(Object::Type(UserType::new(oid, name, Shape::Enum(labels)).intern()))
+            .await
+    }
+
+    /// Drops the routines and the columns that have the type of `gone`.
+    pub(super) async fn drop_users_of_type(&mut self, gone: &Object, cascade: bool) -> Flow<()> {
+        let is_it =
+            |base: conclave_value::Type| base.user().is_some_and(|it| it.oid == gone.oid() + 1);
+        let users: Vec<_> = self.catalog().dependents(gone.name()).cloned().collect();
+        for user in users.iter().filter(|user| user.types().into_iter().any(is_it)) {
+            match user {
+                _ if !cascade => return Err(depended_on(&gone.title(), &user.title()).into()),
+                // They are found to be broken.
+                Object::View(_) => {}
+                Object::Table(_) => unsupported!(
+                    "dropping a column of {} along with {}",
+                    user.title(),
+                    gone.title()
+                ),
+                _ if self.catalog().object(&user.key()).is_none() => {}
+                _ => {
+                    self.remove(user).await?;
+                    Box::pin(self.drop_dependents(user, cascade)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn contents_of(&self, schema: &str) -> Vec<Object> {
+        let is_inside = |object: &&Object| {
+            matches!(
+                object,
+                Object::Table(_)
+                    | Object::View(_)
+                    | Object::Sequence(_)
+                    | Object::Routine(_)
+                    | Object::Type(_)
+            ) && schema_name(object.name()) == schema
+        };
+        self.catalog().objects().filter(is_inside).cloned().collect()
+    }
+
+    /// `public` is never gone, so creating it is allowed while it is empty.
+    pub(super) async fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Flow<()> {
+        if name.starts_with("pg_") || matches!(name, "information_schema" | "conclave") {
+            fail!(RESERVED_NAME, "unacceptable schema name \"{name}\"");
+        } else if name == PUBLIC && self.contents_of(name).is_empty() {
+            return Ok(());
+        } else if name == PUBLIC || self.catalog().schema(name).is_some() {
+            return self.excuse(
+                error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"),
+                if_not_exists,
+            );
+        }
+        let schema = Schema { oid: NEW_OID, name: name.to_owned(), grants: Grants::default() };
+        self.executor.work.put_object(Object::Schema(Arc::new(schema))).await
+    }
+}

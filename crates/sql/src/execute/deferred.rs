@@ -1,0 +1,48 @@
+//! The checks of constraints that a transaction has put off until its end.
+
+use conclave_syntax::ast::Deferral;
+use conclave_value::Value;
+use rpds::ListSync;
+
+use crate::catalog::Oid;
+
+/// The lists are persistent, so that a savepoint costs the same however long they are.
+#[derive(Clone, Default)]
+pub(crate) struct Deferred {
+    /// What `SET CONSTRAINTS` has said of one constraint or of all, the latest first.
+    modes: ListSync<(Option<String>, bool)>,
+    duties: ListSync<Duty>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Duty {
+    /// That of a foreign key or a trigger. If it has been dropped since, there is nothing to do.
+    pub oid: Oid,
+    /// The key that must have a parent if it has children, or the trigger's arguments.
+    pub values: Vec<Value>,
+}
+
+impl Deferred {
+    pub fn is_empty(&self) -> bool {
+        self.duties.is_empty()
+    }
+
+    pub fn defers(&self, name: &str, deferral: Deferral) -> bool {
+        let mut modes =
+            self.modes.iter().filter(|(own, _)| own.as_ref().is_none_or(|it| it == name));
+        deferral.is_deferrable && modes.next().map_or(deferral.is_initially_deferred, |(_, it)| *it)
+    }
+
+    pub fn set_mode(&mut self, name: Option<String>, is_deferred: bool) {
+        self.modes.push_front_mut((name, is_deferred));
+    }
+
+    pub fn add(&mut self, duty: Duty) {
+        self.duties.push_front_mut(duty);
+    }
+
+    /// In the order in which they arose.
+    pub fn take(&mut self) -> Vec<Duty> {
+        std::mem::take(&mut self.duties).reverse().iter().cloned().collect()
+    }
+}

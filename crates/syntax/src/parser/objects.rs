@@ -1,0 +1,166 @@
+//! Definitions of types, triggers and schemas, and what can be said of any object.
+
+use conclave_value::Result;
+
+use super::Parser;
+use crate::ast::*;
+use crate::keywords::is_among;
+use crate::lexer::Kind;
+
+impl Parser<'_> {
+    pub(super) fn object_kind(&mut self) -> Option<ObjectKind> {
+        self.eat_one_of(&[
+            ("table", ObjectKind::Table),
+            ("index", ObjectKind::Index),
+            ("sequence", ObjectKind::Sequence),
+            ("view", ObjectKind::View),
+            ("function", ObjectKind::Function),
+            ("procedure", ObjectKind::Procedure),
+            ("routine", ObjectKind::Routine),
+            ("role", ObjectKind::Role),
+            ("user", ObjectKind::Role),
+            ("type", ObjectKind::Type),
+            ("schema", ObjectKind::Schema),
+            ("trigger", ObjectKind::Trigger),
+        ])
+    }
+
+    pub fn object_of_kind(&mut self, kind: ObjectKind) -> Result<ObjectName> {
+        use ObjectKind::*;
+        let (table, name) = match kind {
+            Role | Schema => (None, self.name()?),
+            Column => self.column_name().map(|(table, name)| (Some(table), name))?,
+            Constraint | Trigger => {
+                let name = self.name()?;
+                (Some(self.expect("on").and_then(|()| self.object_name())?), name)
+            }
+            _ => (None, self.object_name()?),
+        };
+        let has_arguments = matches!(kind, Function | Procedure | Routine) && self.at("(");
+        let parameters = has_arguments.then(|| self.optional_items(Self::routine_parameter));
+        let arguments = parameters.transpose()?.map(|parameters| {
+            let inputs = parameters.into_iter().filter(|it| it.mode != ParameterMode::Out);
+            inputs.map(|parameter| parameter.declared).collect()
+        });
+        Ok(ObjectName { name, arguments, table })
+    }
+
+    /// `table.column` or `schema.table.column`.
+    pub(super) fn column_name(&mut self) -> Result<(String, String)> {
+        let (first, second) = (self.name()?, self.expect(".").and_then(|()| self.label())?);
+        Ok(match self.after(".", Self::label)? {
+            Some(column) => (super::in_schema(&first, second)?, column),
+            None => (first, second),
+        })
+    }
+
+    /// What follows the word `COMMENT`.
+    pub(super) fn comment(&mut self) -> Result<Statement> {
+        self.expect("on")?;
+        let is_built_in = self.eat("extension");
+        let kind = self
+            .eat_one_of(&[("column", ObjectKind::Column), ("constraint", ObjectKind::Constraint)])
+            .or_else(|| if is_built_in { Some(ObjectKind::Schema) } else { self.object_kind() })
+            .ok_or_else(|| self.unknown_object("COMMENT ON"))?;
+        let object = self.object_of_kind(kind)?;
+        self.expect("is")?;
+        let text = if self.eat("null") { None } else { Some(self.expect_token(Kind::String)?) };
+        Ok(if is_built_in {
+            Statement::Nothing("COMMENT")
+        } else {
+            Statement::Comment { kind, object, text }
+        })
+    }
+
+    pub(super) fn create_schema(&mut self) -> Result<Statement> {
+        self.expect("schema")?;
+        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
+        self.refuse(&["authorization", "create"])?;
+        Ok(Statement::CreateSchema { name, if_not_exists })
+    }
+
+    pub(super) fn create_extension(&mut self) -> Result<Statement> {
+        self.expect("extension")?;
+        self.eat("if not exists");
+        let name = self.name()?;
+        if !is_among(&name, "plpgsql pgcrypto uuid-ossp") {
+            return Err(self.unsupported(format_args!("the extension {name}")));
+        }
+        self.eat("with");
+        self.after("schema", Self::name)?;
+        Ok(Statement::CreateExtension)
+    }
+
+    pub(super) fn create_type(&mut self) -> Result<Statement> {
+        self.expect("type")?;
+        let name = self.object_name()?;
+        let definition = if self.eat("as enum") {
+            TypeDefinition::Enum(self.optional_items(|parser| parser.expect_token(Kind::String))?)
+        } else if self.eat("as") && self.at("(") {
+            TypeDefinition::Composite(self.optional_items(|it| Ok((it.name()?, it.type_name()?)))?)
+        } else {
+            return Err(self.unsupported("a type that is neither an enum nor composite"));
+        };
+        Ok(Statement::CreateType { name, definition })
+    }
+
+    pub(super) fn add_label(&mut self, name: String) -> Result<Statement> {
+        self.expect("add value")?;
+        let (if_not_exists, label) = (self.eat("if not exists"), self.expect_token(Kind::String)?);
+        let is_after = self.eat_one_of(&[("before", false), ("after", true)]);
+        let beside = is_after.map(|it| self.expect_token(Kind::String).map(|other| (other, it)));
+        Ok(Statement::AddLabel(AddLabel {
+            name,
+            label,
+            if_not_exists,
+            beside: beside.transpose()?,
+        }))
+    }
+
+    pub(super) fn create_trigger(&mut self, or_replace: bool) -> Result<Statement> {
+        const EVENTS: &[(&str, &str)] = &[
+            ("insert", "INSERT"),
+            ("delete", "DELETE"),
+            ("update", "UPDATE"),
+            ("truncate", "TRUNCATE"),
+        ];
+        let is_constraint = self.eat("constraint");
+        let name = self.expect("trigger").and_then(|()| self.name())?;
+        self.refuse(&["instead of"])?;
+        let is_before = !is_constraint && self.eat("before");
+        if !is_before {
+            self.expect("after")?;
+        }
+        let (mut events, mut columns) = (Vec::new(), Vec::new());
+        while events.is_empty() || self.eat("or") {
+            events.push(self.expect_one_of(EVENTS)?);
+            if events.ends_with(&["UPDATE"]) {
+                columns = self.list_after("of", Self::name)?;
+            }
+        }
+        let table = self.expect("on").and_then(|()| self.object_name())?;
+        self.refuse(&["from", "referencing"])?;
+        let deferral = is_constraint.then(|| self.deferral());
+        let is_for_each_row = self.eat("for") && {
+            self.eat("each");
+            self.expect_one_of(&[("row", true), ("statement", false)])?
+        };
+        let condition =
+            self.after("when", |it| it.parenthesized(|it| it.sourced(Self::expression)))?;
+        self.expect_one_of(&[("execute function", ()), ("execute procedure", ())])?;
+        let (function, arguments) = (self.object_name()?, self.optional_items(Self::option_value)?);
+        Ok(Statement::CreateTrigger(Box::new(CreateTrigger {
+            name,
+            table,
+            or_replace,
+            deferral,
+            is_before,
+            events,
+            columns,
+            is_for_each_row,
+            condition,
+            function,
+            arguments,
+        })))
+    }
+}
