@@ -79,5 +79,8 @@ test-tools:
 	@scripts/require.sh libpostgresql-jdbc-java test -e /usr/share/java/postgresql.jar
 	@scripts/require.sh npm npm --version
 	@test -e target/node/node_modules/pg || npm install --silent --prefix target/node pg@8
+	@scripts/require.sh python3-venv /usr/bin/python3 -c 'import ensurepip'
+	@test -e target/python/bin/django-admin || { /usr/bin/python3 -m venv --system-site-packages target/python && \
+		target/python/bin/pip install --quiet 'psycopg>=3.1.8' 'sqlalchemy==2.*' alembic asyncpg 'django==5.*'; }
 	@scripts/require.sh systemd systemd-analyze --version
 	@scripts/promtool.sh target/tools

@@ -159,7 +159,7 @@ fn read_row(
     // A condition on the time or the time zone may have held only when the row was written.
     check_row(table, row, &Context::default()).or_else(|error| {
         let is_timely = table.checks.iter().any(|check| {
-            Some(&check.name) == error.constraint.as_ref() && !check.condition.is_immutable()
+            Some(&check.name) == error.constraint.as_ref() && !check.condition.bound.is_immutable()
         });
         if is_timely { Ok(()) } else { Err(error) }
     })

@@ -10,13 +10,13 @@
 //! 3. Lifting literals never changes a statement's meaning: see [`Lifter`].
 
 pub mod ast;
-mod keywords;
 mod lexer;
 mod lift;
 mod parser;
 
 use conclave_value::Result;
 
+use conclave_value::keywords;
 pub use keywords::quote_identifier;
 pub use lift::{Lifted, Lifter};
 use parser::Parser;

@@ -22,6 +22,7 @@ mod format;
 mod functions;
 mod json;
 pub mod key;
+pub mod keywords;
 mod numeric;
 mod record;
 mod resolve;

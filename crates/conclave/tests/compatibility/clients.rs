@@ -4,10 +4,12 @@ use std::path::Path;
 
 use conclave_testbed::{Process, Testbed};
 
+use crate::oracle::Oracle;
 use crate::peer::{connect, variable};
 use crate::start_cluster;
 
 const PYTHON: &str = "/usr/bin/python3";
+const PYTHON_WITH_FRAMEWORKS: &str = "target/python/bin/python";
 const JDBC_DRIVER: &str = "--class-path=/usr/share/java/postgresql.jar";
 const DRIVER_CHECKS: &str = "crates/conclave/tests/compatibility/drivers";
 
@@ -114,9 +116,9 @@ fn psql_describes_and_copies() {
         "create table cards (id serial primary key, account bigint references accounts); create user bank",
     );
     for (command, expected) in [
-        ("\\dt", "public|accounts|table|administrator\npublic|cards|table"),
+        ("\\dt", "public|accounts|table|conclave\npublic|cards|table"),
         ("\\dt public.*s?ers", "public|transfers|table"),
-        ("\\di", "public|entries_pkey|index|administrator|entries"),
+        ("\\di", "public|entries_pkey|index|conclave|entries"),
         ("\\d", "public|cards_id_seq|sequence"),
         ("\\d accounts", "entries|bigint||not null|0"),
         ("\\d cards_pkey", "id|integer|yes|id"),
@@ -203,4 +205,53 @@ fn the_examples_fail_over_and_pay_once() {
         assert!(pay("8", "2000000000000").contains("accounts_balance_check"));
     }
     assert_eq!(psql(&cluster, 2, "select count(*), sum(amount) from transfers"), "2|200");
+}
+
+fn start_bank() -> Testbed {
+    let cluster = start_cluster(false);
+    let script = format!("--file={DRIVER_CHECKS}/bank.sql");
+    run(&cluster, 1, "psql", &["-X", "--set=ON_ERROR_STOP=1", &script]);
+    cluster
+}
+
+#[test]
+fn frameworks_reflect_and_migrate() {
+    let cluster = start_bank();
+    for framework in ["sqlalchemy", "asyncpg", "django"] {
+        let script = format!("{DRIVER_CHECKS}/tools.py");
+        run(&cluster, 2, "env", &[PYTHON_WITH_FRAMEWORKS, &script, framework]);
+    }
+}
+
+#[test]
+fn jdbc_finds_the_metadata_that_postgresql_gives() {
+    let printed =
+        run(&start_bank(), 2, "java", &[JDBC_DRIVER, &format!("{DRIVER_CHECKS}/Metadata.java")]);
+    assert_eq!(printed, include_str!("drivers/metadata.txt").trim_end());
+}
+
+/// A dump that has been through Conclave restores to just what PostgreSQL had.
+#[test]
+fn dumps_go_in_and_out() {
+    let (cluster, oracle) = (start_cluster(false), Oracle::start());
+    let shell = |script: &str| {
+        let script = format!(
+            "set -eo pipefail; theirs='{}'; load='psql -Xq --set=ON_ERROR_STOP=1'; {script}",
+            oracle.address()
+        );
+        run(&cluster, 1, "bash", &["-c", &script])
+    };
+    shell(&format!("$load --file={DRIVER_CHECKS}/bank.sql \"$theirs\""));
+    let their_dump = || shell(r#"pg_dump "$theirs" | grep -v 'restrict '"#);
+    let before = their_dump();
+    for script in [
+        r#"pg_dump --no-owner "$theirs" | $load"#,
+        r#"pg_dump -Fc "$theirs" | pg_restore --clean --no-owner --single-transaction -d "$PGDATABASE""#,
+        r#"pg_dump -Fc | pg_restore --clean -d "$PGDATABASE""#,
+    ] {
+        shell(script);
+        shell(r#"pg_dump --clean --no-owner | $load "$theirs""#);
+        assert_eq!(their_dump(), before, "{script}");
+    }
+    cluster.succeed(["check"]);
 }

@@ -54,6 +54,11 @@ impl Oracle {
         output.status.success()
     }
 
+    /// For a client's `--dbname`.
+    pub fn address(&self) -> String {
+        format!("host={} port=5432 user=oracle dbname=postgres", self.directory.path().display())
+    }
+
     pub fn connect(&self) -> Peer {
         let mut peer =
             Peer::over(UnixStream::connect(self.directory.path().join(".s.PGSQL.5432")).unwrap());

@@ -241,6 +241,8 @@ fn record(tag: u8, mut body: &[u8], transcript: &mut Transcript) {
         body.advance(6);
         let (oid, size, _modifier, format) =
             (body.get_u32(), body.get_i16(), body.get_i32(), body.get_u16());
+        // Each system numbers the types of its users in its own way.
+        let oid = oid.min(1 << 14);
         format!("{name}:{oid}/{size}/{format}")
     };
     let value = |body: &mut &[u8]| match usize::try_from(body.get_i32()) {

@@ -3,7 +3,10 @@
 use crate::Comparison;
 
 fn compare(script: &str) {
-    let mut comparison = Comparison::start();
+    compare_in(Comparison::start(), script);
+}
+
+fn compare_in(mut comparison: Comparison, script: &str) {
     let mut sql = String::new();
     for line in script.lines().filter(|line| !line.is_empty() && !line.starts_with("--")) {
         sql += line;
@@ -67,4 +70,11 @@ fn sessions() {
 #[test]
 fn values() {
     compare(include_str!("cases/values.sql"));
+}
+
+#[test]
+fn objects() {
+    let mut comparison = Comparison::start();
+    comparison.statement(include_str!("drivers/bank.sql"));
+    compare_in(comparison, include_str!("cases/objects.sql"));
 }

@@ -96,12 +96,7 @@ impl Binder<'_> {
 
     pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
         let name = unqualified(&call.name);
-        if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
-            fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
-        }
-        if super::grouping::is_window_function(name) {
-            fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
-        }
+        require_plain(name, call)?;
         let mut arguments = self.arguments(call)?;
         // JDBC marks the place of a function's result with a parameter of this type.
         arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
@@ -409,4 +404,14 @@ fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError
         NoChoice::Ambiguous => error!(AMBIGUOUS_FUNCTION, "{kind} {name}({types}) is not unique"),
     }
     .with_hint("You might need to add explicit type casts.")
+}
+
+fn require_plain(name: &str, call: &FunctionCall) -> Result<()> {
+    if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
+        fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
+    }
+    if super::grouping::is_window_function(name) {
+        fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+    }
+    Ok(())
 }

@@ -129,7 +129,9 @@ impl Binder<'_> {
         if declared.base == Type::Jsonb {
             unsupported!("a subscript of jsonb");
         }
-        let Some(element) = declared.element() else {
+        let letter =
+            (declared.base == Type::Name && subscripts.len() == 1).then_some(Type::Letter.into());
+        let Some(element) = declared.element().or(letter) else {
             fail!(
                 DATATYPE_MISMATCH,
                 "cannot subscript type {declared} because it does not support subscripting"
@@ -137,6 +139,10 @@ impl Binder<'_> {
         };
         for subscript in self.expressions(subscripts)? {
             arguments.push(self.argument_of("a subscript", subscript, Type::Int4)?);
+        }
+        if letter.is_some() {
+            let function = resolve_function("name[]", &[Type::Text, Type::Int4])?.function;
+            return Ok(Expression::new(Operation::Function(function), arguments, element));
         }
         let name = if subscripts.len() == 1 { "[]" } else { "[:]" };
         let Resolved { function, result, .. } = resolve_function(name, &types_of(&arguments))?;

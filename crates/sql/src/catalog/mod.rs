@@ -28,6 +28,7 @@ pub(crate) use table::*;
 
 use crate::routine::Program;
 use crate::stop::fail;
+use crate::system::Description;
 
 type HashMap<K, V> = rpds::HashTrieMapSync<K, V, rustc_hash::FxBuildHasher>;
 
@@ -66,6 +67,7 @@ struct Contents {
     dependents: Set<(String, ObjectKey)>,
     /// Whose each is.
     oids: HashMap<Oid, ObjectKey>,
+    description: Arc<Description>,
 }
 
 /// All that one name stands for. It is replaced whenever any of that changes.
@@ -106,6 +108,7 @@ impl Referrer {
 impl Contents {
     /// Replaces, adds or removes one object.
     fn set(&mut self, key: ObjectKey, object: Option<Object>) {
+        self.description = Arc::default();
         if let Some(old) = self.objects.get(&key).cloned() {
             self.objects.remove_mut(&key);
             self.withdraw(&old);
@@ -190,10 +193,10 @@ impl Contents {
                 self.routines.remove_mut(&routine.id);
                 self.edit(&routine.name, |it| it.overloads.retain(|it| it.id != routine.id));
             }
-            Object::Sequence(sequence) => {
-                if self.sequences.get(&sequence.id).is_some_and(|it| Arc::ptr_eq(it, sequence)) {
-                    self.sequences.remove_mut(&sequence.id);
-                }
+            Object::Sequence(sequence)
+                if self.sequences.get(&sequence.id).is_some_and(|it| Arc::ptr_eq(it, sequence)) =>
+            {
+                self.sequences.remove_mut(&sequence.id);
             }
             Object::Role(role) => _ = self.roles.remove_mut(&role.name),
             Object::Hold(hold) => _ = self.holds.remove_mut(&hold.tree),
@@ -243,6 +246,10 @@ impl Catalog {
             last @ ..0x7FF0_0000 => Ok(last + OID_STRIDE),
             _ => fail!(PROGRAM_LIMIT_EXCEEDED, "all identifiers for objects have been used"),
         }
+    }
+
+    pub fn description(&self) -> &Description {
+        &self.whole().description
     }
 
     pub fn object(&self, key: &ObjectKey) -> Option<&Object> {
@@ -352,7 +359,10 @@ impl Catalog {
     }
 
     pub fn routine(&self, id: RoutineId) -> Option<&Arc<Routine>> {
-        self.whole().routines.get(&id).map(|compiled| &compiled.routine)
+        match &self.whole().routines.get(&id)?.subject {
+            Subject::Routine(routine) => Some(routine),
+            Subject::Trigger(table, at) => self.trigger_function(&table.triggers[*at].function),
+        }
     }
 
     /// The routine's compiled form, which is made when it is first wanted.

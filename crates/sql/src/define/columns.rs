@@ -153,15 +153,17 @@ impl Definer<'_, '_> {
     ) -> Flow<()> {
         let (mut new, was) = (Table::clone(old), &old.columns[position]);
         new.columns[position].declared = declared;
-        let mut binder = Binder::new(self.catalog(), Vec::new());
         let column = ast::Expr {
             kind: ast::ExprKind::Column { table: None, name: was.name.clone() },
             position: 0,
         };
-        let value = binder.value_of_row(old, using.map_or(&column, |using| &using.tree))?;
-        let keeps_rows = value.as_slot() == Some(position) && only_widens(was.declared, declared);
-        let (value, slot_count) =
-            (binder.assigned(value, &new.columns[position])?, binder.finish().0);
+        let (keeps_rows, value, slot_count) = {
+            let mut binder = Binder::new(self.catalog(), Vec::new());
+            let value = binder.value_of_row(old, using.map_or(&column, |using| &using.tree))?;
+            let keeps_rows =
+                value.as_slot() == Some(position) && only_widens(was.declared, declared);
+            (keeps_rows, binder.assigned(value, &new.columns[position])?, binder.finish().0)
+        };
         validate_default(self.catalog(), &new.columns[position], &self.executor.work.context)?;
         new.paths().try_for_each(|path| require_indexable(&new, new.columns_of(path)))?;
         new.bind_formulas()?;
@@ -186,9 +188,7 @@ impl Definer<'_, '_> {
             let options = ast::SequenceOptions { base: Some(declared.base), ..Default::default() };
             self.alter_sequence(sequence, false, &options).await?;
         }
-        let mut formulas =
-            old.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
-        if keeps_rows && !formulas.any(|formula| formula.reads(position)) {
+        if keeps_rows && !old.indexes.iter().any(|it| !it.is_plain() && it.reads(position)) {
             return self.put_table(new).await;
         }
         new.columns[position].missing = Value::Null;

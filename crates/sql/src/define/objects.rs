@@ -81,7 +81,7 @@ impl Definer<'_, '_> {
             );
         }
         let fits = |value| [-greatest - 1, *minimum, value, *maximum, greatest].is_sorted();
-        if minimum >= maximum || !fits(*start) || !options.restart.flatten().is_none_or(fits) {
+        if *minimum >= *maximum || !fits(*start) || !options.restart.flatten().is_none_or(fits) {
             fail!(
                 INVALID_PARAMETER_VALUE,
                 "START and RESTART must lie between MINVALUE ({minimum}) and a greater MAXVALUE ({maximum}), within the type"

@@ -86,7 +86,7 @@ pub(crate) struct Executor<'a> {
     pub engine: &'a Engine,
     pub work: &'a mut Work,
     pub origin: Option<Origin<'a>>,
-    caller: Caller,
+    pub caller: Caller,
     /// Whose grants apply, if anyone's do.
     pub role: Option<Arc<str>>,
     /// Zero outside routines. Each adds how deeply the statement that called it is nested.

@@ -413,8 +413,14 @@ impl Compiler<'_> {
     /// SQL, unlike PL/pgSQL, converts a result only as an assignment to a column would.
     fn is_mistyped(&self, last: &Statement) -> bool {
         let Ok(plan) = self.plan(last) else { return false };
-        let (fields, results) =
+        let (fields, mut results) =
             (plan.fields.as_deref().unwrap_or_default(), self.routine.results());
+        if let [(_, only)] = results[..]
+            && let Some(own) = only.fields()
+            && !matches!(fields, [it] if it.declared.base.is_row())
+        {
+            results = own.iter().map(|(name, it)| (name.to_string(), it.base)).collect();
+        }
         let fits = |(field, (_, base)): (&Field, &(String, Type))| {
             Cast::find(field.declared.base, *base, Coercion::Assignment).is_some()
         };

@@ -358,7 +358,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             // If the error is caught, the rows before it are part of the result.
             let Executor { work, engine, .. } = &*self.executor;
             for row in (0..).map_while(|position| rows.get(position)) {
-                let values = targets.iter().map(|(_, value)| value.evaluate(row, &work.context));
+                let values = targets.iter().map(|target| target.value.evaluate(row, &work.context));
                 result.push(values.collect::<Result<Vec<_>, _>>()?, engine)?;
             }
         }

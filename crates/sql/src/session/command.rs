@@ -113,12 +113,12 @@ impl Block {
                 executor.work.statement += 1;
                 Err(error.clone().into())
             }
-            framing if let Some(name) = framing.described_cursor() => {
+            _ if let Some(name) = step.described_cursor() => {
                 let fields = Responder::new(executor).cursor_fields(name)?;
-                if let Step::Describe(_, None) = framing {
+                if let Step::Describe(_, None) = step {
                     executor.work.answers.put(&Response::ParameterDescription(Vec::new()))?;
                 }
-                let formats = if let Step::Describe(_, Some(it)) = framing {
+                let formats = if let Step::Describe(_, Some(it)) = step {
                     it.clone()
                 } else {
                     Formats::default()
@@ -201,23 +201,20 @@ impl Block {
         Ok(match control {
             Begin(modes) | Start(modes) => {
                 if std::mem::replace(&mut self.is_explicit, true) {
-                    executor.notice(
-                        Severity::Warning,
-                        error!(
-                            ACTIVE_SQL_TRANSACTION,
-                            "there is already a transaction in progress"
-                        ),
-                    )?;
+                    let busy = error!(
+                        ACTIVE_SQL_TRANSACTION,
+                        "there is already a transaction in progress"
+                    );
+                    executor.notice(Severity::Warning, busy)?;
                 }
                 set_modes(*modes, executor)?;
                 if matches!(control, Begin(_)) { "BEGIN" } else { "START TRANSACTION" }
             }
             Commit | Rollback => {
                 if !self.is_explicit {
-                    executor.notice(
-                        Severity::Warning,
-                        error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"),
-                    )?;
+                    let idle =
+                        error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+                    executor.notice(Severity::Warning, idle)?;
                 }
                 let commits = *control == Commit && !self.is_failed;
                 if commits && !executor.work.deferred.is_empty() {

@@ -250,9 +250,7 @@ impl Names {
         steps: &mut Vec<Step>,
     ) -> Result<()> {
         let (source, first) = (client_text(text)?, steps.len());
-        if let Some(translated) = crate::system::translate(source) {
-            return self.query(&translated.into(), engine, steps);
-        }
+
         if self.lifter.lift(source)
             && self.lifted(text, engine, steps).is_ok()
             && steps.len() > first

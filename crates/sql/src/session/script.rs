@@ -320,16 +320,15 @@ impl Script {
             forwarded.require_version(&self.work.catalog)?;
         }
         let origin = origin.map(Origin::reborrow);
-        let (mut executor, mut failed) =
-            (Executor::new(engine, &mut self.work, origin, routine::call), None);
+        let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
+        let mut failed = None;
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
+            let is_new = position >= self.first;
             let Work { answers, statement, .. } = &*executor.work;
             let (given, held, statement) = (answers.given(), answers.held().len(), *statement);
             let outcome = match self.block.perform(step, &mut executor).await {
-                Err(Stop::Interrupted(error))
-                    if position >= self.first && self.block.has_savepoints() =>
-                {
+                Err(Stop::Interrupted(error)) if is_new && self.block.has_savepoints() => {
                     // From now on the step is just its error, unless some of its rows have left.
                     match executor.work.answers.given() == given {
                         true => executor.work.answers.truncate(held),
@@ -343,11 +342,10 @@ impl Script {
             };
             match outcome {
                 Ok(()) => {}
-                Err(Stop::Error(mut error)) => {
-                    executor.redact(&mut error);
-                    executor.work.answers.put(&Response::Error(error))?;
+                Err(Stop::Error(error)) => {
+                    answer_with(error, &mut executor)?;
                     self.block.is_failed = true;
-                    if position >= self.first {
+                    if is_new {
                         failed = Some(position - self.first);
                         break;
                     }
@@ -355,12 +353,11 @@ impl Script {
                 Err(stop) => return Err(stop),
             }
         }
-        if !executor.work.deferred.is_empty() && self.block.ending(self.closes) == Ending::Committed
-        {
+        let commits = || self.block.ending(self.closes) == Ending::Committed;
+        if !executor.work.deferred.is_empty() && commits() {
             match Box::pin(self.block.discharge(&mut executor)).await {
-                Err(Stop::Error(mut error)) => {
-                    executor.redact(&mut error);
-                    executor.work.answers.put(&Response::Error(error))?;
+                Err(Stop::Error(error)) => {
+                    answer_with(error, &mut executor)?;
                     failed = Some(self.steps.len().saturating_sub(self.first + 1));
                 }
                 outcome => outcome?,
@@ -428,4 +425,9 @@ impl Script {
             self.work.step_bytes = 0;
         }
     }
+}
+
+fn answer_with(mut error: conclave_value::SqlError, executor: &mut Executor<'_>) -> Flow<()> {
+    executor.redact(&mut error);
+    executor.work.answers.put(&Response::Error(error))
 }

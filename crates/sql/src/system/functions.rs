@@ -1,11 +1,16 @@
 //! The functions that look at the catalog or the session.
 
-use conclave_value::{Result, Shape, Text, Type, UserType, Value, choose_overload};
+use conclave_syntax::ast::Privilege;
+use conclave_value::{DeclaredType, Result, Shape, Text, Type, UserType, Value, choose_overload};
 
 use super::Field;
+use super::deparse::{Deparser, index_parts};
+use super::describe::{default_access, privileges};
+use super::lookup::Lookup;
+use crate::catalog::Object;
 use crate::execute::Executor;
 use crate::plan::Expression;
-use crate::stop::{Flow, unsupported};
+use crate::stop::Flow;
 
 /// Its result is null if its first argument is.
 pub(crate) struct SystemFunction {
@@ -36,7 +41,11 @@ static FUNCTIONS: &[SystemFunction] = {
     use Type::*;
     functions! {
         "version"() -> Text => |_, _| concat!("PostgreSQL 15.0 (Conclave ", env!("CARGO_PKG_VERSION"), ")");
-        "current_schema"() -> Name => |_, _| "public";
+        "current_schema"() -> Name => |it, _| it.catalog().searched_schemas().next();
+        "current_schemas"(Bool) -> Array(&Name) => |it, given| {
+            let implicit = given[0].is_true().then_some("pg_catalog");
+            Vec::from_iter(implicit.into_iter().chain(it.catalog().searched_schemas()))
+        };
         "session_user"() -> Name => |it, _| &*it.identity()?.user.name;
         "current_database" | "current_catalog"() -> Name => |it, _| &it.identity()?.database;
         "pg_get_serial_sequence"(Text, Text) -> Text => |it, names| match names {
@@ -44,12 +53,185 @@ static FUNCTIONS: &[SystemFunction] = {
             _ => Value::Null,
         };
         "pg_backend_pid"() -> Int4 => |it, _| it.identity()?.pid().0;
-        "::"(Text) -> Text => |_, _| refuse()?;
+        "pg_is_in_recovery"() -> Bool => |_, _| false;
+        "pg_encoding_to_char"(Int4) -> Name => |_, given| if oid(given) == 6 { "UTF8" } else { "" };
+        "getdatabaseencoding" | "pg_client_encoding"() -> Name => |_, _| "UTF8";
+        "quote_ident"(Text) -> Text => |_, given| conclave_syntax::quote_identifier(text(given));
+
+        "regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given)?;
+        "regtype"(Text) -> RegType => |it, given| refer(it, RegType, given)?;
+        "regproc"(Text) -> RegProc => |it, given| refer(it, RegProc, given)?;
+        "regprocedure"(Text) -> RegProcedure => |it, given| refer(it, RegProcedure, given)?;
+        "regnamespace"(Text) -> RegNamespace => |it, given| refer(it, RegNamespace, given)?;
+        "regrole"(Text) -> RegRole => |it, given| refer(it, RegRole, given)?;
+        "to_regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given).ok();
+        "to_regtype"(Text) -> RegType => |it, given| refer(it, RegType, given).ok();
+        "to_regproc"(Text) -> RegProc => |it, given| refer(it, RegProc, given).ok();
+        "to_regprocedure"(Text) -> RegProcedure => |it, given| refer(it, RegProcedure, given).ok();
+        "to_regnamespace"(Text) -> RegNamespace => |it, given| refer(it, RegNamespace, given).ok();
+        "to_regrole"(Text) -> RegRole => |it, given| refer(it, RegRole, given).ok();
+        "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible"(Oid) -> Bool =>
+            |it, given| lookup(it).is_visible(oid(given));
+        "pg_collation_is_visible"(Oid) -> Bool => |_, _| true;
+        "pg_get_userbyid"(Oid) -> Name => |it, given| lookup(it).role_name(oid(given)).unwrap_or("unknown");
+        "obj_description"(Oid) -> Text => |it, given| lookup(it).comment(oid(given), 0);
+        "obj_description" | "shobj_description"(Oid, Name) -> Text => |it, given| lookup(it).comment(oid(given), 0);
+        "col_description"(Oid, Int4) -> Text => |it, given| lookup(it).comment(oid(given), oid(&given[1..]) as usize);
+        "acldefault"(Letter, Oid) -> Array(&Text) => |it, given|
+            lookup(it).role_name(oid(&given[1..])).map(|owner| default_access(text(given), owner));
+        "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Oid, Text) -> Bool =>
+            |it, given| is_allowed(it, RegClass, given)?;
+        "has_table_privilege" | "has_sequence_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+
+        "format_type"(Oid, Int4) -> Text => |it, given| format_type(it, given);
+        "pg_get_expr"(Text, Oid) -> Text => |it, given| expression(it, given)?;
+        "pg_get_expr"(Text, Oid, Bool) -> Text => |it, given| expression(it, given)?;
+        "pg_get_indexdef"(Oid) -> Text => |it, given| index(it, given)?;
+        "pg_get_indexdef"(Oid, Int4, Bool) -> Text => |it, given| index(it, given)?;
+        "pg_get_constraintdef"(Oid) -> Text => |it, given| constraint(it, given)?;
+        "pg_get_constraintdef"(Oid, Bool) -> Text => |it, given| constraint(it, given)?;
+        "pg_get_triggerdef"(Oid) -> Text => |it, given| trigger(it, given)?;
+        "pg_get_triggerdef"(Oid, Bool) -> Text => |it, given| trigger(it, given)?;
+        "pg_get_viewdef"(Oid) -> Text => |it, given| view(it, given)?;
+        "pg_get_viewdef"(Oid, Bool) -> Text => |it, given| view(it, given)?;
+        "pg_get_viewdef"(Text) -> Text => |it, given| view(it, given)?;
+        "pg_get_viewdef"(Text, Bool) -> Text => |it, given| view(it, given)?;
+        "pg_get_functiondef"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).routine(own));
+        "pg_get_function_arguments"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, true));
+        "pg_get_function_identity_arguments"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, false));
+        "pg_get_function_result"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).and_then(|own| deparser(it, &[]).result(own));
+
+        "pg_size_pretty"(Int8) -> Text => |_, given| size(given[0].as_int().unwrap_or_default());
+        // The sizes of trees are not known here.
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size"(RegClass) -> Int8 =>
+            |_, _| Value::Null;
+
+        // No object has what these describe.
+        "pg_get_function_sqlbody" | "pg_get_partkeydef" | "pg_get_ruledef" | "pg_get_statisticsobjdef"
+            | "pg_get_statisticsobjdef_columns" | "pg_get_partition_constraintdef"(Oid) -> Text => |_, _| Value::Null;
+        "pg_get_ruledef"(Oid, Bool) -> Text => |_, _| Value::Null;
+        "pg_tablespace_location"(Oid) -> Text => |_, _| "";
+        "pg_relation_is_publishable"(Oid) -> Bool => |_, _| false;
+        "pg_partition_ancestors"(Oid) -> Array(&RegClass), yields [("relid", RegClass)] => |_, _| Value::list([]);
+        "pg_options_to_table"(Array(&Text)) -> Array(&Record), yields [("option_name", Text), ("option_value", Text)] =>
+            |_, given| options(given);
     }
 };
 
-fn refuse() -> Flow<Value> {
-    unsupported!("a cast to the name of an object")
+/// The first argument, which is a number.
+fn oid(arguments: &[Value]) -> u32 {
+    if let [Value::Int(number), ..] = arguments { *number as u32 } else { 0 }
+}
+
+/// The first argument, which is a string.
+fn text(arguments: &[Value]) -> &str {
+    if let [Value::Text(text), ..] = arguments { text } else { "" }
+}
+
+fn lookup<'e>(executor: &'e Executor) -> Lookup<'e> {
+    Lookup { catalog: executor.catalog(), administrator: &executor.engine.settings().administrator }
+}
+
+fn deparser<'e>(executor: &'e Executor, arguments: &[Value]) -> Deparser<'e> {
+    let is_pretty = matches!(arguments, [.., Value::Bool(true)]);
+    Deparser { catalog: executor.catalog(), is_pretty }
+}
+
+/// The first argument, which is an object's name or identifier.
+fn identify(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<u32> {
+    match arguments {
+        [Value::Text(name), ..] => lookup(executor).find(kind, name),
+        _ => Ok(oid(arguments)),
+    }
+}
+
+fn refer(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Value> {
+    Ok(lookup(executor).reference(kind, identify(executor, kind, arguments)?))
+}
+
+fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
+    let oid = identify(executor, kind, arguments)?;
+    let wanted = |privilege: &&Privilege| {
+        let mut named = text(&arguments[1..]).split(',');
+        named.any(|name| name.trim().eq_ignore_ascii_case(&format!("{privilege:?}")))
+    };
+    let Some(grants) = lookup(executor).object(oid).and_then(Object::grants) else {
+        return Ok(lookup(executor).is_visible(oid).map(|_| wanted(&&Privilege::Select)));
+    };
+    let mut wanted = ["r", "s", "f"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
+    let role = executor.work.configuration.role.as_deref();
+    Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
+}
+
+fn format_type(executor: &Executor, arguments: &[Value]) -> String {
+    let modifier = if let Value::Int(number) = arguments[1] { number as i32 } else { -1 };
+    match lookup(executor).base(oid(arguments)) {
+        // Without a length, `character` would mean a length of one.
+        Some(Type::Char) if modifier < 0 && !arguments[1].is_null() => "bpchar".to_owned(),
+        Some(base) => {
+            deparser(executor, &[]).declared(DeclaredType::with_wire_modifier(base, modifier))
+        }
+        None => if oid(arguments) == 0 { "-" } else { "???" }.to_owned(),
+    }
+}
+
+fn expression(executor: &Executor, arguments: &[Value]) -> Result<String> {
+    deparser(executor, arguments).text(text(arguments))
+}
+
+fn index(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
+    let Some((table, path)) = lookup(executor).index(oid(arguments)) else { return Ok(None) };
+    let deparser = deparser(executor, arguments);
+    match (oid(&arguments[1..]) as usize).checked_sub(1) {
+        None => deparser.index(table, path),
+        Some(at) => index_parts(table, path)?
+            .get(at)
+            .map_or(Ok(String::new()), |it| deparser.text(&it.text)),
+    }
+    .map(Some)
+}
+
+fn constraint(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
+    let Some(table) = lookup(executor).table(oid(arguments)) else { return Ok(None) };
+    let found = super::constraints(table).find(|it| it.oid == oid(arguments));
+    found.map(|it| deparser(executor, arguments).constraint(table, it.kind)).transpose()
+}
+
+fn trigger(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
+    let Some(table) = lookup(executor).table(oid(arguments)) else { return Ok(None) };
+    let found = table.triggers.iter().find(|it| it.oid == oid(arguments));
+    found.map(|it| deparser(executor, arguments).trigger(table, it)).transpose()
+}
+
+fn view(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
+    match lookup(executor).object(identify(executor, Type::RegClass, arguments)?) {
+        Some(Object::View(view)) => deparser(executor, arguments).view(view).map(Some),
+        _ => Ok(None),
+    }
+}
+
+fn size(bytes: i64) -> String {
+    let scaled = |step: usize| (i128::from(bytes).abs() * 2 / (1 << (10 * step)) + 1) / 2;
+    let step = (0..5).find(|&step| scaled(step) < 10240).unwrap_or(5);
+    format!(
+        "{} {}",
+        scaled(step) * i128::from(bytes.signum()),
+        ["bytes", "kB", "MB", "GB", "TB", "PB"][step]
+    )
+}
+
+fn options(arguments: &[Value]) -> Vec<Vec<Option<&str>>> {
+    let options = arguments[0].items().unwrap_or_default().chunks(1).map(text);
+    options
+        .map(|it| {
+            it.split_once('=')
+                .map_or(vec![Some(it), None], |(name, value)| vec![Some(name), Some(value)])
+        })
+        .collect()
 }
 
 impl SystemFunction {
@@ -72,8 +254,8 @@ pub(crate) fn function(name: &str, arguments: &[Type]) -> Result<Option<&'static
 }
 
 /// Converts a name or an oid to one of the `reg…` types.
-pub(crate) fn cast_to(_target: Type) -> &'static SystemFunction {
-    FUNCTIONS.iter().find(|it| it.names == ["::"]).expect("each has a cast")
+pub(crate) fn cast_to(target: Type) -> &'static SystemFunction {
+    FUNCTIONS.iter().find(|it| it.names == [target.internal_name()]).expect("each has a cast")
 }
 
 /// A declared type for the rows of a built-in function, so that a field can be selected from one.

@@ -4,25 +4,33 @@
 //! from the catalog when it is first read in a schema version; a view is a query of those tables.
 
 mod conclave;
+mod deparse;
+mod describe;
 mod functions;
+mod lookup;
 mod parts;
-mod psql;
 mod sessions;
 
-use std::sync::LazyLock;
+use std::collections::BTreeMap;
+use std::sync::{LazyLock, Mutex};
 
 use conclave_syntax::ast;
 use conclave_value::{Context, Type, Value};
 
 pub(crate) use self::conclave::view;
+use self::describe::Describer;
 pub(crate) use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub(crate) use self::parts::constraints;
-pub(crate) use self::psql::translate;
 use crate::catalog::Oid;
 use crate::execute::Executor;
 use crate::stop::Flow;
 
 pub(crate) const PUBLIC_OID: Oid = 2200;
+const ADMINISTRATOR_OID: Oid = 10;
+
+/// The rows of the system tables that have been read, for one catalog.
+#[derive(Default)]
+pub(crate) struct Description(Mutex<BTreeMap<&'static str, Value>>);
 
 pub(crate) struct SystemRelation {
     pub schema: &'static str,
@@ -99,10 +107,33 @@ impl SystemTable {
     /// An array with an array for each row.
     pub async fn read(&self, executor: &mut Executor<'_>) -> Flow<Value> {
         let mut rows = Rows { table: self, rows: Vec::new() };
-        if self.name == "pg_stat_activity" {
-            sessions::activity(executor, &mut rows).await?;
+        match self.name {
+            "pg_stat_activity" => sessions::activity(executor, &mut rows).await?,
+            "pg_database" => add!(rows, oid: 5, datname: &executor.identity()?.database),
+            "pg_settings" => {
+                // Another instance knows only some of the session's parameters.
+                executor.identity()?;
+                for (name, setting) in executor.work.configuration.all() {
+                    add!(rows, name: name, setting: setting);
+                }
+            }
+            _ => return self.describe(executor, rows),
         }
         Ok(Value::list(rows.rows))
+    }
+
+    fn describe(&self, executor: &Executor, rows: Rows) -> Flow<Value> {
+        let catalog = executor.catalog();
+        let made = || catalog.description().0.lock().expect("nothing panics while it is held");
+        if let Some(rows) = made().get(self.name) {
+            return Ok(rows.clone());
+        }
+        let administrator = &executor.engine.settings().administrator;
+        let mut describer = Describer { catalog, administrator, rows };
+        describer.walk()?;
+        let rows = Value::list(describer.rows.rows);
+        made().insert(self.name, rows.clone());
+        Ok(rows)
     }
 }
 

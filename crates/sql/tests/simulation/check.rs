@@ -20,12 +20,12 @@ fn a_row_that_is_changed_without_its_index_is_found() {
         connection.run("INSERT INTO t VALUES (1, 2), (2, 3)").await;
         assert_eq!(engine.check().await, Ok(Vec::new()));
 
-        // The table's entry in the catalog begins with its kind, its name and its tree.
+        // The table's entry in the catalog begins with its kind, oid, name and tree.
         let mut transaction = database.begin();
         let all =
             |tree, prefix: &[u8]| Cursor::prefix(tree, prefix, Direction::Forward, Intent::Write);
         let entries = transaction.scan(&mut all(TreeId::ROOT, &[1]), 1).await.unwrap();
-        let ((_, _, tree), _): ((u8, &str, TreeId), _) =
+        let ((_, _, _, tree), _): ((u8, u32, &str, TreeId), _) =
             conclave_types::codec::decode_prefix(entries.get(0).unwrap().1).unwrap();
         let rows = transaction.scan(&mut all(tree, &[]), 2).await.unwrap();
         transaction.put(tree, rows.get(1).unwrap().0, rows.get(0).unwrap().1).unwrap();

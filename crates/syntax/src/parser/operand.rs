@@ -384,9 +384,9 @@ impl Parser<'_> {
     }
 
     fn sequence_name(&mut self) -> Result<Expr> {
-        let name = self.advance();
-        self.note(Referent::Sequence, self.next - 1, &name.text);
+        let (first, name) = (self.next, self.advance());
         self.eat(":: regclass");
+        self.note(Referent::Sequence, first, &name.text);
         Ok(string_literal(&name.text, name.position))
     }
 

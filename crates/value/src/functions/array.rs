@@ -12,6 +12,7 @@ pub(super) static TABLES: &[&[Function]] = &[STRICT, LENIENT, SETS];
 static STRICT: &[Function] = overloads! {
     "[]"(array: AnyArray, subscript: Int4) -> AnyElement = element(array, subscript);
     "[:]"(array: AnyArray, from: Int4, to: Int4) -> AnyArray = slice(array, from, to);
+    "name[]"(name: Text, at: Int4) -> Text = or_null!(usize::try_from(at).ok().filter(|at| *at < 64).map(|at| name.get(at..=at).unwrap_or_default()));
     "cardinality"(array: AnyArray) -> Int4 = array.items.len();
     "array_ndims"(array: AnyArray) -> Int4 = or_null!(along(array, 1).map(|_| 1));
     "array_length"(array: AnyArray, dimension: Int4) -> Int4 = or_null!(along(array, dimension)).items.len();

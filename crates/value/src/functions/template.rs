@@ -281,7 +281,16 @@ fn format(values: &[Value], context: &Context) -> Result<Value> {
                 (_, Value::Null) => "NULL".into(),
                 (_, value) => quote_literal(&value.to_text(context)),
             },
-            Some('I' | '-' | '*' | '0'..='9') => return Err(unsupported_template(template)),
+            Some('I') => match next_argument()? {
+                Value::Null => {
+                    return Err(SqlError::new(
+                        crate::SqlState::NULL_VALUE_NOT_ALLOWED,
+                        "null values cannot be formatted as an SQL identifier",
+                    ));
+                }
+                value => crate::keywords::quote_identifier(&value.to_text(context)),
+            },
+            Some('-' | '*' | '0'..='9') => return Err(unsupported_template(template)),
             _ => return Err(SqlError::invalid_parameter("unrecognized format() type specifier")),
         };
         checked_size(text.len())?;

@@ -104,14 +104,14 @@ select current_schema::text, current_schema()::text, version() like 'PostgreSQL 
 select current_setting('timezone'), set_config('my.key', 'v', false), current_setting('my.other', true)
 select 'abc' ~ '^a.c$', 'abc' !~* 'B', regexp_replace('a1b22', '[0-9]+', '#', 'g'), substring('ab12' from '[0-9]+')
 select power(1.05, 2.5), ln(2.0), exp(1.0), log(100.0)
-refused: comment on table t is 'a comment'
+comment on table t is 'a comment'
 refused: begin; lock table t; commit
 refused: create unlogged table fast (a int)
 refused: create index concurrently on t (a)
 alter sequence "Q_id_seq" restart with 10; select nextval('"Q_id_seq"')
 alter sequence "Q_id_seq" restart; select nextval('"Q_id_seq"')
 alter sequence "Q_id_seq" restart -1
-refused: alter sequence "Q_id_seq" restart increment by 2
+alter sequence "Q_id_seq" restart increment by 2
 select (select * from (select 1 as x) s), (select * from (values (2)) s) as y
 explain (costs off) select 1 / 0 from nothing
 

@@ -98,7 +98,7 @@ create function bad() returns int language plpgsql as $$ begin retrun 1; end $$
 create function bad() returns int language nothing as $$ $$
 create procedure bad() language plpgsql as $$ begin return 1; end $$
 drop procedure move; call move(1, 2, 3)
-refused: do $$ begin execute 'select 1'; end $$
+do $$ begin execute 'select 1'; end $$
 refused: do $$ declare c cursor for select 1; begin end $$
 
 -- Stacked diagnostics

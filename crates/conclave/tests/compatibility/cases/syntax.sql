@@ -87,13 +87,13 @@ refused: create temporary table t (a int)
 refused: create table t (a int) partition by range (a)
 refused: create table t (a int unique deferrable)
 refused: create table t (a int generated always as (1) stored)
-refused: create schema s
+create schema s
 refused: create extension e
-refused: create type e as enum ('a')
-refused: create trigger t before insert on t execute function f()
+create type e as enum ('a')
+create trigger t before insert on t execute function f()
 refused: create materialized view m as select 1
 refused: merge into t using u on true when matched then delete
-refused: declare c cursor for select 1
+declare c cursor for select 1
 refused: listen channel
 refused: prepare transaction 'a'
 refused: copy t from '/etc/passwd'

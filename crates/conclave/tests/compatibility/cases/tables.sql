@@ -149,6 +149,6 @@ drop table parent
 alter table parent drop constraint parent_pkey
 alter table parent add foreign key (id) references tree
 truncate parent cascade; select count(*) from child
-refused: create index on t (lower(note))
-refused: create index on t (id) where id > 0
-refused: alter table t alter id type bigint
+create index on t (lower(note))
+create index on t (id) where id > 0
+alter table t alter id type bigint

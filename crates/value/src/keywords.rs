@@ -1,7 +1,7 @@
 //! Which words may be used as names, and where.
 
 /// Says whether a word is one of a list that is separated by spaces.
-pub(crate) fn is_among(word: &str, list: &str) -> bool {
+pub fn is_among(word: &str, list: &str) -> bool {
     list.match_indices(word).any(|(start, _)| {
         let is_boundary =
             |index: usize| list.as_bytes().get(index).is_none_or(|&byte| byte == b' ');
@@ -10,7 +10,7 @@ pub(crate) fn is_among(word: &str, list: &str) -> bool {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reservation {
+pub enum Reservation {
     Free,
     /// May name a column or a table, but not a function.
     ColumnName,
@@ -19,7 +19,7 @@ pub(crate) enum Reservation {
     Reserved,
 }
 
-pub(crate) fn reservation(word: &str) -> Reservation {
+pub fn reservation(word: &str) -> Reservation {
     const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both case cast check collate \
         column constraint create current_catalog current_date current_role current_time current_timestamp \
         current_user default deferrable desc distinct do else end except false fetch for foreign from grant \
@@ -42,7 +42,7 @@ pub(crate) fn reservation(word: &str) -> Reservation {
 }
 
 /// Whether a word names a result column only after `AS`.
-pub(crate) fn needs_as(word: &str) -> bool {
+pub fn needs_as(word: &str) -> bool {
     const WORDS: &str = "array as char character create day except fetch filter for from grant group having \
         hour intersect into isnull limit minute month notnull offset on order over overlaps precision \
         returning second to union varying where window with within without year";
@@ -51,7 +51,7 @@ pub(crate) fn needs_as(word: &str) -> bool {
 
 /// Whether a word, where the parser can make nothing of it, is likely to begin a feature that
 /// PostgreSQL has, rather than to be a mistake.
-pub(crate) fn names_missing_feature(word: &str) -> bool {
+pub fn names_missing_feature(word: &str) -> bool {
     const WORDS: &str = "array collate compression concurrently cube current_time deferrable deferred \
         document exclude granted grouping groups include inherits initially localtime normalized operator \
         ordinality overlaps partition rollup search similar support tablesample tablespace ties transform \

@@ -1,0 +1,285 @@
+//! Definitions as SQL, for the `pg_get_…` functions. Expressions and queries are as they were
+//! written, but for names, which are spelt as they are now and as the search path needs.
+
+use conclave_syntax::ast::{Deferral, ExprKind, ReferentialAction, unqualified};
+use conclave_syntax::{Referent, quote_identifier as quote};
+use conclave_value::{DeclaredType, Result, Type};
+
+use super::parts::Kind;
+use crate::bind::bind_view;
+use crate::catalog::{
+    Catalog, ColumnDefault, Formula, Path, Routine, Table, Trigger, View, spell_fully,
+};
+
+/// In PostgreSQL's order.
+pub(super) const EVENTS: [&str; 4] = ["INSERT", "DELETE", "UPDATE", "TRUNCATE"];
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn joined(parts: impl Iterator<Item = String>) -> String {
+    parts.collect::<Vec<_>>().join(", ")
+}
+
+fn column_list(table: &Table, columns: &[usize]) -> String {
+    joined(columns.iter().map(|&column| quote(&table.columns[column].name)))
+}
+
+/// Without the parentheses around the whole.
+pub(super) fn bare(text: &str) -> &str {
+    let inner = text.trim().strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
+    inner.filter(|it| conclave_syntax::parse_expression(it).is_ok()).map_or(text, bare)
+}
+
+pub(super) fn default(default: &ColumnDefault) -> Option<String> {
+    match default {
+        ColumnDefault::Text(text) => Some(text.clone()),
+        ColumnDefault::Serial { sequence } => {
+            Some(format!("nextval({}::regclass)", literal(&spell_fully(sequence))))
+        }
+        ColumnDefault::Identity { .. } => None,
+    }
+}
+
+pub(super) fn formula(table: &Table, formula: &Formula) -> Result<String> {
+    conclave_syntax::rewrite(bare(&formula.text), |referent, name| {
+        let (_, at) = formula.columns.iter().find(|(old, _)| old == name)?;
+        (referent == Referent::Column).then(|| quote(&table.columns[*at].name))
+    })
+}
+
+pub(super) struct IndexPart<'t> {
+    pub column: Option<usize>,
+    pub text: String,
+    pub base: Type,
+    pub remark: &'t str,
+}
+
+pub(super) fn index_parts(table: &Table, path: Path) -> Result<Vec<IndexPart<'_>>> {
+    let (index, mut parts) = (table.index(path), Vec::new());
+    let plain =
+        |at: usize| (Some(at), quote(&table.columns[at].name), table.columns[at].declared.base);
+    parts.extend(table.columns_of(path).iter().map(|&at| plain(at)));
+    for part in index.iter().flat_map(|index| &index.expressions) {
+        parts.push(match part.bound.as_slot() {
+            Some(at) => plain(at),
+            None => {
+                let text = formula(table, part)?;
+                let is_call =
+                    matches!(conclave_syntax::parse_expression(&text)?.kind, ExprKind::Function(_));
+                (None, if is_call { text } else { format!("({text})") }, part.bound.base())
+            }
+        });
+    }
+    let remark = |at| index.and_then(|index| index.remarks.get(at)).map_or("", String::as_str);
+    let part = |(at, (column, text, base))| IndexPart { column, text, base, remark: remark(at) };
+    Ok(parts.into_iter().enumerate().map(part).collect())
+}
+
+pub(super) fn result_type(routine: &Routine) -> Type {
+    match &routine.results()[..] {
+        [] => Type::Void,
+        [(_, base)] if !routine.is_procedure => *base,
+        _ => Type::Record,
+    }
+}
+
+fn deferral(deferral: Deferral) -> &'static str {
+    match deferral {
+        Deferral { is_initially_deferred: true, .. } => " DEFERRABLE INITIALLY DEFERRED",
+        Deferral { is_deferrable: true, .. } => " DEFERRABLE",
+        _ => "",
+    }
+}
+
+pub(super) fn action(event: &str, action: ReferentialAction) -> String {
+    let action = match action {
+        ReferentialAction::NoAction => return String::new(),
+        ReferentialAction::Restrict => "RESTRICT",
+        ReferentialAction::Cascade => "CASCADE",
+        ReferentialAction::SetNull => "SET NULL",
+        ReferentialAction::SetDefault => "SET DEFAULT",
+    };
+    format!(" ON {event} {action}")
+}
+
+pub(super) struct Deparser<'c> {
+    pub catalog: &'c Catalog,
+    /// Leaves out parentheses and schemas that are not needed.
+    pub is_pretty: bool,
+}
+
+impl Deparser<'_> {
+    pub fn text(&self, text: &str) -> Result<String> {
+        let text = if self.is_pretty { bare(text) } else { text };
+        self.catalog.respell(text, |key| self.catalog.spell(key))
+    }
+
+    fn condition(&self, table: &Table, condition: &Formula) -> Result<String> {
+        self.text(&format!("({})", formula(table, condition)?))
+    }
+
+    fn table_name(&self, table: &Table) -> String {
+        if self.is_pretty { self.catalog.spell(&table.name) } else { spell_fully(&table.name) }
+    }
+
+    pub fn declared(&self, declared: DeclaredType) -> String {
+        match declared.base {
+            Type::User(user) => self.catalog.spell(&user.name),
+            Type::Array(Type::User(user)) => format!("{}[]", self.catalog.spell(&user.name)),
+            _ => declared.to_string(),
+        }
+    }
+
+    pub fn index(&self, table: &Table, path: Path) -> Result<String> {
+        let part = |it: &IndexPart| {
+            Ok(self.catalog.respell(&it.text, |key| self.catalog.spell(key))? + it.remark)
+        };
+        let parts = index_parts(table, path)?.iter().map(part).collect::<Result<Vec<_>>>()?;
+        let predicate = match table.index(path).and_then(|index| index.predicate.as_ref()) {
+            Some(predicate) => format!(" WHERE {}", self.condition(table, predicate)?),
+            None => String::new(),
+        };
+        let unique = if table.is_unique(path) { "UNIQUE " } else { "" };
+        let (name, table, parts) =
+            (quote(table.name_of(path)), self.table_name(table), parts.join(", "));
+        Ok(format!("CREATE {unique}INDEX {name} ON {table} USING btree ({parts}){predicate}"))
+    }
+
+    pub fn constraint(&self, table: &Table, kind: Kind) -> Result<String> {
+        let validity = |is_unproven| if is_unproven { " NOT VALID" } else { "" };
+        Ok(match kind {
+            Kind::Key(Path::Primary) => format!("PRIMARY KEY ({})", column_list(table, &table.key)),
+            Kind::Key(path) => format!("UNIQUE ({})", column_list(table, table.columns_of(path))),
+            Kind::Check(it) => {
+                format!(
+                    "CHECK ({}){}",
+                    self.condition(table, &it.condition)?,
+                    validity(it.is_unproven)
+                )
+            }
+            Kind::Foreign(key) => format!(
+                "FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}",
+                column_list(table, &key.columns),
+                self.catalog.spell(&key.parent),
+                column_list(self.catalog.table(&key.parent)?, &key.parent_columns),
+                action("UPDATE", key.on_update),
+                action("DELETE", key.on_delete),
+                deferral(key.deferral),
+                validity(key.is_unproven)
+            ),
+            Kind::Trigger(trigger) => format!("TRIGGER{}", deferral(trigger.deferral)),
+        })
+    }
+
+    pub fn trigger(&self, table: &Table, it: &Trigger) -> Result<String> {
+        let events = EVENTS.iter().filter(|event| it.events.iter().any(|own| own == *event));
+        let events = Vec::from_iter(events.map(|&event| match event {
+            "UPDATE" if !it.columns.is_empty() => {
+                format!("UPDATE OF {}", column_list(table, &it.columns))
+            }
+            _ => event.to_owned(),
+        }));
+        let condition = it
+            .condition
+            .as_deref()
+            .map(|text| self.text(&format!("({})", bare(text))))
+            .transpose()?;
+        Ok(format!(
+            "CREATE {}TRIGGER {} {} {} ON {}{} FOR EACH {}{} EXECUTE FUNCTION {}({})",
+            if it.is_constraint { "CONSTRAINT " } else { "" },
+            quote(&it.name),
+            if it.is_before { "BEFORE" } else { "AFTER" },
+            events.join(" OR "),
+            self.table_name(table),
+            deferral(it.deferral),
+            if it.is_for_each_row { "ROW" } else { "STATEMENT" },
+            condition.map(|text| format!(" WHEN ({text})")).unwrap_or_default(),
+            self.catalog.spell(&it.function),
+            joined(it.arguments.iter().map(|argument| literal(argument)))
+        ))
+    }
+
+    /// The query is wrapped if it would not give the view's columns by itself.
+    pub fn view(&self, view: &View) -> Result<String> {
+        let text = self.catalog.respell(&view.text, |key| self.catalog.spell(key))?;
+        let fields = match conclave_syntax::parse(&text)?.pop().map(|statement| statement.tree) {
+            Some(conclave_syntax::ast::Statement::Query(query)) => bind_view(self.catalog, &query)?,
+            _ => Vec::new(),
+        };
+        if fields.iter().map(|it| &it.name).eq(view.columns.iter().map(|it| &it.name)) {
+            return Ok(format!(" {text};"));
+        }
+        let columns =
+            view.columns.iter().map(|it| format!("{} AS {}", quote(&it.source), quote(&it.name)));
+        let alias = quote(unqualified(&view.name));
+        Ok(match fields.len() == view.columns.len() {
+            true => format!(
+                " SELECT * FROM ({text}) {alias}({});",
+                joined(view.columns.iter().map(|it| quote(&it.name)))
+            ),
+            false => format!(" SELECT {} FROM ({text}) {alias};", joined(columns)),
+        })
+    }
+
+    pub fn arguments(&self, routine: &Routine, with_defaults: bool) -> String {
+        joined(routine.parameters.iter().filter(|it| !it.is_column).map(|it| {
+            let mode = match (it.is_input, it.is_output) {
+                _ if it.is_variadic => "VARIADIC ",
+                (true, true) => "INOUT ",
+                (false, _) => "OUT ",
+                (true, false) => {
+                    if routine.is_procedure {
+                        "IN "
+                    } else {
+                        ""
+                    }
+                }
+            };
+            let name = it.name.as_ref().map(|name| quote(name) + " ").unwrap_or_default();
+            let default = it.default.as_ref().filter(|_| with_defaults);
+            let default = default.map(|text| format!(" DEFAULT {text}")).unwrap_or_default();
+            format!("{mode}{name}{}{default}", self.declared(it.base.into()))
+        }))
+    }
+
+    pub fn result(&self, routine: &Routine) -> Option<String> {
+        let column = |(name, base): (String, Type)| {
+            format!("{} {}", quote(&name), self.declared(base.into()))
+        };
+        let set = if routine.returns_set { "SETOF " } else { "" };
+        (!routine.is_procedure).then(|| match routine.parameters.iter().any(|it| it.is_column) {
+            true => format!("TABLE({})", joined(routine.results().into_iter().map(column))),
+            false => format!("{set}{}", self.declared(result_type(routine).into())),
+        })
+    }
+
+    pub fn routine(&self, it: &Routine) -> String {
+        let mut tag = format!("${}$", it.kind());
+        while it.body.contains(&tag[..tag.len() - 1]) {
+            tag.insert(tag.len() - 1, 'x');
+        }
+        let traits = [
+            (it.immutable, " IMMUTABLE"),
+            (!it.immutable && !it.volatile, " STABLE"),
+            (it.strict, " STRICT"),
+            (it.security_definer, " SECURITY DEFINER"),
+        ];
+        let traits: String = traits.iter().filter(|it| it.0).map(|it| it.1).collect();
+        let lines = [
+            Some(format!(
+                "CREATE OR REPLACE {} {}({})",
+                it.kind().to_uppercase(),
+                spell_fully(&it.name),
+                self.arguments(it, true)
+            )),
+            self.result(it).map(|result| format!(" RETURNS {result}")),
+            Some(format!(" LANGUAGE {}", if it.is_sql { "sql" } else { "plpgsql" })),
+            Some(traits).filter(|traits| !traits.is_empty()),
+            it.search_path.as_ref().map(|path| format!(" SET search_path TO {path}")),
+            Some(format!("AS {tag}{}{tag}", it.body)),
+        ];
+        lines.into_iter().flatten().map(|line| line + "\n").collect()
+    }
+}
