@@ -84,6 +84,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [113. Removing leases](113-removing-leases.md)
 - [117. One rule for where a transaction runs](117-one-rule-for-placement.md)
 - [137. One catalog for each instance](137-one-catalog-for-each-instance.md)
+- [138. 138. A catalog for tools](138-a-catalog-for-tools.md)
 - [53. Loading in parallel](53-loading-in-parallel.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
 - [56. Page layout, splits and their redo](56-page-layout-and-splits.md)

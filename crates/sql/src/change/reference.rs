@@ -106,7 +106,7 @@ impl Changer<'_, '_> {
         key: &ForeignKey,
         values: &[Value],
     ) -> Flow<()> {
-        if self.has_parent(key, values).await? {
+        if self.has_parent(key, values, false).await? {
             return Ok(());
         }
         let mut reader = children_of(child, key, values);

@@ -43,7 +43,7 @@ impl Node {
             Self::Unnest(unnest) => {
                 let arrays = unnest.lists.iter().filter_map(|list| match &list.source {
                     ListSource::Array(array) => Some(array),
-                    ListSource::System(_) => None,
+                    ListSource::System(_) | ListSource::Sequence(_) => None,
                 });
                 arrays.collect()
             }
