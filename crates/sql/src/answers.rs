@@ -104,6 +104,19 @@ impl Answers {
         self.given
     }
 
+    pub fn mark(&self) -> (Option<Seal>, usize) {
+        (self.given(), self.held().len())
+    }
+
+    /// Takes back those since the mark, unless some have left. Returns whether it did.
+    pub fn take_back(&mut self, (given, held): (Option<Seal>, usize)) -> bool {
+        let is_whole = self.given() == given;
+        if is_whole {
+            self.truncate(held);
+        }
+        is_whole
+    }
+
     pub fn held(&self) -> &[u8] {
         &self.held
     }

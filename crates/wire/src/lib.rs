@@ -24,6 +24,7 @@
 mod connection;
 mod decode;
 mod encode;
+mod guesses;
 mod login;
 mod scram;
 mod server;

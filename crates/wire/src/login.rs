@@ -30,6 +30,7 @@ pub(crate) async fn log_in(
     runtime: &Runtime,
     registration: &mut Registration,
     stream: Stream,
+    peer: &str,
 ) -> Result<(Socket, Session), End> {
     let shared = registration.shared.clone();
     let mut socket = Socket::new(runtime.clone(), shared.clone(), stream);
@@ -64,7 +65,7 @@ pub(crate) async fn log_in(
                     .with_hint("Connect with sslmode=require, or a stricter mode.")
                     .into());
             }
-            _ => break start_session(&mut socket, registration, version, body).await,
+            _ => break start_session(&mut socket, registration, peer, version, body).await,
         }
     };
     if let Err(end) = &outcome {
@@ -86,6 +87,7 @@ fn cancel(shared: &Shared, mut body: Body) -> Result<(), End> {
 async fn start_session(
     socket: &mut Socket,
     registration: &mut Registration,
+    peer: &str,
     version: u32,
     body: Body,
 ) -> Result<Session, End> {
@@ -115,12 +117,13 @@ async fn start_session(
 
     let is_administrator = name == registration.shared.administrator;
     let (verifier, limit) = find_verifier(&registration.shared, &name, is_administrator).await?;
-    authenticate(socket, &name, verifier).await?;
+    authenticate(socket, &registration.shared, peer, &name, verifier).await?;
     let mut session =
         Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
     let (process, secret) = registration.admit(&socket.runtime, &name, limit, &mut session)?;
 
-    socket.is_trusted = is_administrator;
+    tracing::info!(target: "audit", user = name, peer, pid = process, "logged in");
+    (socket.is_trusted, socket.user) = (is_administrator, Some((name, process)));
     session.report_parameters(socket);
     encode::message(b'K', &mut socket.output, |output| {
         output.put_u32(process);
@@ -183,7 +186,13 @@ async fn find_verifier(
     Ok(known.unwrap_or_else(|| (shared.secrets().verifier.decoy(user), None)))
 }
 
-async fn authenticate(socket: &mut Socket, user: &str, verifier: Verifier) -> Result<(), End> {
+async fn authenticate(
+    socket: &mut Socket,
+    shared: &Shared,
+    peer: &str,
+    user: &str,
+    verifier: Verifier,
+) -> Result<(), End> {
     let mut initial = Body(ask(socket, SASL_OFFER, &format!("{}\0\0", scram::MECHANISM)).await?);
     if initial.string()? != scram::MECHANISM {
         return Err(violation("client selected an invalid SASL authentication mechanism").into());
@@ -198,12 +207,15 @@ async fn authenticate(socket: &mut Socket, user: &str, verifier: Verifier) -> Re
 
     let proof = ask(socket, SASL_CHALLENGE, &exchange.challenge).await?;
     let refusal = || {
+        tracing::info!(target: "audit", user, peer, "wrong password");
         SqlError::new(
             SqlState::INVALID_PASSWORD,
             format!("password authentication failed for user \"{user}\""),
         )
     };
-    let signature = exchange.finish(client_text(&proof)?).ok_or_else(refusal)?;
+    let verdict = exchange.finish(client_text(&proof)?);
+    let signature =
+        shared.guesses.reveal(&socket.runtime, peer, user, verdict).await.ok_or_else(refusal)?;
     tell(socket, SASL_FINAL, &signature);
     tell(socket, ACCEPTED, "");
     Ok(())

@@ -64,6 +64,7 @@ pub(crate) struct Shared {
     pub lobby: Lobby,
     /// For all who have yet to log in.
     pub strangers: Throttle,
+    pub guesses: crate::guesses::Guesses,
     gate: Gate,
     state: Mutex<State>,
     errors: Mutex<BTreeMap<Failure, u64>>,
@@ -144,6 +145,7 @@ impl Server {
             secrets: Mutex::new(
                 Secrets { verifier: Verifier::new(&password, &runtime), tls }.into(),
             ),
+            guesses: Default::default(),
             state: Mutex::default(),
             errors: Mutex::default(),
             settings,

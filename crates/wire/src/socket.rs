@@ -73,6 +73,8 @@ pub(crate) struct Socket {
     budget: Option<OwnedSemaphorePermit>,
     /// The administrator's large statements are taken to be loads, and cost only their length.
     pub is_trusted: bool,
+    /// Who has logged in, and the session's pid.
+    pub user: Option<(String, u32)>,
     /// For a role, the engine from whose memory it pays for its messages and its output.
     pub payer: Option<Engine>,
     charge: Charge,
@@ -96,6 +98,7 @@ impl Socket {
             read_bytes: BUFFER_BYTES_IDLE,
             budget: None,
             is_trusted: false,
+            user: None,
             payer: None,
             charge: Charge::default(),
             received_bytes: 0,
@@ -289,6 +292,11 @@ impl Client for Socket {
     fn send(&mut self, response: Response<'_>) {
         if let Response::Error(error) = &response {
             self.shared.count_error(error);
+            if error.state == SqlState::INSUFFICIENT_PRIVILEGE
+                && let Some((user, pid)) = &self.user
+            {
+                tracing::info!(target: "audit", user, pid, what = error.message, "denied");
+            }
         }
         encode::response(&response, &mut self.output);
     }

@@ -201,3 +201,21 @@ fn a_client_that_stops_reading_or_copying_is_closed() {
         assert_eq!(server.gauges().connections(), 0);
     });
 }
+
+#[test]
+fn guesses_are_slowed_even_if_they_are_made_at_once() {
+    simulate(0..3, async |world| {
+        let (_server, runtime) = start(&world).await;
+        let began = runtime.now();
+        let guess = async || {
+            for _ in 0..8 {
+                assert_eq!(log_in_as(&runtime, "bank").await.err().unwrap(), "28P01");
+            }
+        };
+        tokio::join!(guess(), guess());
+        let guessed = runtime.now();
+        assert!(guessed - began >= Duration::from_secs(10));
+        log_in(&runtime).await.unwrap();
+        assert!(runtime.now() - guessed < Duration::from_millis(100));
+    });
+}

@@ -68,8 +68,7 @@ impl Catalog {
             path: Some(self.path.clone()),
             ..Basis::default()
         }));
-        let watched =
-            Self { witness, path: self.path.clone(), contents: self.whole().clone(), ..*self };
+        let watched = Self { witness, ..self.with_path(self.path.clone()) };
         let made = make(&watched);
         let basis = watched.witness.expect("it was given one").into_inner();
         basis.note_holding_in(self);

@@ -46,6 +46,8 @@ pub(crate) struct Catalog {
     pub is_private: bool,
     /// It differs from session to session, and the rest is shared.
     pub path: SearchPath,
+    /// Those that are not committed, the latest first, for the audit log.
+    pub changes: rpds::ListSync<String>,
     contents: Contents,
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
@@ -230,6 +232,16 @@ impl Catalog {
             is_private: true,
             ..self.with_path(self.path.clone())
         };
+        let (verb, subject) = match (self.object(&key), &object) {
+            (None, new) => ("created", new.as_ref()),
+            (old, None) => ("dropped", old),
+            (_, new) => ("changed", new.as_ref()),
+        };
+        if let Some(subject) = subject.filter(|it| !matches!(it, Object::Hold(_))) {
+            changed
+                .changes
+                .push_front_mut(format!("{verb} {}", subject.title().replace('\0', ".")));
+        }
         let oids = object.iter().flat_map(Object::oids);
         changed.contents.last_oid = oids.fold(self.contents.last_oid, Oid::max);
         changed.contents.set(key, object);
@@ -237,7 +249,13 @@ impl Catalog {
     }
 
     pub fn with_path(&self, path: SearchPath) -> Self {
-        Self { path, contents: self.contents.clone(), witness: None, ..*self }
+        Self {
+            path,
+            changes: self.changes.clone(),
+            contents: self.whole().clone(),
+            witness: None,
+            ..*self
+        }
     }
 
     /// Below this, PostgreSQL's tools take an object for one of the system's.

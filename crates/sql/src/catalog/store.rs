@@ -79,7 +79,14 @@ impl Catalog {
         contents.last_oid =
             head.and_then(<[u8]>::last_chunk).map_or(0, |it| Oid::from_le_bytes(*it));
         transaction.confirm().await?;
-        Ok(Self { version, is_private: false, path: None, contents, witness: None })
+        Ok(Self {
+            version,
+            is_private: false,
+            path: None,
+            changes: Default::default(),
+            contents,
+            witness: None,
+        })
     }
 
     async fn read_changes(

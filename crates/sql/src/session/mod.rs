@@ -61,6 +61,16 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// Logs the changes of schema that the session has committed.
+    #[cold]
+    pub fn audit(&self, catalog: &crate::catalog::Catalog) {
+        let mut changes = Vec::from_iter(&catalog.changes);
+        changes.dedup();
+        for change in changes.into_iter().rev() {
+            tracing::info!(target: "audit", user = &*self.user.name, pid = self.pid().0, change, "schema");
+        }
+    }
+
     pub fn pid(&self) -> Pid {
         self.listing.as_ref().map(|listing| listing.pid).unwrap_or_default()
     }
@@ -345,12 +355,15 @@ impl Session {
         }
         let work = &mut script.work;
         work.answers.deliver(client, &work.configuration, false);
+        let has_committed = ending == Ending::Committed;
+        if work.catalog.is_private && has_committed {
+            self.identity.audit(&work.catalog);
+        }
         self.identity.drawn.absorb(take(&mut work.drawn));
         if let Some(mut cursors) = work.held_cursors.take() {
             // A rollback takes a cursor's declaration back, but not what was fetched from it.
-            cursors.retain(|name, _| {
-                ending == Ending::Committed || self.identity.held_cursors.contains_key(name)
-            });
+            cursors
+                .retain(|name, _| has_committed || self.identity.held_cursors.contains_key(name));
             self.identity.held_cursors = cursors;
         }
         if let Some(released) = self.identity.locks.release(true) {

@@ -321,19 +321,16 @@ impl Script {
         }
         let origin = origin.map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
-        let mut failed = None;
+        let (mut failed, mut mark) = (None, executor.work.answers.mark());
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
-            let Work { answers, statement, .. } = &*executor.work;
-            let (given, held, statement) = (answers.given(), answers.held().len(), *statement);
+            let statement = executor.work.statement;
+            mark = executor.work.answers.mark();
             let outcome = match self.block.perform(step, &mut executor).await {
                 Err(Stop::Interrupted(error)) if is_new && self.block.has_savepoints() => {
                     // From now on the step is just its error, unless some of its rows have left.
-                    match executor.work.answers.given() == given {
-                        true => executor.work.answers.truncate(held),
-                        false => self.is_replayable = false,
-                    }
+                    self.is_replayable &= executor.work.answers.take_back(mark);
                     executor.identity()?.canceller.reset();
                     (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
                     Err(Stop::Error(error))
@@ -345,8 +342,8 @@ impl Script {
                 Err(Stop::Error(error)) => {
                     answer_with(error, &mut executor)?;
                     self.block.is_failed = true;
+                    failed = position.checked_sub(self.first);
                     if is_new {
-                        failed = Some(position - self.first);
                         break;
                     }
                 }
@@ -354,14 +351,15 @@ impl Script {
             }
         }
         let commits = || self.block.ending(self.closes) == Ending::Committed;
-        if !executor.work.deferred.is_empty() && commits() {
-            match Box::pin(self.block.discharge(&mut executor)).await {
-                Err(Stop::Error(error)) => {
-                    answer_with(error, &mut executor)?;
-                    failed = Some(self.steps.len().saturating_sub(self.first + 1));
-                }
-                outcome => outcome?,
-            }
+        if !executor.work.deferred.is_empty()
+            && commits()
+            && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
+        {
+            let Stop::Error(error) = stop else { return Err(stop) };
+            // It is the last step that fails, if the client has yet to hear of it.
+            _ = self.steps.len() > self.first && executor.work.answers.take_back(mark);
+            answer_with(error, &mut executor)?;
+            failed = Some(self.steps.len().saturating_sub(self.first + 1));
         }
         self.work.answers.require_caught_up()?;
         let ending = self.block.ending(self.closes);
@@ -376,11 +374,9 @@ impl Script {
         if transaction.is_batch() && Box::pin(send_batch(engine, transaction, commits)).await? {
             return Ok((ending, failed));
         }
-        match (ending, &self.site) {
-            (Ending::Committed, Site::Forwarded(forwarded)) => {
-                forwarded.commit(engine, &mut self.work).await?
-            }
-            (Ending::Committed, _) => self.work.transaction.commit().await?,
+        match (commits, &self.site) {
+            (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
+            (true, _) => self.work.transaction.commit().await?,
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
         }

@@ -79,3 +79,23 @@ fn an_instance_that_is_cut_off_does_not_hide_the_others() {
         assert_eq!(watcher.run("SELECT instance FROM pg_stat_activity").await, "1");
     });
 }
+
+#[test]
+fn an_advisory_lock_has_one_holder_in_the_cluster_until_it_is_gone() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 3).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        let mut c = connect(&cluster, 3).await;
+        a.run("BEGIN; SELECT pg_advisory_xact_lock(1), pg_advisory_lock(2)").await;
+        let try_both = "SELECT pg_try_advisory_lock(1), pg_try_advisory_lock_shared(2)";
+        assert_eq!(c.run(try_both).await, "f|f");
+        a.run("ROLLBACK").await;
+        assert_eq!(c.run(try_both).await, "t|f");
+        assert_eq!(b.refusal("SET lock_timeout = 100; SELECT pg_advisory_lock(2)").await, "55P03");
+        drop(a);
+        world.within(MOMENT, b.run("SELECT pg_advisory_lock(2)")).await;
+        assert_eq!(b.run("SELECT pg_try_advisory_lock(1)").await, "f");
+        cluster.node(3).kill();
+        world.within(Duration::from_secs(10), b.run("SELECT pg_advisory_lock(1)")).await;
+    });
+}
