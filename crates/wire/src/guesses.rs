@@ -2,7 +2,7 @@
 //!
 //! Each wrong password for a user from a host adds to a debt that time pays off. While the debt is
 //! large, no password for them is judged, right or wrong: otherwise a guesser would not wait for
-//! the answer. Nobody is locked out, and other hosts are not delayed.
+//! the answer. Other hosts and other users are not delayed.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,6 +13,9 @@ use parking_lot::Mutex;
 
 const PENALTY: Duration = Duration::from_secs(1);
 const TOLERANCE: Duration = Duration::from_secs(5);
+
+/// Beyond this, any password counts as wrong, and adds nothing to the debt.
+const WAIT_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct Guesses(Mutex<Debts>);
@@ -36,19 +39,18 @@ impl Guesses {
     ) -> Option<T> {
         let mut hasher = DefaultHasher::new();
         (peer.rsplit_once(':').map_or(peer, |(host, _)| host), user).hash(&mut hasher);
-        while let Some(wait) = self.take_turn(runtime.now(), hasher.finish(), verdict.is_none()) {
+        let wait = self.take_turn(runtime.now(), hasher.finish(), verdict.is_none())?;
+        if !wait.is_zero() {
             runtime.sleep(wait).await;
         }
         verdict
     }
 
-    /// Returns how long to wait, if it is too early.
+    /// Returns how long to wait, or nothing if too many wait already.
     fn take_turn(&self, now: Instant, key: u64, is_wrong: bool) -> Option<Duration> {
         let mut debts = self.0.lock();
         let paid_at = debts.paid_at.get(&key).map_or(now, |at| now.max(*at));
-        if paid_at - now > TOLERANCE {
-            return Some(paid_at - now - TOLERANCE);
-        }
+        let wait = Some((paid_at - now).saturating_sub(TOLERANCE)).filter(|it| *it <= WAIT_MAX)?;
         if is_wrong {
             debts.paid_at.insert(key, paid_at + PENALTY);
         }
@@ -56,6 +58,6 @@ impl Guesses {
             debts.paid_at.retain(|_, at| *at > now);
             debts.kept = debts.paid_at.len();
         }
-        None
+        Some(wait)
     }
 }

@@ -62,8 +62,10 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// Logs the changes of schema that the session has committed.
-    #[cold]
-    pub fn audit(&self, catalog: &crate::catalog::Catalog) {
+    pub fn audit(&self, catalog: &crate::catalog::Catalog, has_committed: bool) {
+        if !(catalog.is_private && has_committed) {
+            return;
+        }
         let mut changes = Vec::from_iter(&catalog.changes);
         changes.dedup();
         for change in changes.into_iter().rev() {
@@ -356,9 +358,7 @@ impl Session {
         let work = &mut script.work;
         work.answers.deliver(client, &work.configuration, false);
         let has_committed = ending == Ending::Committed;
-        if work.catalog.is_private && has_committed {
-            self.identity.audit(&work.catalog);
-        }
+        self.identity.audit(&work.catalog, has_committed);
         self.identity.drawn.absorb(take(&mut work.drawn));
         if let Some(mut cursors) = work.held_cursors.take() {
             // A rollback takes a cursor's declaration back, but not what was fetched from it.
