@@ -100,7 +100,7 @@ async fn flush(world: &World, stack: &Stack) {
 /// An instance is paused in the middle of a scan of runs. The others evict it, replace the runs and
 /// give their space to another file. Whatever it reads on waking is neither an answer nor damage.
 async fn a_sleeper_reads_a_freed_run(world: World) {
-    const ROWS: i64 = 300;
+    const ROWS: i64 = 1500;
     let mut settings = Settings::varied(&world, 256);
     settings.compaction = conclave_compaction::Settings::small();
     settings.transaction.runs.memory_bytes = 1;
@@ -119,7 +119,10 @@ async fn a_sleeper_reads_a_freed_run(world: World) {
     let (mut early, mut late) =
         (connect(&cluster, 3).await.unwrap(), connect(&cluster, 3).await.unwrap());
     let sum = [Statement::new("SELECT sum(amount) FROM paid", &[])];
-    assert_eq!(late.query(&sum).await.unwrap().results, [[[ROWS]]]);
+    // This one can be answered from the cache. The scan cannot, so it needs reads after the pause.
+    let last = [Statement::new("SELECT $1 * amount FROM paid WHERE id = $1", &[ROWS])];
+    assert_eq!(late.query(&last).await.unwrap().results, [[[ROWS]]]);
+    world.sleep(SECOND).await;
     let sleeper = cluster.stack(3).unwrap();
     let reads = || sleeper.compactor.statistics().store.reads;
     let (before, mut early) = (reads(), pin!(early.query(&sum)));
@@ -127,6 +130,8 @@ async fn a_sleeper_reads_a_freed_run(world: World) {
         assert!(world.runtime().timeout(MILLISECOND / 20, &mut early).await.is_err());
     }
     cluster.node(3).pause();
+    let answer = world.runtime().timeout(SECOND, &mut early).await;
+    assert!(answer.is_err(), "the scan had ended before the pause");
 
     let replace = async {
         loop {
@@ -143,16 +148,17 @@ async fn a_sleeper_reads_a_freed_run(world: World) {
         file.write(0, vec![7; file.size() as usize].into(), Priority::Background).await
     };
     inside(stack.clone(), take_space).await.unwrap().unwrap();
-    assert!(!old.is_disjoint(&extents_of(stack, "heir").await), "no run's space was used again");
+    assert!(!old.is_disjoint(&extents_of(stack, "").await), "no run's space was used again");
 
     let wake = async {
         world.sleep(20 * MILLISECOND).await;
         cluster.node(3).resume();
     };
-    let (early, late, ()) = tokio::join!(biased; early, late.query(&sum), wake);
-    for reply in [early, late].into_iter().flatten() {
+    let (early, late, ()) = tokio::join!(biased; early, late.query(&last), wake);
+    for (question, reply) in [("the scan", early), ("the look-up", late)] {
+        let Ok(reply) = reply else { continue };
         let is_right = code(&reply) == Some("57P03") || reply.results == [[[2 * ROWS]]];
-        assert!(is_right, "a sleeper answered {reply:?}");
+        assert!(is_right, "a sleeper answered {question} with {reply:?}");
     }
     world.within(PATIENCE, cluster.whole()).await;
     let reply = connect(&cluster, 3).await.unwrap().query(&sum).await.unwrap();
