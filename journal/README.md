@@ -114,6 +114,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [79. Comparing with PostgreSQL](79-comparing-with-postgresql.md)
 - [100. What survives a replay](100-what-survives-a-replay.md)
 - [101. Answers that differed from PostgreSQL's](101-answers-that-differed.md)
+- [151. Attacking the runs](151-attacking-the-runs.md)
 - [161. A batch of inserts goes to the hub](161-batches-go-to-the-hub.md)
 
 ## Speed
