@@ -35,6 +35,11 @@ value that had changed and changed back since flush g copied it, and g would the
 **Not chosen: freezing the delta and starting a new one.** Every switch is a sudden start (journal 86), frees and refills all its pages, and
 changes the tree that every plan names. Trimmed leaves instead stay where they are and fill again, so steady traffic hardly splits a page.
 
+Since 8383595 one slice is marked and written while the one before is published and trimmed. Its mark is then a generation ahead, which only refuses
+more trims; and a flush stops at its first slice that loses to a rival.
+
+The design is in 7941a38 and 2560d5a. The frozen delta was only reasoned about. Journals 148 and 149 have the figures, and `make scorecard FLAGS="--cases history-*"` repeats the main one.
+
 ## Compaction, and the lives of files
 
 A compaction merges listed runs and swaps them for its outputs, in one transaction which checks that the inputs are still listed and that no other
@@ -51,8 +56,7 @@ A snapshot reads leaves as they are now, then runs of a generation no older than
 Those hold the row's *logical* old value: a commit that overwrites a row in the runs has read it, or else reads it then. So flushes and compactions are invisible
 to a snapshot, and a report of an hour holds no space.
 
-## Loads
+## Dropped trees
 
-A fresh tree is private, so a large load writes runs, lists them under that tree at generation 1, and marks its one empty leaf. The transaction that attaches
-the tree is the commit, as before. A manifest is removed only after its tree has been destroyed, and is edited only while
+A manifest is removed only after its tree has been destroyed, and is edited only while
 the tree is registered, so its generations never begin again.

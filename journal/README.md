@@ -86,6 +86,9 @@ Entries stay as they were written, and many use words that the code has since gi
 - [137. One catalog for each instance](137-one-catalog-for-each-instance.md)
 - [138. 138. A catalog for tools](138-a-catalog-for-tools.md)
 - [53. Loading in parallel](53-loading-in-parallel.md)
+- [150. Immutable runs under a delta that is flushed in place](150-runs-under-a-delta.md)
+- [148. What a run is made of, and who gets the memory](148-the-format-and-memory-of-runs.md)
+- [149. Flushing without holding up payments](149-flushes-beside-payments.md)
 - [55. Finding a leaf without locking the way to it](55-finding-leaves.md)
 - [56. Page layout, splits and their redo](56-page-layout-and-splits.md)
 - [57. Free pages: the page is the truth, the lists are hints](57-free-pages.md)
