@@ -126,7 +126,8 @@ impl Router {
     ) -> Result<Bytes> {
         let weight = transaction.stopwatch().weight();
         let waiting = transaction.stopwatch().wait(Wait::Forwarding);
-        let answer = self.forwarder.send(hub, request, weight);
+        // One that has a number may hold rows for which others wait.
+        let answer = self.forwarder.send(hub, request, weight, transaction.has_number());
         transaction.abandon_prefetch();
         let reply = answer?.await.unwrap_or(Err(Error::Unknown));
         if weight > 0 && self.database.has_evicted(hub) {
