@@ -1,15 +1,14 @@
 //! The instant at which a transaction is validated and applied, and the wait before anyone is told of it.
 
-use std::time::Duration;
-
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_profile::Wait;
-use conclave_runtime::{Bug, Instant};
+use conclave_runtime::Bug;
 use conclave_tree::{Generation, Latched, Leaf, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
 use crate::cold::{Entry, TOMBSTONE};
 use crate::growth::Growth;
+use crate::proof::MembershipProof;
 use crate::reads::Verdict;
 use crate::snapshot::Stamp;
 use crate::transaction::Attempt;
@@ -48,25 +47,6 @@ impl Validated {
 /// The vote disks' word that this instance was a member after the clock had reached a stamp.
 pub struct Confirmation(Stamp);
 
-/// This instance was a member at `at`, after the transaction began, and after so many pages and manifests
-/// had come to it. Those hold a state that the cluster has had since then, even if the instance
-/// has been evicted meanwhile, so the transaction can be placed there without asking again. A page
-/// that came later could be from after the eviction.
-#[derive(Clone, Copy)]
-pub(crate) struct MembershipProof {
-    at: Instant,
-    arrivals: u64,
-}
-
-impl MembershipProof {
-    /// Not for safety: an instance that was paused should refuse at once.
-    const LIFETIME: Duration = Duration::from_millis(50);
-
-    fn covers(self, wanted: Self) -> bool {
-        self.arrivals == wanted.arrivals && wanted.at - self.at < Self::LIFETIME
-    }
-}
-
 /// Why a transaction could not be validated and applied just now. None of these has changed anything.
 enum Obstacle {
     Changed,
@@ -76,6 +56,8 @@ enum Obstacle {
     /// A snapshot needs the old values of these rows, which are in the runs and were not read.
     Unread(Vec<(TreeId, KeyBuffer)>),
     Turn(Blocker),
+    /// Another transaction may have been shown a row that this one changes.
+    Held,
     Supplies(Needs),
 }
 
@@ -153,8 +135,8 @@ impl Transaction {
         let (database, shared) = (&self.database, &self.database.0);
         let arrivals = shared.pages.arrivals() + shared.manifests.arrivals();
         let wanted = MembershipProof { at: shared.runtime.now(), arrivals };
-        let is_proved =
-            validated.is_some() && self.membership_proof.is_some_and(|it| it.covers(wanted));
+        self.standing.note_time(wanted.at);
+        let is_proved = validated.is_some() && shared.proofs.cover(&self.standing, wanted);
         // The question leaves now, so the two waits overlap.
         let asked = (!is_proved && !shared.runtime.planted(Bug::NoMembershipCheckOnReads))
             .then(|| shared.membership.confirm());
@@ -169,9 +151,10 @@ impl Transaction {
         if let Some(answer) = asked {
             let _waiting = self.stopwatch.wait(Wait::Membership);
             database.unless_blocked(answer).await?;
-            if self.membership_proof.replace(wanted).is_none() {
-                shared.counters.checks.increment();
-            }
+            shared.proofs.add(wanted);
+        }
+        if self.standing.note_answer() {
+            shared.counters.checks.increment();
         }
         Ok(())
     }
@@ -310,6 +293,7 @@ impl Transaction {
                 let _waiting = self.stopwatch.wait(Wait::Conflict);
                 shared.turns.wait_for(blocker).await;
             }
+            Obstacle::Held => self.wait_for_holders().await,
             Obstacle::Supplies(needs) => {
                 // Making room may need the very pages that are claimed.
                 self.claim.release();
@@ -357,6 +341,9 @@ impl Transaction {
         let pages = indexed().map(|(index, _)| latched.leaf(index).page());
         if let Some(blocker) = shared.turns.blocker(self.age, pages) {
             return Err(Obstacle::Turn(blocker));
+        }
+        if self.must_wait_for_holders() {
+            return Err(Obstacle::Held);
         }
         // If `apply` then lacks supplies, these rows are still what they were at the cut.
         self.keep_before_images(&latched, stamp)?;

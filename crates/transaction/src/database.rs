@@ -16,6 +16,7 @@ use crate::growth::GrowthMeter;
 use crate::last_writes::LastWrites;
 use crate::manifest::Manifests;
 use crate::memory::Budget;
+use crate::proof::Proofs;
 use crate::queue::Queues;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub snapshots: Snapshots,
     pub queues: Arc<Queues>,
     pub last_writes: LastWrites,
+    pub proofs: Proofs,
     pub hooks: OnceLock<Arc<dyn Hooks>>,
     pub fresh: FreshTrees,
     pub manifests: Manifests,
@@ -106,6 +108,7 @@ impl Database {
             turns: Turns::new(runtime.clone(), settings.turn_limit),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
             last_writes: LastWrites::new(),
+            proofs: Proofs::default(),
             queues: Queues::start(runtime, membership, &settings),
             hooks: OnceLock::new(),
             fresh: FreshTrees::default(),

@@ -30,7 +30,7 @@
 //!    and this instance has been a member since the transaction began and since all that it saw came
 //!    into this cache: its own redo write proves both, and a reader asks the vote disks. A caller
 //!    that does the waiting itself is given a [`Commit`] or a [`Validated`] to wait with.
-//!    (`commit`, `last_writes`)
+//!    (`commit`, `proof`, `last_writes`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
@@ -59,6 +59,7 @@ mod last_writes;
 mod manifest;
 mod memory;
 mod overflow;
+mod proof;
 mod queue;
 mod reads;
 mod rows;

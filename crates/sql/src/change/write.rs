@@ -103,6 +103,7 @@ impl Changer<'_, '_> {
         let mut key = take(&mut self.executor.work.key);
         if let Some(row) = old {
             table.encode_key(row, &mut key);
+            self.executor.work.transaction.defer_place(table.tree, &key);
             if !stays {
                 self.executor.work.transaction.delete(table.tree, &key)?;
             }

@@ -1,7 +1,7 @@
 //! Reads and locks single rows.
 
 use conclave_transaction::{
-    self as transaction, Direction, Intent, KEY_LENGTH_MAX, Savepoint, TreeId,
+    self as transaction, Direction, Intent, KEY_LENGTH_MAX, Savepoint, Transaction, TreeId,
 };
 
 use super::{Executor, interruptible};
@@ -41,13 +41,25 @@ impl Executor<'_> {
         if key.len() > KEY_LENGTH_MAX {
             return Ok(());
         }
+        self.wait_in_queues(Some((tree, key))).await
+    }
+
+    /// The client takes the rows that it has changed to be locked, and may be about to rely on that.
+    pub async fn queue_for_changed_rows(&mut self) -> Flow<()> {
+        if self.work.transaction.has_deferred_places() {
+            Box::pin(self.wait_in_queues(None)).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_in_queues(&mut self, row: Option<(TreeId, &[u8])>) -> Flow<()> {
         if self.origin.is_none() {
-            let (patience, wait) = (self.work.patience, self.work.transaction.queue_for(tree, key));
+            let (patience, wait) = (self.work.patience, join(&mut self.work.transaction, row));
             let queued = self.engine.runtime().timeout(patience, wait).await;
             return queued.map_err(|_| Stop::Queued)?.map_err(|_| Stop::Dismissed);
         }
         let (identity, deadline) = (self.identity()?, self.lock_deadline());
-        let wait = self.work.transaction.queue_for(tree, key);
+        let wait = join(&mut self.work.transaction, row);
         let wait = identity.deadline.suspended(self.engine.runtime(), wait);
         match interruptible(self.engine, identity, deadline, wait).await {
             Some(queued) => Ok(queued?),
@@ -67,5 +79,15 @@ impl Executor<'_> {
             Stop::Interrupted(error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
         };
         self.check_interrupts().err().unwrap_or_else(timeout)
+    }
+}
+
+async fn join(
+    transaction: &mut Transaction,
+    row: Option<(TreeId, &[u8])>,
+) -> transaction::Result<()> {
+    match row {
+        Some((tree, key)) => transaction.queue_for(tree, key).await,
+        None => transaction.queue_for_deferred().await,
     }
 }

@@ -95,8 +95,6 @@ pub(crate) struct Executor<'a> {
     pub open_statements: usize,
     /// Whether the client will see what is read for update, and go on from there.
     pub queues: bool,
-    /// Whether the client's statement is a query, and so shows what it reads.
-    pub is_query: bool,
     /// Within a stable function, the point as of which its caller reads.
     pub as_of: Option<Savepoint>,
     /// Whether even single rows of tables that stand still are read outside the transaction.
@@ -201,7 +199,6 @@ impl<'a> Executor<'a> {
             depth: 0,
             open_statements: 0,
             queues: false,
-            is_query: false,
             as_of: None,
             is_loading: false,
             survey: None,

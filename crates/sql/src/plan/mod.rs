@@ -241,4 +241,13 @@ impl Plan {
             && self.preludes.is_empty()
             && self.uses.routines.is_empty()
     }
+
+    /// Whether its result may depend on what other transactions write.
+    pub fn may_show_stored_rows(&self) -> bool {
+        let only_inserts = matches!(&self.body, Body::Modify(modify)
+            if matches!(modify.action, Action::Insert { on_conflict: None, .. }));
+        self.fields.is_some()
+            && (self.uses.tables.len() > usize::from(only_inserts)
+                || !self.uses.routines.is_empty())
+    }
 }

@@ -336,8 +336,12 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     let work = &mut *executor.work;
     run.bind(&work.catalog, &work.context)?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
-    (executor.queues, executor.is_query) = (work.is_interactive, plan.is_plain_query());
-    if !work.portals.is_empty()
+    executor.queues = work.is_interactive;
+    let shows_rows = executor.queues && plan.may_show_stored_rows();
+    if shows_rows {
+        executor.queue_for_changed_rows().await?;
+    }
+    if !executor.work.portals.is_empty()
         && !plan.is_plain_query()
         && !matches!(plan.body, crate::plan::Body::Declare { .. })
     {
@@ -361,7 +365,11 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
             .await
         }
         None => Responder::new(executor).answer(plan, arguments, &run.formats).await,
+    }?;
+    if shows_rows {
+        executor.queue_for_changed_rows().await?;
     }
+    Ok(())
 }
 
 async fn require_role(executor: &mut Executor<'_>, role: &str) -> Flow<()> {

@@ -367,8 +367,7 @@ impl Script {
             self.work.weigh(engine, 0)?;
         }
         if ending == Ending::Committed && self.work.transaction.has_writes() {
-            assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
-            self.phase = Phase::InDoubt;
+            self.begin_commit();
         }
         let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
         if transaction.is_batch() && Box::pin(send_batch(engine, transaction, commits)).await? {
@@ -381,6 +380,14 @@ impl Script {
             _ => {}
         }
         Ok((ending, failed))
+    }
+
+    fn begin_commit(&mut self) {
+        assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
+        self.phase = Phase::InDoubt;
+        if self.first > 0 {
+            self.work.transaction.commit_patiently();
+        }
     }
 
     /// Why [`Script::advance`] has no result, if it was dropped.

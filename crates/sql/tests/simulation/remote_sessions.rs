@@ -60,6 +60,57 @@ fn each_holder_of_a_row_sees_the_last_and_none_fails() {
     coverage.assert_reached(&[MOVED, "sql: a transaction is still queued on the hub"]);
 }
 
+/// Every way of locking two rows, in order. PostgreSQL would ask none of them to try again.
+#[test]
+fn clients_that_lock_in_order_in_any_mix_of_ways_never_fail() {
+    let coverage = simulate(0..6, |world| async move {
+        let (cluster, mut a, _) = hot_table(&world).await;
+        a.run("CREATE TABLE log (id int PRIMARY KEY)").await;
+        // It takes a message for the others to learn that rows of this table are being locked.
+        a.run(&format!("BEGIN; {ADD}")).await;
+        a.run("ROLLBACK").await;
+        let [one, two] = [1, 2].map(|id| format!("UPDATE t SET n = n + 1 WHERE id = {id}"));
+        let lock = "SELECT n FROM t WHERE id < 3 ORDER BY id FOR UPDATE";
+        let upsert = "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = t.n + 1";
+        let (returning, whole) = (format!("{two} RETURNING n"), format!("{one}; {two}"));
+        let (upsert, count) = (format!("{upsert} RETURNING n"), "SELECT count(*) FROM log");
+        let append = "INSERT INTO log SELECT count(*) FROM log";
+        let ways: [&[&str]; 6] = [
+            &["BEGIN", lock, &one, &two, "COMMIT"],
+            &["BEGIN", &one, &two, "COMMIT"],
+            &["BEGIN", &one, &returning, "COMMIT"],
+            &["BEGIN", &one, count, append, &two, "COMMIT"],
+            &["BEGIN", &upsert, &two, "COMMIT"],
+            &[&whole],
+        ];
+        let clients = (0..18).map(async |client| {
+            let mut connection = connect(&cluster, 1 + client / 6).await;
+            for statement in ways[usize::from(client) % 6].repeat(3) {
+                connection.run(statement).await;
+                world.sleep(world.random_duration(Duration::ZERO..Duration::from_millis(3))).await;
+            }
+        });
+        join_all(clients).await;
+        assert_eq!(a.run("SELECT n FROM t WHERE id < 3").await, "54 54");
+    });
+    coverage.assert_reached(&["queue: a commit queued for its rows"]);
+}
+
+#[test]
+fn an_idle_holder_keeps_whole_transactions_waiting_only_once_and_briefly() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = hot_table(&world).await;
+        a.run(&format!("BEGIN; {ADD}")).await;
+        let payments = async {
+            for _ in 0..10 {
+                b.run(ADD).await;
+            }
+        };
+        world.within(Duration::from_millis(500), payments).await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+    });
+}
+
 #[test]
 fn a_transaction_outlives_its_hub_at_any_step() {
     let coverage = simulate(0..16, |world| async move {

@@ -5,10 +5,15 @@
 //! since that is where the transactions on hot rows run: a row then passes from one to the next
 //! without a message. This is for fairness only: the check at commit stands behind it, so a place
 //! may expire, and the queues of a hub that dies are simply forgotten.
+//!
+//! A change that shows nothing needs no place, since it can be run again unseen. Its place is
+//! *deferred*: taken only when the transaction comes to show something, or if at its commit one of
+//! those rows has been shown to another. Places are then taken in the order of the changes, so
+//! clients that keep to an order do not deadlock.
 
+mod locked;
 mod table;
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -16,18 +21,20 @@ use std::time::Duration;
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_runtime::{Instant, Runtime};
-use conclave_tree::TreeId;
 use conclave_types::{HashMap, Member, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use self::table::{Owner, RowHash, Table, Verdict, Verdicts};
+use self::locked::LockedTrees;
+pub(crate) use self::locked::hash_of;
+use self::table::{Owner, Table, Verdict, Verdicts};
+pub(crate) use self::table::{Purpose, RowHash};
 use crate::{Error, Result, Settings};
 
 /// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
-const PLACES_MAX: usize = 256;
+pub(crate) const PLACES_MAX: usize = 256;
 
 /// A waiter goes on without its place after this many leases, however the queue moves. A master
 /// that is another instance may be blocked, so that is not waited for as long.
@@ -40,8 +47,11 @@ enum Message {
         owner: Owner,
         row: RowHash,
         number: u64,
-        may_wait: bool,
+        purpose: Purpose,
     },
+    /// Rows of this one's tree are being shown to their holders.
+    Locking(RowHash),
+    Overtake(RowHash, Option<Owner>),
     Leave(Owner),
     /// From a holder that a failure has blocked.
     Dismiss(Owner),
@@ -59,6 +69,7 @@ pub(crate) struct Queues {
     /// The waits of this instance's transactions, each with the master that it has asked.
     waiting: Mutex<HashMap<u64, (Member, oneshot::Sender<Verdict>)>>,
     table: Mutex<Table>,
+    locked: LockedTrees,
 }
 
 /// One transaction's places. Dropping this leaves all its queues, wherever they were joined.
@@ -89,6 +100,7 @@ impl Queues {
             last_number: AtomicU64::new(0),
             waiting: Mutex::default(),
             table: Mutex::default(),
+            locked: LockedTrees::new(),
         });
         let weak = Arc::downgrade(&queues);
         membership.mesh().serve(Channel::Transaction, move |from, message| {
@@ -111,6 +123,24 @@ impl Queues {
         table.waits().map(|(waiter, holder)| (waiter.1 as u32, holder.1 as u32)).collect()
     }
 
+    /// Whether another transaction might hold one of `rows`, here or elsewhere.
+    pub fn may_be_held(&self, rows: &[RowHash]) -> bool {
+        rows.iter().any(|&row| self.locked.has(row))
+    }
+
+    /// Whether a commit of `rows` would cost another transaction an error. To be asked under their
+    /// latches, under which the other checks what it is about to show.
+    pub fn protects_any(&self, rows: &[RowHash], places: Option<&Places>) -> bool {
+        let (table, owner) = (self.table.lock(), places.map(|places| places.owner));
+        rows.iter().any(|&row| table.is_shown_to_another(row, owner))
+    }
+
+    /// For a commit that has waited long enough.
+    pub fn overtake(&self, master: Member, rows: &[RowHash], places: Option<&Places>) {
+        let owner = places.map(|places| places.owner);
+        rows.iter().for_each(|&row| self.send(master, Message::Overtake(row, owner)));
+    }
+
     /// For the hub, at each interval. Returns `heir` if that can take over, since no row is held.
     pub fn leave_to(&self, heir: Option<Member>) -> Option<Member> {
         let mut table = self.table.lock();
@@ -130,10 +160,15 @@ impl Queues {
     fn receive(&self, from: Member, message: Message) {
         let (now, mut verdicts) = (self.runtime.now(), Verdicts::new());
         match message {
-            Message::Join { owner, row, number, may_wait } => {
-                let verdict = self.table.lock().join(owner, row, (from, number), may_wait, now);
+            Message::Join { owner, row, number, purpose } => {
+                if purpose != Purpose::Commit {
+                    self.announce_locking(row, now);
+                }
+                let verdict = self.table.lock().join(owner, row, (from, number), purpose, now);
                 verdicts.extend(verdict.map(|verdict| ((from, number), verdict)));
             }
+            Message::Locking(row) => self.locked.add(row, now + 2 * self.lease),
+            Message::Overtake(row, owner) => self.table.lock().overtake(row, owner),
             Message::Leave(owner) => self.table.lock().leave(owner, now, &mut verdicts),
             Message::Dismiss(owner) => self.table.lock().dismiss(owner, &mut verdicts),
             Message::Verdict { number, verdict } => {
@@ -142,6 +177,13 @@ impl Queues {
             }
         }
         self.tell(verdicts);
+    }
+
+    fn announce_locking(&self, row: RowHash, now: Instant) {
+        if !self.locked.lasts_until(row, now + self.lease) {
+            let view = self.membership.view();
+            view.members.iter().for_each(|&member| self.send(member, Message::Locking(row)));
+        }
     }
 
     fn tell(&self, verdicts: Verdicts) {
@@ -159,6 +201,7 @@ impl Queues {
                 (self.membership.view(), self.runtime.now(), Verdicts::new());
             self.waiting.lock().retain(|_, (master, _)| !view.has_evicted(*master));
             let cutoff = now.as_nanos().saturating_sub(self.lease.as_nanos() as u64);
+            self.locked.expire(now);
             let mut table = self.table.lock();
             table.forget_the_dead(|member| !view.has_evicted(member), now, &mut verdicts);
             if table.expire(Instant::from_nanos(cutoff), now, &mut verdicts) {
@@ -189,19 +232,12 @@ impl Places {
     }
 
     /// Waits for the row. Returns false if it is taken, and the caller would not wait.
-    pub async fn join(
-        &mut self,
-        master: Member,
-        tree: TreeId,
-        key: &[u8],
-        may_wait: bool,
-    ) -> Result<bool> {
-        let row = rustc_hash::FxBuildHasher.hash_one((tree, key));
+    pub async fn join(&mut self, master: Member, row: RowHash, purpose: Purpose) -> Result<bool> {
         if self.held.len() >= PLACES_MAX || self.held.contains(&row) {
             return Ok(true);
         }
         if self.wait.as_ref().is_none_or(|wait| wait.row != row) {
-            self.ask(master, row, may_wait);
+            self.ask(master, row, purpose);
         }
         while !self.queues.membership.is_evicted() {
             let (runtime, wait) = (&self.queues.runtime, self.wait.as_mut().expect("it has asked"));
@@ -212,7 +248,7 @@ impl Places {
             match verdict {
                 Verdict::Elsewhere(heir) => {
                     self.queues.runtime.probe("queue: a request followed the hub");
-                    self.ask(heir, row, may_wait);
+                    self.ask(heir, row, purpose);
                     continue;
                 }
                 Verdict::Taken => return Ok(false),
@@ -231,7 +267,7 @@ impl Places {
         Err(Error::Unavailable)
     }
 
-    fn ask(&mut self, master: Member, row: RowHash, may_wait: bool) {
+    fn ask(&mut self, master: Member, row: RowHash, purpose: Purpose) {
         self.stop_waiting();
         let (queues, (sender, verdict)) = (&self.queues, oneshot::channel());
         let is_here = master == queues.membership.me();
@@ -239,7 +275,7 @@ impl Places {
         let (number, deadline) =
             (queues.new_number(), queues.runtime.now() + queues.lease * leases);
         queues.waiting.lock().insert(number, (master, sender));
-        queues.send(master, Message::Join { owner: self.owner, row, number, may_wait });
+        queues.send(master, Message::Join { owner: self.owner, row, number, purpose });
         self.masters.extend((!self.masters.contains(&master)).then_some(master));
         self.wait = Some(Wait { row, number, deadline, verdict });
     }

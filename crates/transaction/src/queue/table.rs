@@ -4,6 +4,7 @@
 //! its second row, while everyone who wants the first stands still. So a row goes to the waiter
 //! with the greatest *weight*: itself, and all who wait for it, directly or not. Keeping the weights
 //! means following each chain of waits, which also finds every deadlock as it forms.
+//! Those who only want to commit go before all others, since they are soon done.
 
 use std::collections::VecDeque;
 
@@ -15,7 +16,18 @@ use smallvec::SmallVec;
 /// The waiter that came first gets the row once it has been passed over this often.
 const PASSES_MAX: u32 = 7;
 
-pub(super) type RowHash = u64;
+pub(crate) type RowHash = u64;
+
+/// Why a transaction wants a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// To show it to its client, after which nobody should change it.
+    Show,
+    /// The same, but it will not wait.
+    ShowIfFree,
+    /// To commit a change of it, which takes a moment. Other such commits need not keep off.
+    Commit,
+}
 
 /// Names a transaction wherever it runs: its origin, and a number that this gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +63,10 @@ pub(super) struct Table {
 
 struct Queue {
     holder: Owner,
+    /// The holder's client may have seen the row, and would get an error if it changed.
+    is_shown: bool,
+    /// It has changed all the same, so no commit need wait for this holder any more.
+    is_overtaken: bool,
     /// Or since the end of the holder's last wait.
     held_since: Instant,
     waiters: VecDeque<Waiter>,
@@ -62,6 +78,7 @@ struct Queue {
 
 struct Waiter {
     owner: Owner,
+    purpose: Purpose,
     weight: i32,
     address: Address,
 }
@@ -82,13 +99,25 @@ impl Table {
         self.rows.values().flat_map(|it| it.waiters.iter().map(|waiter| (waiter.owner, it.holder)))
     }
 
+    pub fn is_shown_to_another(&self, row: RowHash, owner: Option<Owner>) -> bool {
+        self.rows.get(&row).is_some_and(|queue| {
+            queue.is_shown && !queue.is_overtaken && Some(queue.holder) != owner
+        })
+    }
+
+    /// For a row that `owner` changes under its holder.
+    pub fn overtake(&mut self, row: RowHash, owner: Option<Owner>) {
+        let queue = self.rows.get_mut(&row).filter(|queue| Some(queue.holder) != owner);
+        queue.into_iter().for_each(|queue| queue.is_overtaken = true);
+    }
+
     /// Returns nothing if `owner` must wait. A transaction waits for one row at a time.
     pub fn join(
         &mut self,
         owner: Owner,
         row: RowHash,
         address: Address,
-        may_wait: bool,
+        purpose: Purpose,
         now: Instant,
     ) -> Option<Verdict> {
         if let Some(heir) = self.heir {
@@ -98,25 +127,37 @@ impl Table {
         let party = Party { runs_on, held: SmallVec::new(), awaited: None };
         self.parties.entry(owner).or_insert(party).runs_on = runs_on;
         self.stop_waiting(owner);
-        let Some(queue) = self.rows.get(&row) else {
+        let is_shown = purpose != Purpose::Commit;
+        let Some(queue) = self.rows.get_mut(&row) else {
             let waiters = VecDeque::new();
             self.rows.insert(
                 row,
-                Queue { holder: owner, held_since: now, waiters, weight: 0, passes: 0 },
+                Queue {
+                    holder: owner,
+                    is_shown,
+                    is_overtaken: false,
+                    held_since: now,
+                    waiters,
+                    weight: 0,
+                    passes: 0,
+                },
             );
             self.party(owner).held.push(row);
             return Some(Verdict::Granted);
         };
         if queue.holder == owner {
+            queue.is_shown |= is_shown;
             return Some(Verdict::Granted);
-        } else if !may_wait {
+        } else if purpose == Purpose::Commit && queue.is_overtaken {
+            return Some(Verdict::Granted);
+        } else if purpose == Purpose::ShowIfFree {
             return Some(Verdict::Taken);
         } else if self.end_of_chain(row) == owner {
             return Some(Verdict::Deadlock);
         }
         let behind = self.parties[&owner].held.iter().map(|held| self.rows[held].weight);
         let weight = 1 + behind.sum::<i32>();
-        self.queue(row).waiters.push_back(Waiter { owner, weight, address });
+        self.queue(row).waiters.push_back(Waiter { owner, purpose, weight, address });
         self.party(owner).awaited = Some(row);
         self.add_weight(row, weight);
         None
@@ -176,6 +217,7 @@ impl Table {
         let queue = self.queue(row);
         let Some(next) = queue.take_next() else { return drop(self.rows.remove(&row)) };
         (queue.holder, queue.weight) = (next.owner, weight - next.weight);
+        (queue.is_shown, queue.is_overtaken) = (next.purpose != Purpose::Commit, false);
         let party = self.party(next.owner);
         party.awaited = None;
         party.held.push(row);
@@ -230,7 +272,8 @@ impl Queue {
 
     fn take_next(&mut self) -> Option<Waiter> {
         let waiters = self.waiters.iter().enumerate().rev();
-        let (heaviest, _) = waiters.max_by_key(|(_, waiter)| waiter.weight)?;
+        let (heaviest, _) =
+            waiters.max_by_key(|(_, it)| (it.purpose == Purpose::Commit, it.weight))?;
         let position = if self.passes < PASSES_MAX { heaviest } else { 0 };
         self.passes = if position == 0 { 0 } else { self.passes + 1 };
         self.waiters.remove(position)
@@ -248,7 +291,7 @@ mod tests {
     const NOW: Instant = Instant::from_nanos(1);
 
     fn join(table: &mut Table, number: u64, row: RowHash) -> Option<Verdict> {
-        table.join(Owner(MEMBER, number), row, (MEMBER, number), true, NOW)
+        table.join(Owner(MEMBER, number), row, (MEMBER, number), Purpose::Show, NOW)
     }
 
     /// Returns who gets its rows.

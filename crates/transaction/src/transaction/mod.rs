@@ -12,16 +12,18 @@ use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::HashMap;
+use smallvec::SmallVec;
 
+use self::queueing::Courtesy;
 use crate::access_set::Landmarks;
 use crate::batch::Assumption;
 use crate::cold::Entry;
-use crate::commit::MembershipProof;
 use crate::findings::Findings;
 use crate::manifest::Manifest;
 use crate::memory::Share;
 use crate::overflow::{self, Header};
-use crate::queue::Places;
+use crate::proof::Standing;
+use crate::queue::{Places, RowHash};
 use crate::reads::{ReadSet, Source};
 use crate::rows::{Cursor, Direction, KeyRange, key_after};
 use crate::snapshot::{Coverage, ReadAhead, Snapshot};
@@ -41,7 +43,8 @@ pub struct Transaction {
     pub(crate) places: Option<Box<Places>>,
     /// It is the low half of the number by which queues know the transaction.
     session: u32,
-    pub(crate) membership_proof: Option<MembershipProof>,
+    courtesy: Courtesy,
+    pub(crate) standing: Standing,
     pub(crate) will_write: bool,
     pub(crate) has_assumed_wrongly: bool,
     pub(crate) coverage: Coverage,
@@ -66,6 +69,8 @@ pub(crate) struct Attempt {
     prefetched: bool,
     pub waited_for_a_turn: bool,
     landmarks: Landmarks,
+    /// The rows that it has changed without queueing for them, in order.
+    deferred: SmallVec<[RowHash; 2]>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
     /// The most pieces that each overflow value has been seen to have.
@@ -104,7 +109,8 @@ impl Transaction {
             turn: None,
             places: None,
             session: 0,
-            membership_proof: None,
+            courtesy: Courtesy::default(),
+            standing: Standing::default(),
             will_write: false,
             has_assumed_wrongly: false,
             coverage: Coverage::All,
@@ -315,7 +321,7 @@ impl Transaction {
         !self.attempt.writes.is_empty()
     }
 
-    pub fn has_written(&self, tree: TreeId, key: &[u8]) -> bool {
+    pub(crate) fn has_written(&self, tree: TreeId, key: &[u8]) -> bool {
         self.attempt.writes.get(tree, key, None).is_some()
     }
 

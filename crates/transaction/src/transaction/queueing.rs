@@ -5,32 +5,113 @@ use conclave_tree::TreeId;
 use conclave_types::Member;
 
 use super::Transaction;
-use crate::Result;
-use crate::queue::Places;
+use crate::database::Shared;
+use crate::queue::{PLACES_MAX, Places, Purpose, RowHash, hash_of};
+use crate::{Error, Result};
+
+/// How a commit treats the rows that other transactions have been shown.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Courtesy {
+    /// It waits briefly.
+    #[default]
+    Brief,
+    /// Its client is used to waiting.
+    Patient,
+    /// It has waited.
+    Spent,
+}
 
 impl Transaction {
     /// Waits for this row's cluster-wide queue, and keeps the place until the transaction ends. For
     /// interactive transactions only. Call it before reading the row, or read the row again. If the
     /// future is dropped, the next call for that row goes on from the same place.
     pub async fn queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        self.queue_for_deferred().await?;
         self.claim.release();
-        self.join_queue(tree, key, true).await.map(drop)
+        self.join_to_show(hash_of(tree, key), Purpose::Show).await.map(drop)
     }
 
     /// Like [`Self::queue_for`], but returns false rather than wait for another transaction.
     pub async fn try_queue_for(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
-        self.join_queue(tree, key, false).await
+        self.join_to_show(hash_of(tree, key), Purpose::ShowIfFree).await
     }
 
-    async fn join_queue(&mut self, tree: TreeId, key: &[u8], may_wait: bool) -> Result<bool> {
+    /// Notes that a row which exists is changed, and so would be locked in another database.
+    pub fn defer_place(&mut self, tree: TreeId, key: &[u8]) {
+        if self.attempt.deferred.len() < PLACES_MAX {
+            self.attempt.deferred.push(hash_of(tree, key));
+        }
+    }
+
+    pub fn has_deferred_places(&self) -> bool {
+        !self.attempt.deferred.is_empty()
+    }
+
+    /// Takes the deferred places, before the client is shown what it takes them to protect.
+    pub async fn queue_for_deferred(&mut self) -> Result<()> {
+        while let Some(&row) = self.attempt.deferred.first() {
+            self.claim.release();
+            self.join_to_show(row, Purpose::Show).await?;
+            self.attempt.deferred.remove(0);
+        }
+        Ok(())
+    }
+
+    /// Says that the client has been waiting between statements, as those of other databases do.
+    pub fn commit_patiently(&mut self) {
+        if self.courtesy == Courtesy::Brief {
+            self.courtesy = Courtesy::Patient;
+        }
+    }
+
+    /// Whether the commit should first call [`Self::wait_for_holders`]. Exact on the queue master, under
+    /// the latches.
+    pub(crate) fn must_wait_for_holders(&self) -> bool {
+        let (shared, rows) = (&self.database.0, &self.attempt.deferred);
+        self.courtesy != Courtesy::Spent
+            && shared.queues.may_be_held(rows)
+            && (shared.queue_master() != self.database.me()
+                || shared.queues.protects_any(rows, self.places.as_deref()))
+    }
+
+    pub(crate) async fn wait_for_holders(&mut self) {
+        let database = self.database.clone();
+        let Shared { runtime, settings, queues, .. } = &*database.0;
+        let limit = match std::mem::replace(&mut self.courtesy, Courtesy::Spent) {
+            Courtesy::Patient => settings.patient_commit_wait,
+            _ => settings.brief_commit_wait,
+        };
+        runtime.probe("queue: a commit queued for its rows");
+        self.let_go();
+        let rows = self.attempt.deferred.clone();
+        let join_all = async {
+            for &row in &rows {
+                self.join(row, Purpose::Commit).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        // The commit itself finds out if this instance can no longer serve.
+        if runtime.timeout(limit, join_all).await.is_err() {
+            runtime.probe("queue: a commit overtook a holder");
+            queues.overtake(database.0.queue_master(), &rows, self.places.as_deref());
+        }
+    }
+
+    async fn join_to_show(&mut self, row: RowHash, purpose: Purpose) -> Result<bool> {
         self.will_write = true;
         // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
         self.attempt.unconfirmed = true;
-        self.number();
-        let (shared, places) = (&self.database.0, self.places.as_mut().expect("it has a number"));
+        let shared = &self.database.0;
         shared.last_writes.keep_for_a_while(&shared.pages);
+        self.standing.note_time(shared.runtime.now());
+        self.join(row, purpose).await
+    }
+
+    async fn join(&mut self, row: RowHash, purpose: Purpose) -> Result<bool> {
+        self.number();
+        let places = self.places.as_mut().expect("it has a number");
         let _waiting = self.stopwatch.wait(Wait::RowQueue);
-        places.join(shared.queue_master(), tree, key, may_wait).await
+        places.join(self.database.0.queue_master(), row, purpose).await
     }
 
     /// Says whose it is, for [`Database::row_waits`](crate::Database::row_waits).

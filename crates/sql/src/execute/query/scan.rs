@@ -211,10 +211,7 @@ async fn read_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame)
         let Choices::One(value) = choices else { unreachable!("a point has one key") };
         key::encode(&executor.value(value, frame).await?, &mut key);
     }
-    // Showing a row that the transaction has updated is `UPDATE … RETURNING` in two statements.
-    let shows_own_write =
-        || executor.is_query && executor.work.transaction.has_written(scan.table.tree, &key);
-    if executor.queues && scan.wait == LockWait::Wait && (scan.queues || shows_own_write()) {
+    if executor.queues && scan.wait == LockWait::Wait && scan.queues {
         Box::pin(executor.queue(scan.table.tree, &key)).await?;
     }
     // No primary key holds a null, so looking one up finds nothing, as it should.
