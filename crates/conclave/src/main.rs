@@ -1,5 +1,6 @@
 //! The `conclave` command.
 
+mod allocator;
 mod backup;
 mod check;
 mod disks;
@@ -28,7 +29,7 @@ use conclave_types::NodeId;
 const ERASE_LINE: &str = "\r\x1b[K";
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A shared-disk database cluster that speaks PostgreSQL's protocol.
 ///
