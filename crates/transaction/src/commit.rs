@@ -142,7 +142,7 @@ impl Transaction {
             .then(|| shared.membership.confirm());
         if let Some(validated) = &validated {
             // A hot row changes hands once for each write of the log, so it sets the pace.
-            if self.is_awaited() {
+            if self.has_number() {
                 shared.pages.hurry(validated.logged_at);
             }
             let _waiting = self.stopwatch.wait(Wait::Redo);

@@ -55,7 +55,7 @@ pub struct Latched<'a> {
     forest: &'a Forest,
     pub(crate) latches: Latches<'a>,
     /// The page of each want.
-    pages: SmallVec<[PageId; 8]>,
+    pages: SmallVec<[PageId; 16]>,
 }
 
 impl Forest {
@@ -70,7 +70,7 @@ impl Forest {
         wants: &[Want],
         locate: impl Fn(&Want) -> Option<PageId>,
     ) -> Option<Latched<'_>> {
-        let pages: SmallVec<[_; 8]> = wants.iter().map(locate).collect::<Option<_>>()?;
+        let pages: SmallVec<[_; 16]> = wants.iter().map(locate).collect::<Option<_>>()?;
         let located = || pages.iter().copied().zip(wants);
         let latches = Latches::take(self.pages(), located().map(|(page, want)| (page, want.mode)))?;
         let all_found = located().all(|(page, want)| want.found_in(latches.body(page)).is_some());

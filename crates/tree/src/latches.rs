@@ -25,7 +25,7 @@ pub(crate) struct Latches<'a> {
 impl<'a> Latches<'a> {
     /// Latches each page once, in the strongest mode that is wanted for it.
     pub fn take(pages: &'a Pages, wanted: impl Iterator<Item = (PageId, Mode)>) -> Option<Self> {
-        let mut wanted: SmallVec<[_; 8]> = wanted.collect();
+        let mut wanted: SmallVec<[_; 16]> = wanted.collect();
         wanted.sort_unstable_by_key(|&(page, mode)| (page, std::cmp::Reverse(mode)));
         wanted.dedup_by_key(|(page, _)| *page);
         let mut held = SmallVec::with_capacity(wanted.len());

@@ -212,7 +212,10 @@ impl Changer<'_, '_> {
         match &modify.action {
             Action::Insert { values, .. } => {
                 for (slot, value) in (modify.new..).zip(values) {
-                    frame.slots[slot] = self.executor.value(value, frame).await?;
+                    frame.slots[slot] = match value.copy(&frame.slots) {
+                        Some(copy) => copy,
+                        None => self.executor.value(value, frame).await?,
+                    };
                 }
                 if modify.table.key.is_empty() {
                     let key = self.executor.engine.database().unique_key();

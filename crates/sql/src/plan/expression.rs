@@ -10,7 +10,7 @@ use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Text, Type
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::effort::Effort;
+use super::effort::{Effort, is_long};
 use super::{Node, Query, Slot};
 use crate::catalog::RoutineId;
 use crate::system::SystemFunction;
@@ -376,6 +376,20 @@ impl Expression {
             Halt::Error(error) => error,
             Halt::Needs(..) => SqlError::unsupported("a subquery or a volatile function here"),
         })
+    }
+}
+
+impl Expression {
+    /// Its value, if that only needs copying and is too short to count as effort. Most arguments
+    /// and inserted columns are so, and a copy costs a fraction of an evaluation.
+    #[inline]
+    pub fn copy(&self, slots: &[Value]) -> Option<Value> {
+        let value = match &self.operation {
+            Operation::Slot(slot) => &slots[*slot],
+            Operation::Constant(value) => value,
+            _ => return None,
+        };
+        (!is_long(value)).then(|| value.clone())
     }
 }
 

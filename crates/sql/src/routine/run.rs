@@ -102,7 +102,10 @@ pub(crate) fn call<'s>(
             (executor.catalog().program(id)?, executor.work.catalog_changes);
         let mut frame = Frame::new(&[], program.slot_count);
         for (slot, argument) in arguments.iter().enumerate() {
-            frame.slots[slot] = executor.value(argument, caller).await?;
+            frame.slots[slot] = match argument.copy(&caller.slots) {
+                Some(copy) => copy,
+                None => executor.value(argument, caller).await?,
+            };
         }
         if changes != executor.work.catalog_changes {
             program = executor.catalog().program(id)?;
