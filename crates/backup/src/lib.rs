@@ -4,7 +4,7 @@
 //! while they go on changing, and meanwhile follows every redo log. When it has all the pages it fixes
 //! the ends of all logs at one instant, reads up to there, and copies the rest of that instant's runs. A
 //! restore merges the pages with their redo in one pass. The instances only answer requests (`service`);
-//! all state lies with the command (`take`) and in its files (`part`, `run`, `manifest`, `series`).
+//! all state lies with the command (`take`) and in its files (`part`, `base`, `run`, `manifest`, `series`).
 //!
 //! # Invariants
 //!
@@ -31,7 +31,10 @@
 //!    reports of 2, and a run never changes, so a copy from any time will do. Members put off deleting
 //!    those runs, for a bounded time and while there is room. If one is gone all the same, another
 //!    instant is chosen, so no clock decides what a backup holds. (`service`, `take::runs`)
+//! 8. **A page is shared with an earlier backup only if the disks still have that very version.** So
+//!    the result is what copying it again would have given. (`base`)
 
+mod base;
 mod cursors;
 mod encrypted;
 mod folder;
@@ -104,6 +107,8 @@ pub enum Error {
     CorruptRun(RunId),
     #[error("run {0} was replaced before it had been copied")]
     RunDeleted(RunId),
+    #[error("the last backup's pages cannot be built upon: {0}")]
+    UnfitBase(String),
     #[error("the backup lacks page {0}, which the database had lost; use an earlier backup")]
     MissingPage(PageId),
     #[error(
@@ -186,6 +191,8 @@ pub struct Progress {
     pub total_pages: u64,
     /// Of those done, the pages that an earlier run did.
     pub resumed_pages: u64,
+    /// Of those done by this run, the pages that an earlier backup had already.
+    pub shared_pages: u64,
     pub run_blocks: Tally,
     /// The redo that a backup has gathered.
     pub redo_bytes: u64,

@@ -18,7 +18,7 @@ use crate::series::name_of_earlier;
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8; 16] = b"CONCLAVE BACKUP\n";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Room for the parts of some petabytes.
 const FILE_BYTES_MAX: u64 = 1 << 30;
 
@@ -65,7 +65,7 @@ pub struct Manifest {
     pub page_count: u64,
     /// The data may name these members and earlier ones, so a restored cluster must use later ones.
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
-    /// Those of pages are in order.
+    /// Those of each layer of pages are in order.
     pub(crate) parts: Vec<Part>,
     pub(crate) runs: Vec<Run>,
 }
@@ -99,7 +99,7 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// The size of its data, including the runs that it shares with other backups.
+    /// The size of its data, including what it shares with other backups.
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.run_blocks() * BLOCK
     }
@@ -121,6 +121,8 @@ pub(crate) struct Draft {
     pub database: u32,
     /// Later pages were blank when the backup began, so the redo has all of them.
     pub page_count: u64,
+    /// That of its own pages. Those below are inherited.
+    pub layer: u32,
     /// The parts hold the pages before this one.
     pub next_page: u64,
     /// The parts hold the redo before these.

@@ -26,7 +26,7 @@ const FRAME_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
-    Pages,
+    Pages { layer: u32 },
     Redo,
 }
 
@@ -42,8 +42,15 @@ pub(crate) struct Part {
 
 impl Part {
     pub fn name(&self) -> String {
-        let kind = if self.kind == Kind::Pages { "pages" } else { "redo" };
+        let kind = if self.kind == Kind::Redo { "redo" } else { "pages" };
         format!("{kind}-{:016x}", self.salt)
+    }
+
+    pub fn layer(&self) -> Option<u32> {
+        match self.kind {
+            Kind::Pages { layer } => Some(layer),
+            Kind::Redo => None,
+        }
     }
 
     /// Whether some part could have this name.

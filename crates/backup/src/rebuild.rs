@@ -1,7 +1,7 @@
 //! Merging a backup's pages with their redo.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use conclave_pages::{PageCopy, PageId, Version};
@@ -10,7 +10,7 @@ use conclave_tree::Muster;
 
 use crate::part::{Kind, Reader};
 use crate::run::batches;
-use crate::{Error, Manifest, Progress, Result, Settings, Store, Tally};
+use crate::{Error, Manifest, Progress, Result, Settings, Store, Tally, base};
 
 /// Reads all of a backup and rebuilds every page, as a restore would, but writes nothing.
 pub async fn verify(
@@ -84,11 +84,10 @@ impl Rebuild {
         settings: &Settings,
     ) -> Result<Self> {
         let parts = manifest.parts.iter().copied().filter(|part| part.last_page >= first);
-        let (pages, redo): (VecDeque<_>, _) = parts.partition(|part| part.kind == Kind::Pages);
+        let (redo, pages): (Vec<_>, _) = parts.partition(|part| part.kind == Kind::Redo);
         let redo_bytes = settings.read_ahead_bytes / redo.len().max(1);
         let redo = redo.into_iter().map(|it| Reader::new(store.clone(), [it].into(), redo_bytes));
-        let pages = Reader::new(store.clone(), pages, settings.read_ahead_bytes);
-        let readers = redo.chain([pages]).collect();
+        let readers = redo.chain(base::readers(store, pages, settings.read_ahead_bytes)).collect();
         let (page_count, muster) = (manifest.page_count, Muster::default());
         let mut rebuild = Self { readers, heads: BinaryHeap::new(), first, page_count, muster };
         for index in 0..rebuild.readers.len() {

@@ -215,10 +215,10 @@ impl Place {
         }
         let (manifest, elapsed) =
             outcome.with_context(|| format!("cannot {verb} {}", self.path.display()))?;
-        let Progress { resumed_pages, run_blocks, restarts, .. } = progress.get();
+        let Progress { resumed_pages, shared_pages, run_blocks, restarts, .. } = progress.get();
         let report = Report {
             backup: Listed::of(&manifest),
-            resumed_bytes: bytes_of(resumed_pages + run_blocks.found),
+            resumed_bytes: bytes_of(resumed_pages + shared_pages + run_blocks.found),
             restarts,
             seconds: elapsed.as_secs_f64(),
         };

@@ -99,7 +99,7 @@ enum Command {
     Scrub(scrub::Arguments),
     /// Copy the running database, as it is at one instant, into a directory.
     ///
-    /// A directory that holds backups gets one more, which copies only the runs that are new. If it
+    /// A directory that holds backups gets one more, which stores only what is new. If it
     /// is interrupted, run it again: it goes on from where it was, but copies the pages anew if the
     /// redo since then has left the logs.
     Backup(backup::Arguments),

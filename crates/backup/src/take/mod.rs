@@ -16,6 +16,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use crate::base::{self, Base};
 use crate::cursors::Cursors;
 use crate::manifest::{self, DRAFT, Draft, Manifest, require_parts};
 use crate::part::{Kind, Part};
@@ -46,16 +47,21 @@ pub async fn take(
     let (settings, progress) = (settings.clone(), progress.clone());
     let job = Job { runtime: runtime.clone(), source, store, settings, progress };
     let (mut earlier, mut deleted) = (job.earlier_draft().await?, Vec::new());
+    let mut inherits = true;
     loop {
         let draft = match earlier.take() {
             Some(draft) if draft.next_page > 0 => draft,
-            _ => job.begin().await?,
+            _ => job.begin(inherits).await?,
         };
         let attempt = Arc::new(Attempt { job: job.clone(), draft: Mutex::new(draft) });
         match attempt.clone().run().await {
             Err(Error::Overtaken) if job.progress.get().restarts < job.settings.restarts => {
                 runtime.probe("backup: redo was overwritten, and it started over");
                 job.progress.update(|progress| progress.restarts += 1);
+            }
+            Err(Error::UnfitBase(why)) if std::mem::take(&mut inherits) => {
+                runtime.probe("backup: the last one's pages were of no use");
+                tracing::warn!(why, "all pages are copied anew");
             }
             // It was listed after it had been found missing.
             Err(Error::RunDeleted(run)) if deleted.contains(&run) => {
@@ -101,12 +107,16 @@ impl Job {
     }
 
     /// The first draft only says whose the runs are. Redo is followed from the second on.
-    async fn begin(&self) -> Result<Draft> {
+    async fn begin(&self, inherits: bool) -> Result<Draft> {
         self.discard_draft().await?;
         let Draft { page_count, .. } = self.new_draft().await?;
         self.progress.update(|it| (it.done_pages, it.total_pages) = (0, page_count));
         self.copy_runs_ahead().await?;
-        self.new_draft().await
+        let (series, files) = (Series::read(&*self.store).await?, self.store.list().await?);
+        let inherited = series.latest().filter(|_| inherits).map(base::inheritance);
+        let inherited = inherited.filter(|(parts, _)| require_parts(parts, &files).is_ok());
+        let (parts, layer) = inherited.unwrap_or_default();
+        Ok(Draft { parts, layer, ..self.new_draft().await? })
     }
 
     async fn discard_draft(&self) -> Result<()> {
@@ -129,7 +139,8 @@ impl Job {
         if self.runtime.planted(Bug::BackupStartsLate) {
             cursors.pass(&rings);
         }
-        let draft = Draft { formats, database, page_count, next_page: 0, cursors, parts: vec![] };
+        let draft =
+            Draft { formats, database, page_count, layer: 0, next_page: 0, cursors, parts: vec![] };
         self.store.put(DRAFT.into(), manifest::encode(&draft)).await?;
         Ok(draft)
     }
@@ -262,6 +273,7 @@ impl Attempt {
                 done_pages: draft.next_page,
                 total_pages: draft.page_count,
                 resumed_pages: draft.next_page,
+                shared_pages: 0,
                 redo_bytes: redo.map(|part| part.bytes).sum(),
                 ..*progress
             };
@@ -298,21 +310,28 @@ impl Attempt {
     }
 
     async fn copy_pages(self: Arc<Self>) -> Result<()> {
-        let Job { runtime, settings, progress, .. } = &self.job;
-        let (first, end) = progress.read(|it| (it.resumed_pages, it.total_pages));
+        let Job { runtime, store, settings, progress, .. } = &self.job;
+        let Draft { next_page: first, page_count: end, parts, layer, .. } =
+            self.draft.lock().clone();
+        let is_inherited = |part: &Part| part.layer() < Some(layer) && part.last_page.0 >= first;
+        let inherited = parts.into_iter().filter(is_inherited);
+        let mut base = Base(base::readers(store, inherited, settings.read_ahead_bytes));
         let mut pace = Pace::new(&self.job);
         let request = |pages: Range<u64>| {
             let at = pace.admit(pages.end - pages.start);
-            let (next_page, task) = (pages.end, self.job.spawn_request(Request::Pages(pages), at));
-            async move { (next_page, outcome_of(task).await) }
+            let task = self.job.spawn_request(Request::Pages(pages.clone()), at);
+            async move { (pages, outcome_of(task).await) }
         };
         let batches = batches(first..end, settings.batch_pages);
         let mut answers = stream::iter(batches).map(request).buffered(settings.requests);
 
         let (mut pending, mut saving) = (Pending::new(&self.job), Behind::default());
-        while let Some((next_page, images)) = answers.next().await {
-            pending.push(&images?);
-            progress.update(|progress| progress.done_pages = next_page);
+        while let Some((pages, images)) = answers.next().await {
+            let (next_page, (lacking, shared)) = (pages.end, base.lacking(pages, &images?).await?);
+            pending.push(&lacking);
+            progress.update(|it| {
+                (it.done_pages, it.shared_pages) = (next_page, it.shared_pages + shared)
+            });
             if pending.is_due(&self.job) || next_page == end {
                 let full = mem::replace(&mut pending, Pending::new(&self.job));
                 saving.start(runtime, self.clone().save_pages(full, next_page)).await?;
@@ -393,7 +412,8 @@ impl Attempt {
     }
 
     async fn save_pages(self: Arc<Self>, pending: Pending, next_page: u64) -> Result<()> {
-        let part = self.put(Kind::Pages, pending).await?;
+        let layer = self.draft.lock().layer;
+        let part = self.put(Kind::Pages { layer }, pending).await?;
         let mut draft = self.draft.lock();
         draft.parts.extend(part);
         draft.next_page = next_page;

@@ -473,3 +473,80 @@ fn a_page_that_has_turned_to_zeros_on_every_copy_is_not_left_out_in_silence() {
         }
     });
 }
+
+async fn take_into(
+    cluster: &SimulatedCluster,
+    files: &Arc<MemoryStore>,
+    progress: &Watched<Progress>,
+) -> Result<Manifest, Error> {
+    let runtime = cluster.world.runtime();
+    let source = Arc::new(Cluster::reach(&runtime, &cluster.deployment, None).await.unwrap());
+    let (bytes_per_second, save_period) = (1 << 20, 10 * MILLISECOND);
+    let settings =
+        Settings { bytes_per_second, save_period, batch_pages: 16, ..Settings::default() };
+    conclave_backup::take(&runtime, source, files.clone(), &settings, progress).await
+}
+
+fn bytes_in(files: &MemoryStore) -> usize {
+    files.files.lock().values().map(Bytes::len).sum()
+}
+
+/// Its one table lies in runs, and nothing changes it.
+async fn start_with_runs(world: &World) -> SimulatedCluster {
+    let cluster = drains::start_with(world, 1, |it| it.pages.redo.capacity_bytes = 512 << 10).await;
+    world.heal();
+    let stack = cluster.stack(1).unwrap();
+    for tree in stack.forest.trees().await.unwrap() {
+        stack.compactor.flush(tree.id).await.unwrap();
+    }
+    world.sleep(SECOND).await;
+    stack.pages.checkpoint().await.unwrap();
+    cluster
+}
+
+#[test]
+fn a_later_backup_stores_only_what_is_new_and_builds_on_nothing_unsound() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::default());
+        let (store, progress): (Arc<dyn Store>, _) =
+            (Arc::<MemoryStore>::clone(&files), Watched::default());
+        let take = async || take_into(&cluster, &files, &progress).await;
+        let versions = async |manifest| versions_in(&store, &manifest, &Settings::default()).await;
+        let (first, bytes) = (versions(take().await.unwrap()).await, bytes_in(&files));
+        assert_eq!(versions(take().await.unwrap()).await, first);
+        assert!(bytes_in(&files) < bytes + bytes / 50, "{bytes} became {}", bytes_in(&files));
+
+        let rot = |(name, file): (&String, &mut Bytes)| {
+            name.starts_with("pages-").then(|| *file = vec![0; file.len()].into())
+        };
+        files.files.lock().iter_mut().find_map(rot).unwrap();
+        assert_eq!(versions(take().await.unwrap()).await, first);
+
+        let page = *first.keys().next_back().unwrap();
+        overwrite_page(&cluster, page.0, vec![0; BLOCK_SIZE].into()).await;
+        assert!(matches!(take().await, Err(Error::CorruptPage(it)) if it == page));
+    })
+    .assert_reached(&["backup: the last one's pages were of no use"]);
+}
+
+#[test]
+fn once_the_redo_has_wrapped_only_the_pages_start_over() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::default());
+        let progress = Watched::<Progress>::default();
+        tokio::select! {
+            biased;
+            _ = progress.wait_until(|it| it.done_pages > it.total_pages * 3 / 4) => {}
+            _ = take_into(&cluster, &files, &progress) => panic!("it was to be interrupted"),
+        }
+        let mut connection = drains::connect(&cluster, 1).await.unwrap();
+        for round in 0..40 {
+            let update = format!("UPDATE counts SET filler = repeat('{}', 200)", round % 10);
+            assert_eq!(drains::ask(&mut connection, &update).await.error, None);
+        }
+        let progress = Watched::<Progress>::default();
+        take_into(&cluster, &files, &progress).await.unwrap();
+        let Progress { restarts, run_blocks, .. } = progress.get();
+        assert!(restarts == 1 && run_blocks.total > 0 && run_blocks.found == run_blocks.total);
+    });
+}
