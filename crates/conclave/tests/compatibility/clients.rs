@@ -215,6 +215,26 @@ fn start_bank() -> Testbed {
 }
 
 #[test]
+fn psql_describes_every_kind_of_object() {
+    let cluster = start_bank();
+    for (command, expected) in [
+        ("\\d+ entries", "post AFTER INSERT OR UPDATE OF amount ON entries FOR EACH ROW"),
+        ("\\d+ ledger.accounts", "\"accounts_open\" btree (balance DESC) WHERE balance > 0"),
+        ("\\d+ totals", "sum(amount)"),
+        ("\\d+", "it's the books"),
+        ("\\dT+ ledger.*", "frozen"),
+        ("\\dp entries", "=ar/"),
+        ("\\sf spread", "RETURNS TABLE(low integer, high integer)"),
+        ("\\l+", "UTF8"),
+        ("explain select * from ledger.accounts", "on ledger.accounts"),
+        ("select owned_by from conclave.relations", "ledger.accounts.id"),
+    ] {
+        let printed = run(&cluster, 2, "psql", &["-X", "-c", command]);
+        assert!(printed.contains(expected), "{command}\n{printed}");
+    }
+}
+
+#[test]
 fn frameworks_reflect_and_migrate() {
     let cluster = start_bank();
     for framework in ["sqlalchemy", "asyncpg", "django"] {

@@ -45,9 +45,12 @@ impl Definer<'_, '_> {
         let statement = &names::resolve_names(self.catalog(), statement)?;
         match statement {
             Statement::Lock(tables) => {
-                tables
-                    .iter()
-                    .try_for_each(|name| self.catalog().relation(name).map(std::mem::drop))?;
+                for name in tables {
+                    self.executor.authorize(
+                        self.catalog().relation(name)?,
+                        conclave_syntax::ast::Privilege::Select,
+                    )?;
+                }
                 return Ok(Outcome::of("LOCK TABLE"));
             }
             Statement::SetConstraints { names, is_deferred } => {

@@ -32,7 +32,8 @@ impl Plan {
             Body::Modify(modify) => explain_modify(modify, actuals, &mut lines),
             _ => lines.push("Utility Statement".to_owned()),
         }
-        lines
+        // A table's key has this between its schema and its name.
+        lines.iter().map(|line| line.replace('\0', ".")).collect()
     }
 }
 

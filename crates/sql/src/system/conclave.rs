@@ -3,7 +3,6 @@
 //! A view is bound as a list of values, which ties its plan to one version of the catalog.
 
 use conclave_syntax::ast::{Expr, ExprKind, Query, QueryBody, ReferentialAction};
-use conclave_syntax::quote_identifier as quote;
 use conclave_value::{Result, Type, Value};
 
 use crate::catalog::{Catalog, Column, ColumnDefault, ForeignKey, Object, Path, Routine, Table};
@@ -91,7 +90,10 @@ pub(crate) fn view(catalog: &Catalog, name: &str) -> Result<(Query, Vec<String>)
     let Some(view) = VIEWS.iter().find(|view| view.name == name) else {
         fail!(UNDEFINED_TABLE, "relation \"conclave.{name}\" does not exist");
     };
-    let literal = |value, base| Expr { kind: ExprKind::Literal(value, base), position: 1 };
+    let literal = |value: Value, base| {
+        let dotted = value.as_str().map(|text| Value::text(text.replace('\0', ".")));
+        Expr { kind: ExprKind::Literal(dotted.unwrap_or(value), base), position: 1 }
+    };
     let typed = |row: Vec<Value>| {
         row.into_iter().zip(view.columns).map(|(value, (_, base))| literal(value, *base)).collect()
     };
@@ -317,4 +319,9 @@ fn roles(catalog: &Catalog) -> Rows {
         _ => None,
     });
     rows.collect()
+}
+
+/// A name, or a key with its schema.
+fn quote(name: &str) -> String {
+    Vec::from_iter(name.split('\0').map(conclave_syntax::quote_identifier)).join(".")
 }

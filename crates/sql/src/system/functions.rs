@@ -5,7 +5,7 @@ use conclave_value::{DeclaredType, Result, Shape, Text, Type, UserType, Value, c
 
 use super::Field;
 use super::deparse::{Deparser, index_parts};
-use super::describe::{default_access, privileges};
+use super::describe::{SYSTEM_SCHEMAS, default_access, privileges};
 use super::lookup::Lookup;
 use crate::catalog::Object;
 use crate::execute::Executor;
@@ -72,7 +72,7 @@ static FUNCTIONS: &[SystemFunction] = {
         "to_regrole"(Text) -> RegRole => |it, given| refer(it, RegRole, given).ok();
         "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible"(Oid) -> Bool =>
             |it, given| lookup(it).is_visible(oid(given));
-        "pg_collation_is_visible"(Oid) -> Bool => |_, _| true;
+        "pg_collation_is_visible" | "pg_opclass_is_visible" | "pg_opfamily_is_visible" | "pg_operator_is_visible"(Oid) -> Bool => |_, _| true;
         "pg_get_userbyid"(Oid) -> Name => |it, given| lookup(it).role_name(oid(given)).unwrap_or("unknown");
         "obj_description"(Oid) -> Text => |it, given| lookup(it).comment(oid(given), 0);
         "obj_description" | "shobj_description"(Oid, Name) -> Text => |it, given| lookup(it).comment(oid(given), 0);
@@ -82,6 +82,10 @@ static FUNCTIONS: &[SystemFunction] = {
         "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Oid, Text) -> Bool =>
             |it, given| is_allowed(it, RegClass, given)?;
         "has_table_privilege" | "has_sequence_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_schema_privilege"(Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_schema_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_database_privilege"(Text, Text) -> Bool => |it, given|
+            it.work.configuration.role.is_none() || text(&given[1..]).to_lowercase().contains("connect");
 
         "format_type"(Oid, Int4) -> Text => |it, given| format_type(it, given);
         "pg_get_expr"(Text, Oid) -> Text => |it, given| expression(it, given)?;
@@ -109,6 +113,8 @@ static FUNCTIONS: &[SystemFunction] = {
         // The sizes of trees are not known here.
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size"(RegClass) -> Int8 =>
             |_, _| Value::Null;
+
+        "pg_database_size"(Name) -> Int8 => |_, _| Value::Null;
 
         // No object has what these describe.
         "pg_get_function_sqlbody" | "pg_get_partkeydef" | "pg_get_ruledef" | "pg_get_statisticsobjdef"
@@ -159,11 +165,15 @@ fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Op
         let mut named = text(&arguments[1..]).split(',');
         named.any(|name| name.trim().eq_ignore_ascii_case(&format!("{privilege:?}")))
     };
+    let role = executor.work.configuration.role.as_deref();
     let Some(grants) = lookup(executor).object(oid).and_then(Object::grants) else {
+        if SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid) {
+            return Ok(Some(role.is_none() || wanted(&&Privilege::Usage)));
+        }
         return Ok(lookup(executor).is_visible(oid).map(|_| wanted(&&Privilege::Select)));
     };
-    let mut wanted = ["r", "s", "f"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
-    let role = executor.work.configuration.role.as_deref();
+    let mut wanted =
+        ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
     Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
 }
 

@@ -137,3 +137,44 @@ fn a_parent_and_its_child_cannot_be_deleted_and_inserted_past_each_other() {
         assert_eq!(a.refusal("COMMIT").await, "40001");
     });
 }
+
+#[test]
+fn triggers_and_deferred_keys_hold_while_instances_race() {
+    simulate(0..6, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut first = connect(&cluster, 1).await;
+        let schema = "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE total AS SELECT 0 AS n;
+            CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent INITIALLY DEFERRED);
+            CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                UPDATE total SET n = n + CASE tg_op WHEN 'INSERT' THEN 1 ELSE -1 END; RETURN NULL; END $$;
+            CREATE TRIGGER tally AFTER INSERT OR DELETE ON child FOR EACH ROW EXECUTE FUNCTION tally()";
+        first.run(schema).await;
+        let books = "SELECT (SELECT count(*) FROM child) - (SELECT n FROM total),
+            (SELECT count(*) FROM child WHERE parent NOT IN (SELECT id FROM parent))";
+        let work = async |node: u16| {
+            let (mut connection, mut committed) = (connect(&cluster, node).await, 0);
+            for turn in 0..40 {
+                let (id, parent) = (node * 100 + turn, turn % 3);
+                let change = match (node + turn) % 4 {
+                    0 => format!(
+                        "INSERT INTO child VALUES ({id}, {parent}); INSERT INTO parent VALUES ({parent}) ON CONFLICT DO NOTHING"
+                    ),
+                    1 => format!("INSERT INTO child VALUES ({id}, {parent})"),
+                    2 => format!(
+                        "DELETE FROM parent WHERE id = {parent}; DELETE FROM child WHERE parent = {parent}"
+                    ),
+                    _ => format!("DELETE FROM parent WHERE id = {parent}"),
+                };
+                match connection.query(&change).await {
+                    Ok(_) => committed += 1,
+                    Err(state) => {
+                        assert!(state == "23503" && (node + turn) % 2 == 1, "{change}: {state}")
+                    }
+                }
+                assert_eq!(connection.run(books).await, "0|0");
+            }
+            committed
+        };
+        assert!(join_all([1, 2, 3].map(work)).await.iter().sum::<u32>() < 120);
+    });
+}

@@ -114,5 +114,15 @@ select enumlabel from pg_enum order by enumsortorder
 select obj_description('entries'::regclass, 'pg_class'), col_description('ledger.accounts'::regclass, 3), pg_get_serial_sequence('entries', 'id')
 select table_name::text, column_name::text, is_nullable::text, data_type::text, udt_name::text, numeric_precision::int, numeric_scale::int, character_maximum_length::int, is_identity::text from information_schema.columns where table_name in ('accounts', 'entries') order by 1, ordinal_position
 select constraint_name::text, column_name::text, ordinal_position::int from information_schema.key_column_usage where table_name = 'entries' order by 1
+select constraint_name::text, unique_constraint_name::text, update_rule::text, delete_rule::text from information_schema.referential_constraints
+select routine_name::text, routine_type::text, external_language::text from information_schema.routines where routine_schema in ('public', 'ledger') order by 1
+-- Privileges
+create role eve
+set role eve
+select has_schema_privilege('ledger', 'usage'), has_schema_privilege('ledger', 'create'), has_schema_privilege('public', 'usage'), has_table_privilege('entries', 'insert'), has_table_privilege('entries', 'delete')
+begin; lock table t in access share mode
+rollback
+comment on table t is 'mine'
+reset role
 drop schema ledger cascade
 select table_name::text, table_type::text from information_schema.tables where table_schema in ('public', 'ledger') order by 1
