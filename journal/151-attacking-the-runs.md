@@ -23,7 +23,7 @@ copied ahead of their publication. The rule holds in 11.2 million states of thre
 Three flushes with three writes did not end in nine minutes. Without any one of four safeguards the rule fails.
 
 **The simulator** now has runs in every seed, with clients that resend and read old payments, race for one key, and change a few rows back and
-forth (`lamps`), and with rivals that flush and compact out of turn. A second scenario strikes at 14 steps of that work. Of about 1,400 seeds, half
+forth (`lamps`), and with rivals that flush and compact out of turn. A second scenario strikes at 14 steps of that work. Of 1,420 seeds, about half
 of each kind and on four builds, only 2001 failed. That is far short of the 20,000 of `make simulate`.
 
 | rule | planted bugs, all caught by the whole stack within 16 seeds |
