@@ -24,7 +24,8 @@ Three flushes with three writes did not end in nine minutes. Without any one of 
 
 **The simulator** now has runs in every seed, with clients that resend and read old payments, race for one key, and change a few rows back and
 forth (`lamps`), and with rivals that flush and compact out of turn. A second scenario strikes at 14 steps of that work. Of 1,420 seeds, about half
-of each kind and on four builds, only 2001 failed. That is far short of the 20,000 of `make simulate`.
+of each kind and on four builds, only 2001 failed. In batches that were cut short before its fix, two more seeds ran out of space as it did; their numbers were
+not kept, so the same cause is a guess. All this is far short of the 20,000 of `make simulate`.
 
 | rule | planted bugs, all caught by the whole stack within 16 seeds |
 |---|---|
