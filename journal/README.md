@@ -119,6 +119,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [101. Answers that differed from PostgreSQL's](101-answers-that-differed.md)
 - [151. Attacking the runs](151-attacking-the-runs.md)
 - [161. A batch of inserts goes to the hub](161-batches-go-to-the-hub.md)
+- [162. Large work is drafted on a snapshot](162-large-work-on-a-snapshot.md)
 
 ## Speed
 

@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use conclave_mesh::Channel;
 use conclave_runs::{NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
-use conclave_transaction::{Error, Growth, Result, Rows, TreeId, unless_tombstone};
+use conclave_transaction::{
+    Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId, unless_tombstone,
+};
 use conclave_tree::{Generation, Key, Leaf, Step};
 use conclave_types::{Member, codec};
 use futures::FutureExt;
@@ -22,6 +24,11 @@ const ROWS_PER_TURN: usize = 1024;
 const LEAVES_PER_TURN: usize = 8;
 /// What a leaf of a delta typically holds.
 const LEAF_BYTES: usize = 2048;
+
+/// How often in a row a flush that was asked for may lose a slice to a rival.
+const DEFEATS_MAX: usize = 32;
+/// Its bytes a second.
+const DRAFT_PACE: u64 = 128 << 20;
 
 /// Each has up to three slices in memory.
 const FLUSHES_MAX: usize = 2;
@@ -139,7 +146,7 @@ impl Compactor {
             // It stops at the first that fails, so no slice follows a rival's.
             while let Some(writing) = to_publish.recv().await {
                 let (slice, run) = writing.await.map_err(|_| Error::Unavailable)??;
-                self.publish(&slice, run).await?;
+                self.publish(&slice, &[run]).await?;
                 self.trim(&slice).await?;
             }
             Ok(())
@@ -161,7 +168,7 @@ impl Compactor {
         let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
         while let Some(low) = next.filter(|_| is_in_place()) {
             let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
-            let slice = self.copy(tree, flush, low, take, pace.clone()).await?;
+            let slice = self.copy((tree, flush), (low, KeyRange::END), take, pace.clone()).await?;
             next = slice.high.clone();
             if !slice.entries.is_empty() {
                 place.send(self.runtime().spawn_owned(self.clone().write(slice, take)));
@@ -171,11 +178,52 @@ impl Compactor {
         Ok(())
     }
 
+    /// One request at a time, since two might be rivals.
+    pub(crate) async fn serve_drafts(self, mut requests: mpsc::UnboundedReceiver<FlushRequest>) {
+        while let Some(FlushRequest { tree, range, mut done }) = requests.recv().await {
+            tokio::select! {
+                biased;
+                () = done.closed() => {}
+                outcome = self.flush_thoroughly(tree, &range) => drop(done.send(outcome)),
+            }
+        }
+    }
+
+    /// Unlike a flush that only makes room, this leaves out no slice and no leaf, however empty.
+    async fn flush_thoroughly(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
+        let (mut next, mut defeats) = (Some(range.low.to_vec()), 0);
+        while let Some(low) = next.clone().filter(|low| low[..] < range.high[..]) {
+            let began = self.runtime().now();
+            let flush = self.database().read_manifest(tree).await?.generation().next();
+            let (slice, run) = match self
+                .copy((tree, flush), (low, &range.high), Take::All, Pace::new(DRAFT_PACE))
+                .await?
+            {
+                slice if slice.entries.is_empty() => (slice, None),
+                slice => self
+                    .clone()
+                    .write(slice, Take::All)
+                    .await
+                    .map(|(slice, run)| (slice, Some(run)))?,
+            };
+            match self.publish(&slice, run.as_slice()).await {
+                Ok(()) if self.trim(&slice).await? => (next, defeats) = (slice.high, 0),
+                Ok(()) | Err(Error::Conflict) if defeats < DEFEATS_MAX => defeats += 1,
+                outcome => return outcome.and(Err(Error::Conflict)),
+            }
+            // Two that both insist would otherwise spoil each other's trims for ever.
+            let longest = (self.runtime().now() - began) * ((1 << defeats.min(4)) - 1);
+            let share = self.runtime().random_in(0..1024) as u32;
+            self.runtime().sleep(longest.min(4 * self.settings.retry_pause) * share / 1024).await;
+        }
+        Ok(())
+    }
+
+    /// Stops at the leaf that has `high`, or earlier.
     async fn copy(
         &self,
-        tree: TreeId,
-        flush: Generation,
-        low: Vec<u8>,
+        (tree, flush): (TreeId, Generation),
+        (low, high): (Vec<u8>, &[u8]),
         take: Take,
         pace: Pace,
     ) -> Result<Slice> {
@@ -190,7 +238,8 @@ impl Compactor {
             };
             walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
             self.runtime().probe("flush: a leaf was marked");
-            if entries.memory_bytes() >= self.settings.slice_bytes {
+            let is_beyond = walk.step.next.as_deref().is_some_and(|next| next >= high);
+            if is_beyond || entries.memory_bytes() >= self.settings.slice_bytes {
                 break;
             }
         }
@@ -222,24 +271,27 @@ impl Compactor {
         Ok((slice, run))
     }
 
-    async fn publish(&self, slice: &Slice, run: NewRun) -> Result<()> {
+    async fn publish(&self, slice: &Slice, runs: &[NewRun]) -> Result<()> {
         if self.runtime().planted(Bug::TrimBeforePublishing) {
             self.trim(slice).await?;
         }
-        let runs = [run];
-        if !self.database().publish_flush(slice.tree, slice.flush, &runs).await? {
+        if !self.database().publish_flush(slice.tree, slice.flush, runs).await? {
             self.runtime().probe("flush: a rival came first");
-            self.database().runs().delete(runs[0].meta.id).await?;
+            for run in runs {
+                self.database().runs().delete(run.meta.id).await?;
+            }
             return Err(Error::Conflict);
         }
         self.runtime().probe("flush: published");
         self.counters.flushes.fetch_add(1, Relaxed);
-        self.counters.flushed_bytes.fetch_add(runs[0].meta.bytes(), Relaxed);
+        self.counters.flushed_bytes.fetch_add(runs.iter().map(|it| it.meta.bytes()).sum(), Relaxed);
         self.runtime().sleep(self.settings.trim_delay).await;
         Ok(())
     }
 
-    async fn trim(&self, slice: &Slice) -> Result<()> {
+    /// Returns false if a later flush has kept it from some leaf.
+    async fn trim(&self, slice: &Slice) -> Result<bool> {
+        let mut is_whole = true;
         let (forest, mut walk) =
             (self.database().forest(), Walk::from(slice.tree, &slice.low, &slice.pace));
         let ignores_values = self.runtime().planted(Bug::TrimIgnoresValues);
@@ -249,11 +301,13 @@ impl Compactor {
                 self.runtime().sleep(self.settings.retry_pause / 8).await;
             }
             let judge = |leaf: &Leaf| slice.judge_from(leaf.low(), ignores_values);
-            walk.step = forest.trim((slice.tree, &key), slice.flush, judge).await?;
+            let is_trimmed;
+            (walk.step, is_trimmed) = forest.trim((slice.tree, &key), slice.flush, judge).await?;
+            is_whole &= is_trimmed;
             self.runtime().probe("flush: a leaf was trimmed");
         }
         self.runtime().probe("flush: trimmed");
-        Ok(())
+        Ok(is_whole)
     }
 }
 

@@ -161,6 +161,9 @@ impl Compactor {
         let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
         let compactor = Self { router: router.clone(), prefixers, settings, counters, room };
         compactor.runtime().spawn(compactor.clone().keep_flushing());
+        compactor
+            .runtime()
+            .spawn(compactor.clone().serve_drafts(router.database().flush_requests()));
         compactor.runtime().spawn(compactor.clone().keep_compacting());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
         compactor.runtime().spawn(compactor.clone().keep_sharing_memory());

@@ -154,6 +154,11 @@ impl Levels {
 
     /// The newest value of `key`, unless that is a tombstone.
     pub async fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.entry(key).await?.flatten())
+    }
+
+    /// The newest entry of `key`, which has no value if it is a tombstone.
+    pub async fn entry(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
         let entry = match &self.candidates(key)[..] {
             [] => None,
             [run] => Box::pin(run.get(key)).await?,
@@ -164,7 +169,7 @@ impl Levels {
                 .flatten()
                 .next(),
         };
-        Ok(entry.flatten())
+        Ok(entry)
     }
 
     /// The part of `range` after the last key that any run may have in it, from memory alone.

@@ -64,6 +64,15 @@ struct Output {
 }
 
 impl Store {
+    /// No log could redo the writes of these runs, so a disk that comes back without them must be noticed.
+    pub async fn stamp(&self, runs: &[NewRun]) -> Result<()> {
+        let Some(run) = runs.first() else { return Ok(()) };
+        if self.runtime().planted(Bug::PublishRunBeforeDurable) {
+            return Ok(());
+        }
+        self.group().raise_stamp().await.map_err(|error| storage_error(run.meta.id, error))
+    }
+
     /// `expected_bytes` need only be roughly right. It spares the file from growing step by step.
     pub fn writer(&self, prefixer: Option<Prefixer>, expected_bytes: u64) -> Writer {
         let unlisted = self.new_id();
@@ -172,7 +181,14 @@ impl Writer {
     }
 
     /// Returns when every copy is durable. There is no run without entries.
-    pub async fn finish(mut self) -> Result<Option<NewRun>> {
+    pub async fn finish(self) -> Result<Option<NewRun>> {
+        let store = self.store.clone();
+        let run = self.finish_unstamped().await?;
+        store.stamp(run.as_slice()).await.map(|()| run)
+    }
+
+    /// Like [`Self::finish`], but the run must not be listed before [`Store::stamp`].
+    pub async fn finish_unstamped(mut self) -> Result<Option<NewRun>> {
         if self.digest.entries == 0 {
             return Ok(None);
         }
@@ -233,14 +249,11 @@ impl Output {
         }
         let file = self.written().await?.expect("a write has just begun");
         let (group, end) = (store.group(), self.blocks * BLOCK_SIZE as u64);
-        let seal = async {
-            if file.size() > end.next_multiple_of(group.extent_size()) {
-                group.truncate(file.name(), end.next_multiple_of(group.extent_size())).await?;
-            }
-            // No log could redo these writes, so a disk that comes back without them must be noticed.
-            group.raise_stamp().await
-        };
-        seal.await.map_err(|error| storage_error(self.id, error))
+        let size = end.next_multiple_of(group.extent_size());
+        if file.size() > size {
+            group.truncate(file.name(), size).await.map_err(|it| storage_error(self.id, it))?;
+        }
+        Ok(())
     }
 }
 

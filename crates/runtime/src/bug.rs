@@ -100,6 +100,18 @@ bugs! {
     /// A later run takes a bulk load whenever its tables are the same.
     ReuseLoadByTables,
 
+    // Large work.
+    /// A draft commits although what it read has changed.
+    DraftIgnoresChanges,
+    /// A hold never keeps readers out.
+    HoldsAdmitReaders,
+    /// A patch is listed beneath leaves that were not flushed.
+    PatchOverUnflushedLeaves,
+    /// A member goes on using its manifests from before a patch.
+    IgnorePatches,
+    /// A snapshot from before a patch reads it.
+    SnapshotsIgnorePatches,
+
     // Flushes and compactions.
     /// A flush trims its leaves before its run is published.
     TrimBeforePublishing,

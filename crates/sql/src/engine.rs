@@ -47,6 +47,8 @@ pub struct Settings {
     /// An open transaction whose statements take more than this fails at its next conflict, instead
     /// of being run again.
     pub replay_bytes: usize,
+    /// A draft holds its tables once a round of catching up has taken no longer than this.
+    pub last_round: Duration,
     /// How long a writer waits for a table that is being loaded or indexed.
     pub hold_wait_limit: Duration,
     /// The same, for one that may itself be keeping the other waiting.
@@ -77,6 +79,7 @@ impl Default for Settings {
             stream_chunk_bytes: 128 << 10,
             held_answer_bytes: 2 << 20,
             replay_bytes: 32 << 20,
+            last_round: Duration::from_millis(25),
             hold_wait_limit: Duration::from_secs(3600),
             deadlock_timeout: Duration::from_secs(30),
             holder_silence_limit: Duration::from_secs(120),

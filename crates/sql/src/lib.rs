@@ -22,7 +22,9 @@
 //!    the lookups that made it with the very same objects (`catalog::Basis`).
 //! 4. **A table is read outside the transaction only while nobody else can change it:** its trees
 //!    are the transaction's own, or a committed hold keeps writers out. A hold ends with its
-//!    transaction, or with its instance's membership.
+//!    transaction, or with its instance's membership. **A draft takes its place in history at a
+//!    snapshot** at which its reads are true, and from which until its commit nobody can use what it
+//!    writes (`execute::draft`, `change::commit`).
 //! 5. **A row and its index entries change together,** in one function (`write_row`) or one bulk
 //!    load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
 //! 6. **A statement does not see its own changes.** They are worked out before any is made, or else

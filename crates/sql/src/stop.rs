@@ -4,6 +4,7 @@ use conclave_transaction::Error;
 use conclave_value::{SqlError, SqlState};
 
 use crate::Disconnected;
+use crate::catalog::Hold;
 
 pub(crate) type Flow<T> = Result<T, Stop>;
 
@@ -21,6 +22,10 @@ pub(crate) enum Stop {
     Lost(SqlError),
     /// It holds too many rows. It may still succeed if its inserts become bulk loads.
     TooLarge,
+    /// It reads or changes so much that it must run again as a draft.
+    Long,
+    /// It would read a table that this hold bars. It must wait, and then run again.
+    Barred(Hold),
     /// Forwarded work needs its session or its client, or runs long: the origin must run it.
     Declined,
     /// Forwarded work has waited for a row as long as its origin allowed. It keeps its place.
@@ -73,10 +78,10 @@ impl Stop {
     pub fn into_error(self) -> SqlError {
         match self {
             Self::Error(error) | Self::Interrupted(error) | Self::Lost(error) => error,
-            Self::Conflict | Self::Diverged => {
+            Self::Conflict | Self::Barred(_) | Self::Diverged => {
                 not_serializable("Another transaction has changed what this one was shown.")
             }
-            Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
+            Self::Long | Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
                 .with_hint("Read or change fewer rows in each transaction that writes."),
             Self::Declined | Self::Queued | Self::Dismissed | Self::Disconnected => not_serving(),
         }

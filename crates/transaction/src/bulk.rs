@@ -1,215 +1,334 @@
-//! Bulk loads: any number of rows, in any order, into a fresh tree.
+//! Bulk loads: any number of rows, in any order, into a fresh tree or a patch.
 //!
-//! This is an external merge sort whose runs are themselves fresh trees, so it needs no other kind
-//! of scratch space, and a crash leaks none. Rows that arrive in order make a single run, which is
-//! then the result. Making rows and writing them overlap, and so do the loads of a table's indexes.
+//! This is an external merge sort that writes runs. Nothing lists them until the end, so a crash leaks
+//! none. Rows that arrive in order are never merged. A result that would fit well into the cache
+//! becomes a plain B-tree, since its rows may be updated at random.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
+use conclave_runs::{NewRun, Prefixer, Purpose, Store, Writer};
 use conclave_runtime::Task;
 use conclave_tree::Builder;
+use conclave_types::BLOCK_SIZE;
 
+use crate::cold::{TOMBSTONE, unless_tombstone};
 use crate::overflow::{self, Header};
-use crate::rows::{Cursor, Direction, KeyRange, Rows};
+use crate::patch::{Patch, PatchReader};
+use crate::rows::Rows;
 use crate::transaction::check_key;
-use crate::{Database, Error, FreshTree, Intent, KeyBuffer, Result};
-
-/// The leaves in one batch of each of the runs that are being merged, together: 16 MiB.
-const MERGE_LEAVES: usize = 4096;
+use crate::{Database, Error, FreshTree, KeyBuffer, Result};
 
 /// How many rows go by between two chances for other tasks to run.
 const ROWS_PER_YIELD: usize = 1024;
 
-/// A merge passes on its rows so many bytes at a time.
-const MERGED_BYTES: usize = 256 << 10;
-
-/// Builds a fresh tree in bounded memory.
+/// Sorts rows in bounded memory.
 pub struct BulkLoad {
     database: Database,
     unsorted: Rows,
-    writer: Writer,
+    batch_bytes: usize,
+    bytes: u64,
+    state: State,
 }
 
-/// Sorts and writes one batch of rows on a task of its own, while the next is being made.
-enum Writer {
-    Idle(Runs),
-    Busy(Task<Result<Runs>>),
+/// One batch of rows is sorted and written on a task of its own, while the next is being made.
+enum State {
+    Idle(Box<Sorter>),
+    Busy(Task<Result<Box<Sorter>>>),
     Failed,
 }
 
-#[derive(Default)]
-struct Runs {
-    growing: Option<Run>,
-    finished: Vec<FreshTree>,
+struct Sorter {
+    database: Database,
+    prefixer: Option<Prefixer>,
+    purpose: Purpose,
+    growing: Option<Output>,
+    /// Each with how often its rows have been merged.
+    finished: Vec<(u32, Patch)>,
 }
 
-/// A tree that is being filled in ascending order.
-struct Run {
+/// Takes entries in ascending order.
+struct Output {
     database: Database,
-    tree: FreshTree,
-    builder: Builder,
+    sink: Sink,
     last_key: KeyBuffer,
     rows: usize,
 }
 
-/// Reads a finished run.
-struct Reader {
-    cursor: Cursor,
-    batch: Rows,
-    index: usize,
+enum Sink {
+    Leaves(Builder),
+    Runs(Box<Files>),
+}
+
+struct Files {
+    prefixer: Option<Prefixer>,
+    purpose: Purpose,
+    full_bytes: u64,
+    writer: Option<Writer>,
+    written: Vec<NewRun>,
+}
+
+impl Database {
+    pub fn bulk_load(&self) -> BulkLoad {
+        self.bulk_load_with(None, Purpose::Growth)
+    }
+
+    pub fn bulk_load_with(&self, prefixer: Option<Prefixer>, purpose: Purpose) -> BulkLoad {
+        let sorter = Sorter {
+            database: self.clone(),
+            prefixer,
+            purpose,
+            growing: None,
+            finished: Vec::new(),
+        };
+        let state = State::Idle(sorter.into());
+        // Each batch may become a file, which takes a whole extent and a change of the metadata.
+        let extent_bytes = self.0.pages.group().extent_size() as usize;
+        let batch_bytes = self.0.settings.sort_memory_bytes.max(extent_bytes);
+        BulkLoad { database: self.clone(), unsorted: Rows::default(), batch_bytes, bytes: 0, state }
+    }
 }
 
 impl BulkLoad {
-    pub(crate) fn new(database: Database) -> Self {
-        Self { database, unsorted: Rows::default(), writer: Writer::default() }
+    /// A `DuplicateKey` may be reported here, by a later call, or at the end.
+    pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.replace(key, 0, Some(value)).await
     }
 
-    /// A `DuplicateKey` may be reported here, by a later call, or by `finish`.
-    pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+    /// For a patch: deletes a row that has this value.
+    pub async fn remove(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.replace(key, Header::for_value(key, value)?.map_or(0, Header::piece_count), None).await
+    }
+
+    /// For a patch: replaces or deletes a row that has so many pieces. See [`crate::Transaction::pieces_of`].
+    pub async fn replace(&mut self, key: &[u8], pieces: u32, value: Option<&[u8]>) -> Result<()> {
         check_key(key)?;
-        match Header::for_value(key, value)? {
-            None => self.unsorted.push(key, value),
-            Some(header) => {
+        let header = value.map(|value| Header::for_value(key, value)).transpose()?.flatten();
+        match header.zip(value) {
+            None => self.unsorted.push(key, value.unwrap_or(TOMBSTONE)),
+            Some((header, value)) => {
                 self.unsorted.push(key, &header.to_bytes());
                 overflow::cut(key, value).for_each(|(key, piece)| self.unsorted.push(&key, piece));
             }
         }
-        if self.unsorted.memory_bytes() >= self.database.0.settings.sort_memory_bytes {
-            Box::pin(self.writer.write(&self.database, std::mem::take(&mut self.unsorted))).await?;
+        for number in header.map_or(0, Header::piece_count)..pieces {
+            self.unsorted.push(&overflow::piece_key(key, number), TOMBSTONE);
+        }
+        if self.unsorted.memory_bytes() >= self.batch_bytes {
+            Box::pin(self.write_batch()).await?;
         }
         Ok(())
     }
 
-    pub async fn finish(self) -> Result<FreshTree> {
-        let Self { database, unsorted, writer } = self;
-        let mut runs = writer.finish(&database, unsorted).await?;
-        while runs.len() > 1 {
-            database.0.runtime.probe("bulk load: runs were merged");
-            // A merge before the last takes no more runs than it must.
-            let (count, fan_in) = (runs.len(), database.0.settings.merge_fan_in);
-            let width = if count <= fan_in { count } else { fan_in.min(count - fan_in + 1) };
-            let group: Vec<_> = runs.drain(..width).collect();
-            runs.push(merge(&database, &group).await?);
-        }
-        Ok(runs.remove(0))
-    }
-}
-
-impl Default for Writer {
-    fn default() -> Self {
-        Self::Idle(Runs::default())
-    }
-}
-
-impl Writer {
-    /// Waits for the last batch, and starts on `rows`.
-    async fn write(&mut self, database: &Database, rows: Rows) -> Result<()> {
-        let last = std::mem::replace(self, Self::Failed);
-        let (runs, its_database) = (last.idle().await?, database.clone());
-        let write = async move { runs.add(&its_database, &rows).await };
-        *self = Self::Busy(database.0.runtime.spawn_owned(write));
+    async fn write_batch(&mut self) -> Result<()> {
+        let (mut sorter, rows) = (self.idle().await?, std::mem::take(&mut self.unsorted));
+        self.bytes += rows.memory_bytes() as u64;
+        let write = async move { sorter.add(&rows).await.map(|()| sorter) };
+        self.state = State::Busy(self.database.0.runtime.spawn_owned(write));
         Ok(())
     }
 
-    async fn idle(self) -> Result<Runs> {
-        match self {
-            Self::Idle(runs) => Ok(runs),
-            Self::Busy(task) => task.await.map_err(|_| Error::Unavailable)?,
-            Self::Failed => Err(Error::Unavailable),
+    async fn idle(&mut self) -> Result<Box<Sorter>> {
+        match std::mem::replace(&mut self.state, State::Failed) {
+            State::Idle(sorter) => Ok(sorter),
+            State::Busy(task) => task.await.map_err(|_| Error::Unavailable)?,
+            State::Failed => Err(Error::Unavailable),
         }
     }
 
-    async fn finish(self, database: &Database, last: Rows) -> Result<Vec<FreshTree>> {
-        let Runs { growing, mut finished } = self.idle().await?.add(database, &last).await?;
-        finished.push(growing.expect("adding leaves a run growing").finish().await?);
-        Ok(finished)
-    }
-}
-
-impl Runs {
-    /// Sorts `rows` and adds them to the growing run, or else starts a new one with them.
-    async fn add(mut self, database: &Database, rows: &Rows) -> Result<Self> {
-        let mut sorted: Vec<_> = (0..rows.len() as u32).collect();
-        sorted.sort_unstable_by_key(|&index| rows.row(index as usize).0);
-        let first_key = sorted.first().map(|&index| rows.row(index as usize).0);
-        let overlaps = |run: &mut Run| first_key.is_some_and(|key| key < &run.last_key[..]);
-        if let Some(run) = self.growing.take_if(overlaps) {
-            self.finished.push(run.finish().await?);
-        }
-        let run = match &mut self.growing {
-            Some(run) => run,
-            none => none.insert(Run::start(database).await?),
-        };
-        for (key, value) in sorted.into_iter().map(|index| rows.row(index as usize)) {
-            run.push(key, value).await?;
-        }
-        Ok(self)
-    }
-}
-
-async fn merge(database: &Database, runs: &[FreshTree]) -> Result<FreshTree> {
-    let (mut writer, mut merged) = (Writer::default(), Rows::default());
-    let mut readers: Vec<_> =
-        runs.iter().map(|run| Reader::new(run, MERGE_LEAVES / runs.len())).collect();
-    let mut heads = BinaryHeap::new();
-    for (number, reader) in readers.iter_mut().enumerate() {
-        heads.extend(reader.next_key(database).await?.map(|key| Reverse((key, number))));
-    }
-    while let Some(Reverse((key, number))) = heads.pop() {
-        let reader = &mut readers[number];
-        merged.push(&key, reader.batch.row(reader.index).1);
-        if merged.memory_bytes() >= MERGED_BYTES.min(database.0.settings.sort_memory_bytes) {
-            writer.write(database, std::mem::take(&mut merged)).await?;
-        }
-        reader.index += 1;
-        heads.extend(reader.next_key(database).await?.map(|key| Reverse((key, number))));
-    }
-    let mut trees = writer.finish(database, merged).await?;
-    assert_eq!(trees.len(), 1, "merged rows are in order");
-    Ok(trees.remove(0))
-}
-
-impl Run {
-    async fn start(database: &Database) -> Result<Self> {
+    pub async fn finish(mut self) -> Result<FreshTree> {
+        let database = self.database.clone();
+        let cache_bytes = database.0.pages.statistics().cache_capacity * BLOCK_SIZE as u64;
         let tree = database.create_tree().await?;
-        let builder = database.0.forest.builder(tree.id());
-        Ok(Self { database: database.clone(), tree, builder, last_key: KeyBuffer::new(), rows: 0 })
+        if self.bytes > cache_bytes / 2 || database.0.runtime.buggify("bulk load: small runs") {
+            database.0.runtime.probe("bulk load: a fresh tree was given runs");
+            database.list_first_runs(tree.id(), &self.into_patch().await?).await?;
+            return Ok(tree);
+        }
+        let mut output = Output::new(&database, Sink::Leaves(database.0.forest.builder(tree.id())));
+        if self.bytes == 0 {
+            output.push_all(&self.unsorted, &sorted(&database, &self.unsorted).await).await?;
+        } else {
+            let inputs = self.idle().await?.finish(&self.unsorted).await?;
+            merge(inputs, &mut output).await?;
+        }
+        output.finish().await.map(|_| tree)
     }
 
-    async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+    pub async fn into_patch(mut self) -> Result<Patch> {
+        let mut sorter = self.idle().await?;
+        let mut inputs = sorter.finish(&self.unsorted).await?;
+        let patch = match inputs.len() {
+            1 => inputs.remove(0),
+            _ => merge_into(inputs, sorter.output(true)).await?,
+        };
+        self.database.runs().stamp(patch.runs()).await?;
+        Ok(patch)
+    }
+}
+
+async fn sorted(database: &Database, rows: &Rows) -> Vec<u32> {
+    let mut order = Vec::from_iter(0..rows.len() as u32);
+    let sort = async { order.sort_unstable_by_key(|&index| rows.row(index as usize).0) };
+    if rows.len() > ROWS_PER_YIELD {
+        database.0.runtime.aside(sort).await
+    } else {
+        sort.await
+    }
+    order
+}
+
+impl Sorter {
+    /// One that is sure to be merged again stays in one file.
+    fn output(&self, may_be_last: bool) -> Output {
+        let run_bytes = self.database.runs().settings().run_bytes;
+        let files = Files {
+            prefixer: self.prefixer.clone().filter(|_| may_be_last),
+            purpose: self.purpose,
+            full_bytes: if may_be_last { run_bytes - run_bytes / 128 } else { u64::MAX },
+            writer: None,
+            written: Vec::new(),
+        };
+        Output::new(&self.database, Sink::Runs(files.into()))
+    }
+
+    /// Sorts `rows` and adds them to the growing output, or else starts a new one with them.
+    async fn add(&mut self, rows: &Rows) -> Result<()> {
+        let order = sorted(&self.database, rows).await;
+        let first_key = order.first().map(|&index| rows.row(index as usize).0);
+        let overlaps = |it: &mut Output| first_key.is_some_and(|key| key < &it.last_key[..]);
+        if let Some(output) = self.growing.take_if(overlaps) {
+            self.finished.push((0, output.finish().await?));
+            self.merge_peers().await?;
+        }
+        let output = self.output(self.finished.is_empty());
+        self.growing.get_or_insert(output).push_all(rows, &order).await
+    }
+
+    /// Keeps the number of files, and of inputs to the last merge, in bounds.
+    async fn merge_peers(&mut self) -> Result<()> {
+        let fan_in = self.database.0.settings.merge_fan_in;
+        while let Some(first) = self.finished.len().checked_sub(fan_in)
+            && let tier = self.finished[first].0
+            && self.finished.last().is_some_and(|last| last.0 == tier)
+        {
+            let inputs = self.finished.drain(first..).map(|(_, patch)| patch).collect();
+            let merged = merge_into(inputs, self.output(false)).await?;
+            self.finished.push((tier + 1, merged));
+        }
+        Ok(())
+    }
+
+    async fn finish(&mut self, last: &Rows) -> Result<Vec<Patch>> {
+        self.add(last).await?;
+        let last = self.growing.take().expect("adding leaves an output growing").finish().await?;
+        Ok(self.finished.drain(..).map(|(_, patch)| patch).chain([last]).collect())
+    }
+}
+
+async fn merge_into(inputs: Vec<Patch>, mut output: Output) -> Result<Patch> {
+    merge(inputs, &mut output).await?;
+    output.finish().await
+}
+
+/// Frees the inputs afterwards.
+async fn merge(inputs: Vec<Patch>, output: &mut Output) -> Result<()> {
+    let database = output.database.clone();
+    if inputs.len() > 1 {
+        database.0.runtime.probe("bulk load: runs were merged");
+    }
+    let (mut sources, mut heads) = (Vec::<(PatchReader, Rows, usize)>::new(), BinaryHeap::new());
+    for (number, input) in inputs.iter().enumerate() {
+        let mut reader = input.reader();
+        let rows = reader.next(&database).await?;
+        heads.extend(rows.get(0).map(|(key, _)| Reverse((KeyBuffer::from_slice(key), number))));
+        sources.push((reader, rows, 0));
+    }
+    while let Some(mut head) = heads.peek_mut() {
+        let Reverse((key, number)) = &mut *head;
+        let (reader, rows, index) = &mut sources[*number];
+        output.push(key, rows.row(*index).1).await?;
+        *index += 1;
+        if *index == rows.len() {
+            (*rows, *index) = (reader.next(&database).await?, 0);
+        }
+        match rows.get(*index) {
+            Some((next, _)) => *key = next.into(),
+            None => drop(PeekMut::pop(head)),
+        }
+    }
+    inputs.into_iter().for_each(|input| input.discard(&database));
+    Ok(())
+}
+
+impl Output {
+    fn new(database: &Database, sink: Sink) -> Self {
+        Self { database: database.clone(), sink, last_key: KeyBuffer::new(), rows: 0 }
+    }
+
+    async fn push_all(&mut self, rows: &Rows, order: &[u32]) -> Result<()> {
+        for (key, stored) in order.iter().map(|&index| rows.row(index as usize)) {
+            self.push(key, stored).await?;
+        }
+        Ok(())
+    }
+
+    async fn push(&mut self, key: &[u8], stored: &[u8]) -> Result<()> {
         if self.rows > 0 && key == &self.last_key[..] {
             return Err(Error::DuplicateKey(key.to_vec()));
         }
         self.last_key.clear();
         self.last_key.extend_from_slice(key);
         self.rows += 1;
-        if self.rows.is_multiple_of(ROWS_PER_YIELD) {
-            self.database.0.runtime.yield_now().await;
+        match &mut self.sink {
+            Sink::Leaves(builder) => builder.push(key, stored).await?,
+            Sink::Runs(files) => files.push(self.database.runs(), key, stored),
         }
-        Ok(self.builder.push(key, value).await?)
+        if self.rows.is_multiple_of(ROWS_PER_YIELD) {
+            Box::pin(self.pause()).await?;
+        }
+        Ok(())
     }
 
-    async fn finish(self) -> Result<FreshTree> {
-        self.builder.finish().await?;
-        Ok(self.tree)
+    async fn pause(&mut self) -> Result<()> {
+        if let Sink::Runs(files) = &mut self.sink {
+            files.drain().await?;
+        }
+        self.database.0.runtime.yield_now().await;
+        Ok(())
+    }
+
+    /// Returns when all is written, with the runs if there are any.
+    async fn finish(self) -> Result<Patch> {
+        let runs = match self.sink {
+            Sink::Leaves(builder) => builder.finish().await.map(|_| Vec::new())?,
+            Sink::Runs(mut files) => files.end_run().await.map(|()| files.written)?,
+        };
+        Ok(Patch::new(&self.database, runs))
     }
 }
 
-impl Reader {
-    fn new(run: &FreshTree, batch_leaves: usize) -> Self {
-        let everything = KeyRange::new(&[], KeyRange::END);
-        let mut cursor = Cursor::over(run.id(), everything, Direction::Forward, Intent::Read);
-        cursor.max_read_ahead = batch_leaves.clamp(1, cursor.max_read_ahead);
-        Self { cursor, batch: Rows::default(), index: 0 }
+impl Files {
+    fn push(&mut self, store: &Store, key: &[u8], stored: &[u8]) {
+        let expected = store.settings().run_bytes / 4;
+        let start = || store.writer(self.prefixer.clone(), expected).for_purpose(self.purpose);
+        self.writer.get_or_insert_with(start).push(key, unless_tombstone(stored));
     }
 
-    /// The key of the row at `index`, after fetching another batch if need be.
-    async fn next_key(&mut self, database: &Database) -> Result<Option<KeyBuffer>> {
-        if self.index == self.batch.len() {
-            self.batch = database.scan_still_stored(&mut self.cursor).await?;
-            self.index = 0;
+    async fn drain(&mut self) -> Result<()> {
+        // Like a tree's, a load's runs grow with it.
+        let full = self.full_bytes.saturating_mul(1 + self.written.len() as u64 / 256);
+        match &mut self.writer {
+            Some(writer) if writer.bytes() < full => Ok(writer.drain().await?),
+            _ => self.end_run().await,
         }
-        Ok(self.batch.get(self.index).map(|(key, _)| KeyBuffer::from_slice(key)))
+    }
+
+    async fn end_run(&mut self) -> Result<()> {
+        if let Some(writer) = self.writer.take() {
+            self.written.extend(writer.finish_unstamped().await?);
+        }
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::cold::{Entry, TOMBSTONE};
 use crate::growth::Growth;
+use crate::patch::{PATCHED_KEY, Patch};
 use crate::proof::MembershipProof;
 use crate::reads::Verdict;
 use crate::snapshot::Stamp;
@@ -55,6 +56,8 @@ enum Obstacle {
     Flushed(Vec<(usize, Generation)>),
     /// A snapshot needs the old values of these rows, which are in the runs and were not read.
     Unread(Vec<(TreeId, KeyBuffer)>),
+    /// A snapshot was cut before its before-images were handed in, so a draft may have missed them.
+    Late,
     Turn(Blocker),
     /// Another transaction may have been shown a row that this one changes.
     Held,
@@ -67,6 +70,7 @@ pub struct Commit {
     validated: Validated,
     /// Their handles stay alive until the outcome is known.
     _attached: Vec<FreshTree>,
+    _patched: Vec<(TreeId, Patch)>,
     dropped_a_tree: bool,
 }
 
@@ -200,8 +204,8 @@ impl Transaction {
         self.note_rows();
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places = None;
-        let Attempt { attached, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
-        Ok(Some(Commit { validated, _attached: attached, dropped_a_tree }))
+        let Attempt { attached, patched, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);
+        Ok(Some(Commit { validated, _attached: attached, _patched: patched, dropped_a_tree }))
     }
 
     /// One that has met a conflict would only meet more, and an edit of a manifest is what flushes wait for.
@@ -288,6 +292,7 @@ impl Transaction {
                 }
                 located.clear();
             }
+            Obstacle::Late => shared.runtime.probe("transaction: a commit took a new stamp"),
             Obstacle::Turn(blocker) => {
                 self.attempt.waited_for_a_turn = true;
                 let _waiting = self.stopwatch.wait(Wait::Conflict);
@@ -392,7 +397,16 @@ impl Transaction {
                 None => unread.push((write.tree, write.key.into())),
             }
         }
-        if unread.is_empty() { Ok(()) } else { Err(Obstacle::Unread(unread)) }
+        if !unread.is_empty() {
+            return Err(Obstacle::Unread(unread));
+        }
+        self.attempt
+            .patched
+            .iter()
+            .for_each(|(tree, _)| before_images.keep(*tree, PATCHED_KEY, None));
+        drop(before_images);
+        let is_in_time = Stamp(shared.pages.clock().now()).era() == stamp.era();
+        if is_in_time { Ok(()) } else { Err(Obstacle::Late) }
     }
 
     /// Nothing, unless this commit is large or falls into the sample.

@@ -16,11 +16,12 @@ use crate::growth::GrowthMeter;
 use crate::last_writes::LastWrites;
 use crate::manifest::Manifests;
 use crate::memory::Budget;
+use crate::patch::Patching;
 use crate::proof::Proofs;
 use crate::queue::Queues;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
-use crate::{BulkLoad, Error, Hooks, KeyBuffer, Result, Settings, Transaction};
+use crate::{Error, Hooks, KeyBuffer, Result, Settings, Transaction};
 
 const CONGESTION_WAIT: Duration = Duration::from_secs(1);
 
@@ -45,6 +46,7 @@ pub(crate) struct Shared {
     pub fresh: FreshTrees,
     pub manifests: Manifests,
     pub growth: GrowthMeter,
+    pub patching: Patching,
     pub counters: Counters,
     unique_keys: AtomicU64,
 }
@@ -114,6 +116,7 @@ impl Database {
             fresh: FreshTrees::default(),
             manifests: Manifests::new(runs),
             growth: GrowthMeter::default(),
+            patching: Patching::default(),
             counters: Counters::default(),
             unique_keys: AtomicU64::new(0),
             settings,
@@ -154,10 +157,6 @@ impl Database {
     /// has the row. See [`Transaction::set_session`].
     pub fn row_waits(&self) -> Vec<(u32, u32)> {
         self.0.queues.waits()
-    }
-
-    pub fn bulk_load(&self) -> BulkLoad {
-        BulkLoad::new(self.clone())
     }
 
     pub fn me(&self) -> Member {

@@ -73,9 +73,12 @@ impl Findings {
         tree: TreeId,
         trimmed: Generation,
     ) -> impl Iterator<Item = Finding<'a>> {
-        let known = database.0.manifests.with_known(tree, Manifest::generation).unwrap_or_default();
+        let known = database.0.manifests.with_known(tree, |it| it.floor()..=it.generation());
+        let known = known.unwrap_or(Generation::NONE..=Generation::NONE);
         decode_all(&self.0).filter(move |it: &Finding| {
-            it.tree == tree && it.generation <= known && database.suffices(it.generation, trimmed)
+            it.tree == tree
+                && known.contains(&it.generation)
+                && database.suffices(it.generation, trimmed)
         })
     }
 

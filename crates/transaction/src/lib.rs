@@ -14,6 +14,7 @@
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
+//! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
@@ -38,7 +39,7 @@
 //! 5. **A leaf that lacks a key defers to the runs,** of any published generation from its last trim on.
 //!    A read of runs keeps their generation, and the commit checks that under the latch too: by value
 //!    alone, a key that was inserted and flushed meanwhile would still look absent. (`cold`, `reads`)
-//! 6. **Every change goes through a leaf.** From the time that a flush has copied it, a delete leaves a
+//! 6. **Every change goes through a leaf,** or is a patch, which has its own argument (`patch`). From the time that a flush has copied it, a delete leaves a
 //!    tombstone there. Before-images hold what a row was, wherever it lay, so flushes and compactions are
 //!    invisible to snapshots, which pin no run. (`commit`, `scan`)
 //!
@@ -50,6 +51,7 @@ mod bulk;
 mod cold;
 mod commit;
 mod database;
+mod draft;
 mod error;
 mod findings;
 mod fresh;
@@ -59,6 +61,7 @@ mod last_writes;
 mod manifest;
 mod memory;
 mod overflow;
+mod patch;
 mod proof;
 mod queue;
 mod reads;
@@ -77,15 +80,17 @@ pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
 pub use cold::unless_tombstone;
 pub use commit::{Commit, Confirmation, Validated};
-pub use conclave_runs::Prefixer;
+pub use conclave_runs::{Prefixer, Purpose};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
 pub use database::{Counts, Database};
+pub use draft::{Changed, Changes, Round};
 pub use error::{Error, Result};
 pub use fresh::FreshTree;
 pub use growth::Growth;
 pub use hooks::Hooks;
 pub use manifest::Manifest;
+pub use patch::{FlushRequest, Patch, PatchReader};
 pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use settings::Settings;

@@ -19,7 +19,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Database, Direction, Error, Intent, Result, Transaction};
+use crate::{Cursor, Database, Direction, Error, Intent, Patch, Result, Transaction};
 
 /// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
 macro_rules! transact {
@@ -55,6 +55,8 @@ pub struct Manifest {
 struct Header {
     revision: Revision,
     generation: Generation,
+    /// That of the last patch. Earlier generations give other answers.
+    floor: Generation,
 }
 
 /// An edit, and the header that it led to.
@@ -81,6 +83,10 @@ fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
 impl Manifest {
     pub fn generation(&self) -> Generation {
         self.header.generation
+    }
+
+    pub(crate) fn floor(&self) -> Generation {
+        self.header.floor
     }
 }
 
@@ -238,6 +244,13 @@ impl Database {
         .await
     }
 
+    /// Lists the first runs of a tree, as generation 1.
+    pub(crate) async fn publish_first(&self, tree: TreeId, patch: &Patch) -> Result<bool> {
+        let edit = Edit { added: patch.listed_at(Rank::BOTTOM).collect(), ..Edit::default() };
+        let is_first = |manifest: &Manifest| manifest.header == Header::default();
+        self.publish(tree, |it| is_first(it).then(|| (it.generation().next(), edit.clone()))).await
+    }
+
     /// Commits the edit that `decide` makes of the current manifest, and tells the members.
     async fn publish(
         &self,
@@ -359,7 +372,8 @@ impl Transaction {
         }
         let manifest = self.manifest(tree).await?;
         let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
-        let header = Header { revision: manifest.header.revision.next(), generation };
+        let header =
+            Header { revision: manifest.header.revision.next(), generation, ..manifest.header };
         let notice = Notice { tree, header, edit };
         self.write_edit(&notice).await?;
         if self.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
@@ -367,6 +381,18 @@ impl Transaction {
         }
         self.database.0.runtime.probe("transaction: an edit of a manifest is about to commit");
         Ok(Some(notice))
+    }
+
+    /// Lists the patches of `tree`, oldest first, above all its runs. A transaction does this once.
+    pub(crate) async fn list_patches(&mut self, tree: TreeId, patches: &[&Patch]) -> Result<()> {
+        let manifest = self.manifest(tree).await?;
+        let ranks = (manifest.levels.next_rank().0..).map(Rank);
+        let added = patches.iter().zip(ranks).flat_map(|(patch, rank)| patch.listed_at(rank));
+        let edit = Edit { added: added.collect(), ..Edit::default() };
+        let (revision, generation) =
+            (manifest.header.revision.next(), manifest.generation().next());
+        let header = Header { revision, generation, floor: generation };
+        self.write_edit(&Notice { tree, header, edit }).await
     }
 
     async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {

@@ -119,6 +119,10 @@ impl ReadSet {
         now == self.value(index) || (self.points[index].is_any_value && now.is_some())
     }
 
+    pub fn scanned_bytes(&self) -> usize {
+        self.segment_bytes
+    }
+
     pub fn has_ranges(&self) -> bool {
         !self.segments.is_empty()
     }

@@ -94,7 +94,7 @@ impl Rows {
     }
 
     /// The value of `key` among these rows, which ascend.
-    pub(crate) fn find(&self, key: &[u8]) -> Option<&[u8]> {
+    pub fn find(&self, key: &[u8]) -> Option<&[u8]> {
         self.get(self.count_below(key)).filter(|row| row.0 == key).map(|row| row.1)
     }
 

@@ -66,9 +66,10 @@ fn short(value: &[u8]) -> &[u8] {
 }
 
 impl Transaction {
-    /// Whether all that it sees is a snapshot, which others can read for it.
+    /// Whether all that it sees, but for the root tree, is a snapshot, which others can read for it.
     pub fn can_fork(&self) -> bool {
-        self.is_on_snapshot() && !self.has_writes()
+        let has_patches = self.attempt.draft.as_ref().is_some_and(|draft| draft.has_patches());
+        self.is_on_snapshot() && self.attempt.writes.touches_only(TreeId::ROOT) && !has_patches
     }
 
     /// Another reader of the same snapshot. See [`Self::adopt_reads`].
@@ -76,6 +77,8 @@ impl Transaction {
         assert!(self.can_fork(), "invariant 3: only a snapshot can be shared");
         let mut reader = self.database.begin();
         reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+        reader.attempt.attached.clone_from(&self.attempt.attached);
+        reader.attempt.draft = self.attempt.draft.as_ref().map(|draft| draft.fork().into());
         reader
     }
 

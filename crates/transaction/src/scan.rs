@@ -11,7 +11,6 @@ use crate::findings::Findings;
 use crate::overflow::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
-use crate::snapshot::Coverage;
 use crate::{Database, Error, Intent, Result, Savepoint, Transaction};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
@@ -36,7 +35,13 @@ impl Transaction {
         if !stored.iter().any(|(_, value)| Header::is_one(value)) {
             return Ok(stored);
         }
-        if let Some(snapshot) = self.attempt.snapshot.clone() {
+        if let Some(snapshot) =
+            self.attempt.snapshot.clone().filter(|_| !self.has_changed(cursor.tree))
+        {
+            let may_write = cursor.intent == Intent::Write && self.is_draft();
+            for (key, value) in stored.iter().filter(|_| may_write) {
+                Header::parse(value).inspect(|&header| self.note_pieces(cursor.tree, key, header));
+            }
             let (count, _waiting) = (rows_in_batch(&stored), self.stopwatch.wait(Wait::Snapshot));
             if count < stored.len() {
                 cursor.put_back(&stored, count);
@@ -70,7 +75,7 @@ impl Transaction {
         intent: Intent,
         as_of: Option<Savepoint>,
     ) -> Result<Vec<u8>> {
-        if !self.is_on_snapshot() {
+        if !self.is_on_snapshot() || self.is_draft() {
             self.note_pieces(tree, key, header);
         }
         let mut cursor = header.pieces(tree, key, intent).as_of(as_of);
@@ -88,15 +93,7 @@ impl Transaction {
         while !cursor.has_ready() && !cursor.rest.is_empty() {
             self.attempt.unconfirmed = true;
             let rows = match self.attempt.snapshot.clone() {
-                Some(snapshot) if snapshot.covers(cursor.tree) => {
-                    let _waiting = self.stopwatch.wait(Wait::Snapshot);
-                    let (range, rows) = next_batch(&self.database, cursor).await?;
-                    snapshot.as_of_cut(cursor, range, rows).await?
-                }
-                Some(_) => {
-                    self.coverage = Coverage::All;
-                    return Err(Error::Conflict);
-                }
+                Some(snapshot) => Box::pin(self.scan_snapshot(&snapshot, cursor)).await?,
                 None => self.scan_leaf(cursor, limit).await?,
             };
             cursor.set_ready(rows);
@@ -135,11 +132,15 @@ impl Transaction {
         let rows = slice.over(cold.rows.clone(), &range, cursor);
         self.attempt.reads.add_segment((tree, range.clone()), (&rows, cold, direction), source);
         self.account_for_memory()?;
-        let written = self.attempt.writes.within(tree, &range, cursor.as_of);
-        Ok(match direction {
-            Direction::Forward => rows.overlaid(direction, written),
-            Direction::Backward => rows.overlaid(direction, written.rev()),
-        })
+        Ok(self.with_writes(rows, &range, cursor))
+    }
+
+    pub(crate) fn with_writes(&self, rows: Rows, range: &KeyRange, cursor: &Cursor) -> Rows {
+        let written = self.attempt.writes.within(cursor.tree, range, cursor.as_of);
+        match cursor.direction {
+            Direction::Forward => rows.overlaid(cursor.direction, written),
+            Direction::Backward => rows.overlaid(cursor.direction, written.rev()),
+        }
     }
 
     fn copy_from_leaf_at_hand(
@@ -216,6 +217,16 @@ impl Cursor {
             runs,
             ..fresh
         }
+    }
+
+    /// Has the keys from `edge` on looked at again.
+    pub(crate) fn go_back_to(&mut self, edge: &[u8]) {
+        match self.direction {
+            Direction::Forward => self.rest.low = edge.into(),
+            Direction::Backward => self.rest.high = edge.into(),
+        }
+        (self.next_batch, self.runs, self.read_ahead) = (None, None, 1);
+        self.copies.clear();
     }
 
     fn read_further(&mut self) {

@@ -47,7 +47,7 @@ impl Default for Settings {
             snapshot_memory_bytes: 128 << 20,
             snapshot_spill_bytes: 8 << 30,
             sort_memory_bytes: 16 << 20,
-            merge_fan_in: 512,
+            merge_fan_in: 128,
             long_read_leaves: 32,
             snapshot_patience: Duration::from_millis(50),
             blocked_limit: Duration::from_millis(8500),

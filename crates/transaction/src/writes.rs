@@ -11,7 +11,7 @@ use crate::KeyBuffer;
 use crate::rows::KeyRange;
 
 /// A point to which a transaction's writes can be rolled back, or as of which they can be read.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Savepoint(usize);
 
 #[derive(Clone)]
@@ -45,6 +45,14 @@ pub(crate) struct WriteSet {
 impl WriteSet {
     pub fn is_empty(&self) -> bool {
         self.trees.iter().all(|(_, changes)| changes.is_empty())
+    }
+
+    pub fn touches(&self, tree: TreeId) -> bool {
+        self.changes(tree).is_some_and(|changes| !changes.is_empty())
+    }
+
+    pub fn touches_only(&self, tree: TreeId) -> bool {
+        self.trees.iter().all(|(other, changes)| *other == tree || changes.is_empty())
     }
 
     pub fn memory_bytes(&self) -> usize {

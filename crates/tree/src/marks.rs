@@ -77,23 +77,24 @@ impl Forest {
     /// Removes from the leaf that holds `key` the entries that are in the run of `flush`, which must
     /// have been published. `in_run` makes a judge, which is asked of each entry in order. Nothing is
     /// removed once a later flush has copied the leaf: it may have seen other values in between.
+    /// The second result is then false.
     pub async fn trim<Judge: FnMut(Key, &[u8]) -> bool>(
         &self,
         (tree, key): (TreeId, &[u8]),
         flush: Generation,
         in_run: impl Fn(&Leaf) -> Judge,
-    ) -> Result<Step> {
+    ) -> Result<(Step, bool)> {
         let ignores_marks = self.0.runtime.planted(conclave_runtime::Bug::TrimAfterLaterCopy);
         let trim = |latched: Latched, supplies: &mut Supplies| {
             let (leaf, mut changes) = (latched.leaf(0), Changes::default());
             let next = leaf.high().map(<[u8]>::to_vec);
             if leaf.marks().copied > flush && !ignores_marks {
                 self.0.runtime.probe("tree: a trim came after a later copy");
-                return Ok(Step { next, logged_at: leaf.logged_at() });
+                return Ok((Step { next, logged_at: leaf.logged_at() }, false));
             }
             let marks = leaf.marks().merged(Marks { copied: flush, trimmed: flush });
             changes.add(leaf.page(), |output| retain(leaf.node, marks, in_run(&leaf), output));
-            Ok(Step { next, logged_at: latched.rewrite(&changes, supplies, |_| ())? })
+            Ok((Step { next, logged_at: latched.rewrite(&changes, supplies, |_| ())? }, true))
         };
         self.commit(&mut [Want::new(tree, key, Side::At, Mode::Exclusive)], trim).await
     }

@@ -24,6 +24,7 @@ mod hubs;
 mod lamps;
 mod lasting;
 mod ledger;
+mod office;
 mod pegs;
 mod reports;
 mod run;

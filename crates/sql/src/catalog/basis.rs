@@ -27,9 +27,20 @@ impl Basis {
     /// Whether `catalog` would give the same answers.
     #[inline]
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
+        if catalog.lookups.is_some() {
+            self.note_in(catalog);
+        }
         let is_known = self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0;
         self.path.as_ref().is_none_or(|path| *path == catalog.path)
             && ((is_known && !catalog.is_private) || self.compare(catalog))
+    }
+
+    #[cold]
+    fn note_in(&self, catalog: &Catalog) {
+        self.names.keys().for_each(|name| catalog.note_name(name));
+        if !self.is_complete {
+            catalog.note_listing();
+        }
     }
 
     fn compare(&self, catalog: &Catalog) -> bool {
@@ -78,6 +89,7 @@ impl Catalog {
     #[inline]
     pub(super) fn named(&self, name: &str) -> Option<&Named> {
         let found = self.contents.names.get(name);
+        self.note_name(name);
         if let Some(witness) = &self.witness {
             witness.lock().names.insert(name.to_owned(), found.cloned());
         }

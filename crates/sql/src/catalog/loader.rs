@@ -4,9 +4,10 @@
 //! task reads what has changed, and they all wait for that.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use conclave_runtime::Watched;
+use conclave_runtime::{Instant, Watched};
 use conclave_transaction::Transaction;
 use conclave_value::Result;
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ use parking_lot::Mutex;
 use super::{Catalog, SchemaVersion, read_version};
 use crate::Engine;
 use crate::stop::{Flow, Stop, not_serving};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Filled in when a load ends.
 type Outcome = Watched<Option<Result<()>>>;
@@ -23,12 +26,26 @@ pub(crate) struct Loader {
     /// The newest committed catalog that any transaction here has seen.
     latest: ArcSwap<Catalog>,
     under_way: Mutex<Option<Outcome>>,
+    polled_at: Mutex<Option<Instant>>,
 }
 
 impl Loader {
     /// It may be out of date.
     pub fn latest(&self) -> Arc<Catalog> {
         self.latest.load_full()
+    }
+
+    /// For those who wait for a change. They may be thousands, so few of them look for themselves.
+    pub async fn poll(&self, engine: &Engine) -> Flow<Arc<Catalog>> {
+        let now = engine.runtime().now();
+        let is_due = {
+            let mut last = self.polled_at.lock();
+            last.take_if(|last| now >= *last + POLL_INTERVAL);
+            let is_due = last.is_none();
+            last.get_or_insert(now);
+            is_due
+        };
+        if is_due { engine.current_catalog().await } else { Ok(self.latest()) }
     }
 
     /// The catalog of the `version` that `transaction` has just read. `known` is a committed one
@@ -84,7 +101,11 @@ impl Loader {
         let new = loop {
             let attempt = async {
                 let version = read_version(&mut transaction).await?;
-                old.catch_up(&mut transaction, version).await
+                let patches = transaction.patch_count().await?;
+                let new = old.catch_up(&mut transaction, version).await?;
+                // Whoever goes by this version must not read a tree as it was before a patch.
+                engine.database().heed_patches(patches).await?;
+                Ok(new)
             };
             match attempt.await {
                 Err(Stop::Conflict) => transaction.restart().await?,

@@ -5,6 +5,7 @@
 
 mod basis;
 mod loader;
+mod lookups;
 mod names;
 mod objects;
 mod store;
@@ -21,9 +22,10 @@ use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 pub(crate) use basis::Basis;
 pub(crate) use loader::Loader;
+pub(crate) use lookups::Change;
 pub(crate) use names::*;
 pub(crate) use objects::*;
-pub(crate) use store::{read_version, write_change};
+pub(crate) use store::{read_hold, read_version, write_change};
 pub(crate) use table::*;
 
 use crate::routine::Program;
@@ -51,6 +53,7 @@ pub(crate) struct Catalog {
     contents: Contents,
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
+    lookups: lookups::Noted,
 }
 
 #[derive(Clone, Default)]
@@ -242,6 +245,7 @@ impl Catalog {
                 .changes
                 .push_front_mut(format!("{verb} {}", subject.title().replace('\0', ".")));
         }
+        object.iter().for_each(|new| self.note_object(new));
         let oids = object.iter().flat_map(Object::oids);
         changed.contents.last_oid = oids.fold(self.contents.last_oid, Oid::max);
         changed.contents.set(key, object);
@@ -254,6 +258,7 @@ impl Catalog {
             changes: self.changes.clone(),
             contents: self.whole().clone(),
             witness: None,
+            lookups: self.lookups.clone(),
             ..*self
         }
     }
@@ -267,11 +272,12 @@ impl Catalog {
     }
 
     pub fn description(&self) -> &Description {
+        self.note_listing();
         &self.whole().description
     }
 
     pub fn object(&self, key: &ObjectKey) -> Option<&Object> {
-        self.whole().objects.get(key)
+        self.whole().objects.get(key).inspect(|it| self.note_object(it))
     }
 
     /// The object that has this identifier, or a part that has.
@@ -281,11 +287,13 @@ impl Catalog {
 
     /// Those on an object or a part, on its columns, and on what goes with it.
     pub fn comments_on(&self, oid: Oid) -> impl Iterator<Item = &Object> {
+        self.note_listing();
         let keys = ObjectKey::Comment(oid, 0)..ObjectKey::Comment(oid + OID_STRIDE, 0);
         self.whole().objects.range(keys).map(|(_, comment)| comment)
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.note_listing();
         self.whole().objects.values()
     }
 
@@ -333,7 +341,7 @@ impl Catalog {
     }
 
     pub fn sequence_by_id(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
-        self.whole().sequences.get(&id)
+        self.whole().sequences.get(&id).inspect(|it| self.note_name(&it.name))
     }
 
     pub fn sequence_count(&self) -> usize {
@@ -342,6 +350,7 @@ impl Catalog {
 
     /// The objects that have this name among their prerequisites.
     pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
+        self.note_dependents(name);
         let first = (name.to_owned(), ObjectKey::Relation(String::new()));
         let entries =
             self.whole().dependents.range(first..).take_while(move |(used, _)| used == name);
@@ -378,7 +387,7 @@ impl Catalog {
 
     pub fn routine(&self, id: RoutineId) -> Option<&Arc<Routine>> {
         match &self.whole().routines.get(&id)?.subject {
-            Subject::Routine(routine) => Some(routine),
+            Subject::Routine(routine) => Some(routine).inspect(|it| self.note_name(&it.name)),
             Subject::Trigger(table, at) => self.trigger_function(&table.triggers[*at].function),
         }
     }
@@ -388,6 +397,10 @@ impl Catalog {
         let Some(compiled) = self.whole().routines.get(&id) else {
             fail!(UNDEFINED_FUNCTION, "a routine was dropped by the statement that calls it");
         };
+        self.note_name(match &compiled.subject {
+            Subject::Routine(routine) => &routine.name,
+            Subject::Trigger(table, _) => &table.name,
+        });
         let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
         Ok(kept.find(|program| program.basis.holds_in(self)).unwrap_or_else(|| {
             let program = match &compiled.subject {
@@ -431,6 +444,7 @@ impl Catalog {
     }
 
     pub fn role(&self, name: &str) -> Option<&Arc<Role>> {
+        self.note_role(name);
         self.whole().roles.get(name)
     }
 
@@ -440,6 +454,11 @@ impl Catalog {
 
     pub fn hold_on(&self, tree: TreeId) -> Option<Hold> {
         self.whole().holds.get(&tree).copied()
+    }
+
+    #[inline]
+    pub fn has_holds(&self) -> bool {
+        !self.whole().holds.is_empty()
     }
 
     pub fn holds(&self) -> impl Iterator<Item = &Hold> {

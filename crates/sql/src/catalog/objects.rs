@@ -420,11 +420,13 @@ pub(crate) struct Role {
 }
 
 /// Keeps all writers but one transaction out of a table, for as long as its instance is a member.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hold {
     /// The tree of the table's rows.
     pub tree: TreeId,
     pub member: Member,
     /// Drawn at random by the transaction.
     pub token: u64,
+    /// It keeps readers out as well, since its transaction's place in history is before its commit.
+    pub bars_readers: bool,
 }

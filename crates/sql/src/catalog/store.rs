@@ -13,10 +13,10 @@ use std::sync::Arc;
 use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
 use conclave_types::codec;
 
-use super::{Catalog, Contents, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion};
+use super::{Catalog, Contents, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion};
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
@@ -60,6 +60,15 @@ pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVe
     }
 }
 
+/// The hold on the table whose rows are in `tree`, as the transaction sees it.
+pub(crate) async fn read_hold(transaction: &mut Transaction, tree: TreeId) -> Flow<Option<Hold>> {
+    let key = object_key(&ObjectKey::Hold(tree));
+    match transaction.get(TreeId::ROOT, &key, Intent::Read).await?.map(decode).transpose()? {
+        Some(Object::Hold(hold)) => Ok(Some(hold)),
+        _ => Ok(None),
+    }
+}
+
 impl Catalog {
     /// From this committed catalog, makes that of `version`, which the transaction has just read.
     /// What is read is known to belong together only once it has been confirmed, so that is done here.
@@ -86,6 +95,7 @@ impl Catalog {
             changes: Default::default(),
             contents,
             witness: None,
+            lookups: None,
         })
     }
 

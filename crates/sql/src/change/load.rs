@@ -1,22 +1,23 @@
 //! Work too large for a transaction's memory: big changes, index builds and rewritten tables.
 //!
-//! Each keeps writers out, builds fresh trees from the rows there are and those that come, and
-//! commits by switching the catalog to them.
+//! A big change of a large table becomes a patch (`patch`). Anything else builds fresh trees from the
+//! rows there are and those that come, and commits by switching the catalog to them.
 
 use std::sync::Arc;
 
-use conclave_transaction::{BulkLoad, Error, FreshTree};
+use conclave_transaction::{BulkLoad, Error, FreshTree, Patch, Purpose};
 use conclave_value::copy::{CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
 
 use super::Changer;
 use super::modify::{Changes, Staged};
 use super::reuse::Recipe;
+use super::rewrite::touches_every_row;
 use super::write::{check_key_length, check_row};
-use crate::catalog::{Object, Path, Table};
-use crate::execute::{Executor, Frame, RowStore, TableReader};
+use crate::catalog::{ForeignKey, Object, Path, Table};
+use crate::execute::{Built, Concern, Executor, Frame, RowStore, TableReader, Work};
 use crate::memory::size_of_values;
-use crate::plan::{Action, Body, CopyIn, Expression, Modify, Plan};
+use crate::plan::{Action, CopyIn, Expression, Modify, Node, Plan};
 use crate::stop::{Flow, Stop};
 use crate::{Format, Response};
 
@@ -27,46 +28,94 @@ const SMALL_INSERT_BYTES: usize = 64 << 10;
 pub(super) struct Loader {
     table: Arc<Table>,
     loads: Vec<(Path, BulkLoad)>,
-    buffers: [Vec<u8>; 2],
+    buffers: [Vec<u8>; 3],
 }
 
 impl Loader {
     pub fn new(executor: &Executor, table: &Arc<Table>, paths: &[Path]) -> Self {
-        let loads =
-            paths.iter().map(|&path| (path, executor.engine.database().bulk_load())).collect();
-        Self { table: table.clone(), loads, buffers: Default::default() }
+        Self::for_purpose(executor, table, paths, Purpose::Growth)
     }
 
-    pub async fn push(&mut self, row: &[Value], context: &Context) -> Flow<()> {
-        let (table, [row_key, buffer]) = (&self.table, &mut self.buffers);
-        table.encode_key(row, row_key);
+    pub fn for_purpose(
+        executor: &Executor,
+        table: &Arc<Table>,
+        paths: &[Path],
+        purpose: Purpose,
+    ) -> Self {
+        let load = |&path| {
+            (path, executor.engine.database().bulk_load_with(table.prefixer(path), purpose))
+        };
+        Self {
+            table: table.clone(),
+            loads: paths.iter().map(load).collect(),
+            buffers: Default::default(),
+        }
+    }
+
+    pub async fn push(&mut self, row: &[Value], work: &mut Work) -> Flow<()> {
+        self.replace(None, Some(row), work).await
+    }
+
+    /// If there are both rows, they agree in all unique keys.
+    pub async fn replace(
+        &mut self,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+        work: &mut Work,
+    ) -> Flow<()> {
+        let (table, [row_key, old_key, buffer]) = (&self.table, &mut self.buffers);
+        table.encode_key(old.or(new).expect("there is a row"), row_key);
         for (path, load) in &mut self.loads {
-            let (key, value): (&[u8], &[u8]) = match *path {
-                Path::Primary => {
-                    table.encode_value(row, buffer);
-                    (row_key, buffer)
-                }
-                Path::Index(index) => {
-                    let Some(value) = table.indexes[index].encode(row, row_key, buffer)? else {
-                        continue;
-                    };
-                    (buffer, value)
-                }
+            let (path, tree) = (*path, table.tree_of(*path));
+            let explain = |error| explain(table, path, error, &work.context);
+            let Path::Index(position) = path else {
+                check_key_length(table, path, row_key)?;
+                new.inspect(|row| table.encode_value(row, buffer));
+                let pieces = old.map_or(0, |_| work.transaction.pieces_of(tree, row_key));
+                load.replace(row_key, pieces, new.map(|_| &buffer[..])).await.map_err(explain)?;
+                continue;
             };
-            check_key_length(table, *path, key)?;
-            load.push(key, value).await.map_err(|error| explain(table, *path, error, context))?;
+            let index = &table.indexes[position];
+            let had = old.map(|row| index.encode(row, row_key, old_key)).transpose()?.flatten();
+            let has = new.map(|row| index.encode(row, row_key, buffer)).transpose()?.flatten();
+            if had.is_some() && has.is_some() && old_key == buffer {
+                continue;
+            }
+            if let Some(value) = had {
+                load.remove(old_key, value).await.map_err(explain)?;
+            }
+            if let Some(value) = has {
+                check_key_length(table, path, buffer)?;
+                load.push(buffer, value).await.map_err(explain)?;
+            }
         }
         Ok(())
     }
 
-    pub async fn finish(self, context: &Context) -> Flow<Vec<FreshTree>> {
-        let mut trees = Vec::new();
-        for (path, load) in self.loads {
-            trees.push(
-                load.finish().await.map_err(|error| explain(&self.table, path, error, context))?,
+    pub async fn finish(self, executor: &mut Executor<'_>) -> Flow<Vec<FreshTree>> {
+        self.finish_by(executor, BulkLoad::finish).await
+    }
+
+    pub async fn into_patches(self, executor: &mut Executor<'_>) -> Flow<Vec<Patch>> {
+        self.finish_by(executor, BulkLoad::into_patch).await
+    }
+
+    /// The paths are merged side by side.
+    async fn finish_by<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        self,
+        executor: &mut Executor<'_>,
+        finish: fn(BulkLoad) -> F,
+    ) -> Flow<Vec<T>> {
+        let start = |(path, load)| (path, executor.engine.runtime().spawn_owned(finish(load)));
+        let mut built = Vec::new();
+        for (path, task) in Vec::from_iter(self.loads.into_iter().map(start)) {
+            let outcome = executor.await_workers(task).await?.map_err(|_| Error::Unavailable)?;
+            built.push(
+                outcome
+                    .map_err(|error| explain(&self.table, path, error, &executor.work.context))?,
             );
         }
-        Ok(trees)
+        Ok(built)
     }
 }
 
@@ -88,57 +137,100 @@ impl Changer<'_, '_> {
         plan: &Plan,
         modify: &Modify,
         frame: &mut Frame,
+        returned: Option<&mut RowStore>,
     ) -> Flow<Staged> {
-        let is_alone =
-            plan.preludes.is_empty() && self.executor.open_statements == 0 && !frame.is_disturbed;
+        let is_alone = self.executor.open_statements == 0
+            && !frame.is_disturbed
+            && !self.needs_each_row(modify);
+        let may_load = is_alone && plan.preludes.is_empty() && self.is_loadable(modify);
+        let may_patch = is_alone && self.is_patchable(plan, modify);
         let mut changes = Changes::default();
-        if !is_alone || !self.is_loadable(modify) || self.needs_each_row(modify) {
+        if !may_load && !may_patch {
             return Ok(Staged::Rows(self.stage(modify, &mut changes, frame, usize::MAX).await?));
         }
-        let (table, mut inputs) = (&modify.table, plan.uses.tables.clone());
-        for key in &table.foreign_keys {
-            inputs.push(self.executor.catalog().table(&key.parent)?.clone());
-        }
-        let paths: Vec<_> = table.paths().collect();
-        let statement = Some((modify, &frame.slots[..plan.parameters.len()]));
-        let recipe =
-            Recipe::new(self.executor, statement, &inputs).filter(|_| plan.uses.is_reproducible());
+        // To tell whether other tables are the same would take as long as reading them again.
+        let is_pure = modify.is_insert() && plan.uses.tables.len() == 1;
+        let statement = (modify, &frame.slots[..plan.parameters.len()]);
+        let recipe = Recipe::new(self.executor, statement)
+            .filter(|_| is_pure && plan.uses.is_reproducible());
         if let Some(recipe) = &recipe
             && let Some(load) = recipe.reuse(self.executor).await?
         {
-            self.switch_trees(Table::clone(table), &paths, load.trees).await?;
-            return Ok(Staged::Loaded(load.count));
+            return self.install(modify, load.built).await.map(|()| Staged::Loaded(load.count));
         }
-        let settings = self.executor.engine.settings();
-        let is_insert = matches!(modify.action, Action::Insert { .. });
-        let bytes_max = match (is_insert, self.executor.work.prefers_loads) {
-            (true, true) => SMALL_INSERT_BYTES,
-            // Rewriting a table to change a small part of it is the last resort.
-            (false, false) => settings.operator_memory_bytes / 8 * 7,
-            _ => settings.load_threshold_bytes,
-        };
+        let bytes_max = self.staged_bytes_max(modify, may_patch);
         let staged = self.stage(modify, &mut changes, frame, bytes_max).await?;
         if staged.bytes() <= bytes_max {
             return Ok(Staged::Rows(staged));
         }
-        if !is_insert && !self.executor.work.prefers_loads {
-            return Err(Stop::TooLarge);
+        let (built, count) = if self.prepare_for_bulk(plan, modify, (may_load, may_patch)).await? {
+            let (patches, count) =
+                self.build_patches(modify, (staged, &mut changes), frame, returned).await?;
+            (Built::Patches(patches), count)
+        } else {
+            let (trees, count) = match modify.is_insert() {
+                true => self.load(modify, staged, &mut changes, frame).await?,
+                false => self.rewrite(modify, staged, &mut changes, frame).await?,
+            };
+            (Built::Trees(trees), count)
+        };
+        if let Some(recipe) = recipe {
+            recipe.keep(self.executor, &built, count).await?;
         }
-        self.executor.hold(&inputs).await?;
-        let (trees, count) = match is_insert {
-            true => self.load(modify, staged, &mut changes, frame).await?,
-            false => self.rewrite(modify, staged, &mut changes, frame).await?,
+        self.install(modify, built).await.map(|()| Staged::Loaded(count))
+    }
+
+    fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
+        let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
+        let is_shared = !work.is_fresh(modify.table.tree);
+        match (modify.is_insert(), work.prefers_loads) {
+            (true, true) => SMALL_INSERT_BYTES.min(settings.load_threshold_bytes),
+            // A draft's writes go through the leaves while the table is held.
+            _ if may_patch && work.is_draft() && is_shared => settings.load_threshold_bytes / 16,
+            // Rewriting a table to change a small part of it is the last resort.
+            (false, false) if !may_patch => settings.operator_memory_bytes / 8 * 7,
+            _ => settings.load_threshold_bytes,
+        }
+    }
+
+    /// Returns whether the table is to be patched, rather than written anew.
+    async fn prepare_for_bulk(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        (may_load, may_patch): (bool, bool),
+    ) -> Flow<bool> {
+        let (table, work) = (&modify.table, &self.executor.work);
+        let is_private = plan.uses.tables.iter().all(|it| work.is_fresh(it.tree))
+            && table.foreign_keys.is_empty();
+        if !is_private {
+            self.executor.require_draft(&[])?;
+        }
+        let is_cheap = match modify.is_insert() {
+            true => self.is_small(table).await?,
+            false => touches_every_row(modify),
         };
-        let kept = match recipe {
-            Some(recipe) => Some(recipe.describe(self.executor, &trees, count).await?),
-            None => None,
+        if may_patch && !(may_load && is_cheap) {
+            return self.executor.require_draft(&[]).map(|()| true);
+        }
+        // An insert that can be computed again is better off finding at its commit that nobody has come.
+        if !modify.is_insert() || matches!(modify.source, Node::CopyIn(_)) {
+            self.executor.hold(std::slice::from_ref(table)).await?;
+        }
+        Ok(false)
+    }
+
+    async fn install(&mut self, modify: &Modify, built: Built) -> Flow<()> {
+        let trees = match built {
+            Built::Patches(patches) => return self.apply_patches(modify, &patches).await,
+            Built::Trees(trees) => trees,
         };
-        let loaded = self.switch_trees(Table::clone(table), &paths, trees).await?;
+        let paths = Vec::from_iter(modify.table.paths());
+        let loaded = self.switch_trees(Table::clone(&modify.table), &paths, trees).await?;
         for key in &loaded.foreign_keys {
             self.verify_references(&loaded, key).await?;
         }
-        self.executor.work.tape.loads.extend(kept);
-        Ok(Staged::Loaded(count))
+        Ok(())
     }
 
     /// Whether nothing but the table's new rows comes of the changes.
@@ -167,33 +259,29 @@ impl Changer<'_, '_> {
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.executor.engine.runtime().probe("sql: turned an insert into a bulk load");
         let table = &modify.table;
-        assert!(
-            self.executor.is_held(table),
-            "invariant 4: others may write a table that is loaded"
-        );
         let mut loader = Loader::new(self.executor, table, &table.paths().collect::<Vec<_>>());
         let mut reader = TableReader::whole(table);
         self.let_go().await?;
         while let Some(row) = reader.next(self.executor).await? {
-            loader.push(row, &self.executor.work.context).await?;
+            loader.push(row, self.executor.work).await?;
         }
         self.let_go().await?;
         let mut count = staged.len() as u64;
         for position in 0..staged.len() {
             let row = staged.get(position).expect("it is there");
             check_row(table, row, &self.executor.work.context)?;
-            loader.push(row, &self.executor.work.context).await?;
+            loader.push(row, self.executor.work).await?;
             self.executor.tick().await?;
         }
         drop(staged);
         self.executor.set_loading(true);
         while self.next_change(modify, changes, frame).await? {
             check_row(table, modify.new_row(frame), &self.executor.work.context)?;
-            loader.push(modify.new_row(frame), &self.executor.work.context).await?;
+            loader.push(modify.new_row(frame), self.executor.work).await?;
             count += 1;
         }
         self.executor.set_loading(false);
-        Ok((loader.finish(&self.executor.work.context).await?, count))
+        Ok((loader.finish(self.executor).await?, count))
     }
 
     /// Lets go of the transaction's pages before something long.
@@ -220,27 +308,94 @@ impl Changer<'_, '_> {
         Ok(self.executor.catalog().table(&name)?.clone())
     }
 
-    /// Builds `paths` of the table as it is newly defined from the rows of `old`, and puts it in
-    /// the catalog. If there is a `filler`, it gives the values of one column, from the old row in its first slots.
+    /// Builds the last index of the table as it is newly defined, and puts it in the catalog.
+    pub(crate) async fn add_index(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
+        let (position, defined) = (old.indexes.len(), Arc::new(new.clone()));
+        let is_watched = self.prepare_to_watch(old).await?;
+        let built = self.build(old, &defined, &[Path::Index(position)], None).await;
+        if is_watched {
+            self.executor
+                .watch(&defined, &built, |trees| Concern::Index(position, trees[0].clone()));
+        }
+        self.switch_trees(new, &[Path::Index(position)], built?).await.map(drop)
+    }
+
+    /// Puts a stricter definition in the catalog, if every row meets it.
+    pub(crate) async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
+        let (is_watched, new) = (self.prepare_to_watch(old).await?, Arc::new(new));
+        let proven = Arc::new(new.as_proven());
+        let verify = async {
+            let mut reader = TableReader::whole(&proven);
+            while let Some(row) = reader.next(self.executor).await? {
+                check_row(&proven, row, &self.executor.work.context)?;
+            }
+            Ok(())
+        };
+        let outcome = verify.await;
+        if is_watched {
+            self.executor.watch(&proven, &outcome, |()| Concern::Checks);
+        }
+        outcome?;
+        self.executor.work.put_object(Object::Table(new)).await
+    }
+
+    /// Checks a new foreign key against the rows that there are.
+    pub(crate) async fn verify_new_key(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+    ) -> Flow<()> {
+        let tables = [child.clone(), self.parent_of(key)?];
+        for table in &tables {
+            self.executor.await_access(table).await?;
+        }
+        if !self.is_small(child).await? {
+            self.executor.require_draft(&tables)?;
+        }
+        self.verify_references(child, key).await
+    }
+
+    /// Prepares for reading the table whole. Returns whether the reads are excused, and so must end in
+    /// [`Executor::watch`]. A small table is simply read as part of the transaction.
+    async fn prepare_to_watch(&mut self, table: &Arc<Table>) -> Flow<bool> {
+        self.executor.await_access(table).await?;
+        if !self.executor.work.is_draft()
+            && (self.executor.is_still(table) || self.is_small(table).await?)
+        {
+            return Ok(false);
+        }
+        self.executor.require_draft(std::slice::from_ref(table))?;
+        self.executor.work.transaction.excuse(&[table.tree]);
+        Ok(true)
+    }
+
+    /// Writes `paths` of the table anew as it is newly defined, and puts it in the catalog. Writers are
+    /// kept out meanwhile. If there is a `filler`, it gives the values of one column, from the old row in its first slots.
     pub(crate) async fn rebuild(
         &mut self,
         old: &Arc<Table>,
         new: Table,
         paths: &[Path],
-        mut filler: Option<(usize, &Expression, &mut Frame)>,
+        filler: Option<(usize, &Expression, &mut Frame)>,
     ) -> Flow<()> {
-        self.steady(std::slice::from_ref(old)).await?;
-        // An index on rows that this transaction has added would lead to opaque keys of this run.
-        let is_kept = filler.is_none() && self.executor.is_still(old);
-        let inputs = [old.clone(), Arc::new(new.clone())];
-        let recipe = Recipe::new(self.executor, None, &inputs).filter(|_| is_kept);
-        if let Some(recipe) = &recipe
-            && let Some(load) = recipe.reuse(self.executor).await?
-        {
-            return self.switch_trees(new, paths, load.trees).await.map(drop);
+        self.executor.await_access(old).await?;
+        if !self.executor.is_still(old) && !self.is_small(old).await? {
+            self.executor.require_draft(std::slice::from_ref(old))?;
+            self.executor.hold(std::slice::from_ref(old)).await?;
         }
+        let trees = self.build(old, &Arc::new(new.clone()), paths, filler).await?;
+        self.switch_trees(new, paths, trees).await.map(drop)
+    }
+
+    async fn build(
+        &mut self,
+        old: &Arc<Table>,
+        new: &Arc<Table>,
+        paths: &[Path],
+        mut filler: Option<(usize, &Expression, &mut Frame)>,
+    ) -> Flow<Vec<FreshTree>> {
         let (mut loader, mut reader) =
-            (Loader::new(self.executor, &inputs[1], paths), TableReader::whole(old));
+            (Loader::new(self.executor, new, paths), TableReader::whole(old));
         if self.executor.is_still(old) {
             self.let_go().await?;
         }
@@ -260,14 +415,9 @@ impl Changer<'_, '_> {
                 }));
             }
             check_row(&proven, &row, &self.executor.work.context)?;
-            loader.push(&row, &self.executor.work.context).await?;
+            loader.push(&row, self.executor.work).await?;
         }
-        let trees = loader.finish(&self.executor.work.context).await?;
-        if let Some(recipe) = recipe {
-            let kept = recipe.describe(self.executor, &trees, 0).await?;
-            self.executor.work.tape.loads.push(kept);
-        }
-        self.switch_trees(new, paths, trees).await.map(drop)
+        loader.finish(self.executor).await
     }
 
     pub(super) async fn announce_copy(&mut self, copy: &CopyIn, table: &Table) -> Flow<()> {
@@ -286,32 +436,18 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// For a transaction that has read too much to be checked at commit: what stands still needs no
-    /// check. That does not help with a table that a statement does not scan, so it is left alone.
-    pub async fn steady_sources(&mut self, plan: &Plan) -> Flow<()> {
-        let mut sources = plan.uses.tables.clone();
-        if let Body::Modify(modify) = &plan.body
-            && (matches!(modify.action, Action::Insert { .. }) || modify.source.is_single())
-        {
-            sources.retain(|table| table.tree != modify.table.tree);
-        }
-        self.steady(&sources).await
-    }
-
-    /// Prepares for reading the tables whole: a large one is held, and a small one is simply read
-    /// as part of the transaction.
-    pub(crate) async fn steady(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
-        let mut large = Vec::new();
-        for table in tables {
-            self.executor.await_access(table).await?;
-            if self.executor.is_held(table) || !self.is_small(table).await? {
-                large.push(table.clone());
-            }
-        }
-        self.executor.hold(&large).await
-    }
-
+    /// No answer rests on this, so a draft does not keep what it reads for it.
     async fn is_small(&mut self, table: &Arc<Table>) -> Flow<bool> {
+        if !self.executor.work.is_draft() {
+            return self.ends_soon(table).await;
+        }
+        let excused = self.executor.work.transaction.excuse(&[table.tree]);
+        let is_small = self.ends_soon(table).await;
+        self.executor.work.transaction.excuse(&excused);
+        is_small
+    }
+
+    async fn ends_soon(&mut self, table: &Arc<Table>) -> Flow<bool> {
         let (mut reader, mut bytes) = (TableReader::whole(table), 0);
         let settings = self.executor.engine.settings();
         for _ in 0..settings.small_table_rows {

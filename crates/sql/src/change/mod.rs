@@ -1,16 +1,21 @@
-//! Changes rows: inserts, updates and deletes, their constraints, and bulk loads.
+//! Changes rows: inserts, updates and deletes, their constraints, bulk loads, and the commits of drafts.
 
+mod commit;
 mod load;
 mod modify;
+mod parents;
+mod patch;
 mod reference;
 mod reuse;
 mod rewrite;
 mod trigger;
+mod watch;
 mod write;
 
 use conclave_types::HashSet;
 
 pub(crate) use self::load::copy_format;
+use self::patch::Unchecked;
 use self::reference::Pending;
 pub(crate) use self::write::check_row;
 use crate::execute::Executor;
@@ -22,6 +27,7 @@ pub(crate) struct Changer<'e, 'a> {
     pending: Pending,
     /// The columns that an update assigns to, if its table has triggers.
     assigned: Vec<usize>,
+    unchecked: Vec<Unchecked>,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
     /// It inserts so many rows that it assumes their keys to be free and their parents to exist.
@@ -34,6 +40,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             executor,
             pending: Pending::default(),
             assigned: Vec::new(),
+            unchecked: Vec::new(),
             upserted: None,
             is_batch: false,
         }

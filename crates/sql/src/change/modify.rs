@@ -10,7 +10,7 @@ use conclave_value::Value;
 use super::Changer;
 use super::write::check_row;
 use crate::catalog::{Path, encode_columns};
-use crate::execute::{Cursor, Frame, Outcome, RowStore};
+use crate::execute::{Concern, Cursor, Frame, Outcome, RowStore};
 use crate::memory::Charge;
 use crate::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan};
 use crate::stop::{Flow, fail, unsupported};
@@ -53,15 +53,6 @@ impl Modify {
 }
 
 impl Changer<'_, '_> {
-    /// Readies `frame` for a statement, and holds the tables that it cannot read otherwise.
-    pub async fn enter(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<()> {
-        self.executor.enter(&plan.uses, frame)?;
-        if self.executor.work.prefers_loads && plan.uses.scans {
-            Box::pin(self.steady_sources(plan)).await?;
-        }
-        Ok(())
-    }
-
     /// For a source of one row at most, there is nothing to keep apart.
     pub async fn modify_one(
         &mut self,
@@ -94,8 +85,7 @@ impl Changer<'_, '_> {
         rows: &mut RowStore,
     ) -> Flow<Outcome> {
         // A function or another part of a `WITH` may change a row after it was found.
-        frame.verifies =
-            frame.is_disturbed || !plan.preludes.is_empty() || self.executor.work.prefers_loads;
+        frame.verifies = frame.is_disturbed || !plan.preludes.is_empty();
         for prelude in &plan.preludes {
             let mut returned = RowStore::default();
             self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
@@ -159,7 +149,25 @@ impl Changer<'_, '_> {
         if self.executor.catalog().may_watch(&plan.uses.routines, &modify.table) {
             return self.apply_each(modify, frame, returned).await;
         }
-        match Box::pin(self.stage_or_load(plan, modify, frame)).await? {
+        let condition =
+            self.executor.work.is_draft().then(|| self.condition_of(plan, modify, frame));
+        let Some(condition) = condition.flatten() else {
+            return self.change_staged(plan, modify, frame, returned).await;
+        };
+        self.executor.work.transaction.excuse(&Vec::from_iter(modify.table.trees()));
+        let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
+        self.executor.watch(&modify.table, &outcome, |_| Concern::Condition(condition.into()));
+        outcome
+    }
+
+    async fn change_staged(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        match Box::pin(self.stage_or_load(plan, modify, frame, returned.as_deref_mut())).await? {
             Staged::Rows(staged) => self.apply_all(modify, &staged, frame, returned).await,
             Staged::Loaded(count) => Ok(count),
         }
@@ -282,7 +290,9 @@ impl Changer<'_, '_> {
             (0, matches!(modify.action, Action::Insert { .. }) && !self.is_batch);
         for position in 0..staged.len() {
             self.executor.tick().await?;
-            if position % WAVE == 0 && fetches {
+            if position % WAVE == 0 && self.executor.work.is_draft() {
+                Box::pin(self.read_ahead(modify, staged, position, frame)).await?;
+            } else if position % WAVE == 0 && fetches {
                 self.prefetch_inserts(modify, staged, position).await?;
             }
             frame.restore(
@@ -292,6 +302,38 @@ impl Changer<'_, '_> {
             count += self.apply_and_return(modify, frame, &mut returned).await?;
         }
         Ok(count)
+    }
+
+    /// On a snapshot, reads together the unique keys that the next changes will look up.
+    async fn read_ahead(
+        &mut self,
+        modify: &Modify,
+        staged: &RowStore,
+        first: usize,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        let table = &modify.table;
+        let is_read = |&path: &Path| match modify.action {
+            Action::Insert { .. } => true,
+            Action::Update { .. } => frame.verifies || modify.changes_a_unique_key(),
+            Action::Delete { .. } => frame.verifies || path != Path::Primary,
+        };
+        for path in Vec::from_iter(table.unique_paths().filter(is_read)) {
+            let mut keys = Vec::new();
+            for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
+                frame.restore(modify.carried.iter().copied(), row);
+                let old = (!modify.is_insert()).then(|| modify.before_image(frame));
+                let new = (!matches!(modify.action, Action::Delete { .. }))
+                    .then(|| modify.new_row(frame));
+                for row in old.into_iter().chain(new) {
+                    encode_columns(table.columns_of(path), row, &mut self.executor.work.key);
+                    keys.push(self.executor.work.key.clone());
+                }
+            }
+            let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
+            self.executor.work.transaction.read_ahead(table.tree_of(path), &keys).await?;
+        }
+        Ok(())
     }
 
     async fn prefetch_inserts(

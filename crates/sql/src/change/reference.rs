@@ -8,12 +8,12 @@ use conclave_transaction::{Intent, KEY_LENGTH_MAX};
 use conclave_value::{Value, key};
 
 use super::Changer;
+use super::parents::Parents;
 use super::write::differ;
 use crate::catalog::{Catalog, ForeignKey, Referrer, Table};
-use crate::execute::Duty;
-use crate::execute::TableReader;
+use crate::execute::{Concern, Duty, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
-use crate::stop::{Flow, error};
+use crate::stop::{Flow, Stop, error};
 
 #[derive(Default)]
 pub(super) struct Pending(VecDeque<(Referrer, Event)>, pub VecDeque<Duty>);
@@ -30,7 +30,7 @@ fn pick(columns: &[usize], row: &[Value]) -> Vec<Value> {
 }
 
 /// A key with a null in it refers to nothing, and nothing refers to it.
-fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
+pub(super) fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
     Some(pick(columns, row)).filter(|values| !values.iter().any(Value::is_null))
 }
 
@@ -73,6 +73,10 @@ impl Pending {
 
 impl Changer<'_, '_> {
     pub(super) async fn settle_references(&mut self) -> Flow<()> {
+        if self.executor.work.is_draft() {
+            Box::pin(self.check_patched()).await?;
+            Box::pin(self.require_all_parents()).await?;
+        }
         while let Some((referrer, event)) = self.pending.0.pop_front() {
             self.executor.tick().await?;
             let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
@@ -109,10 +113,42 @@ impl Changer<'_, '_> {
         if self.has_parent(key, values, false).await? {
             return Ok(());
         }
+        self.executor.admit_reader(child)?;
         let mut reader = children_of(child, key, values);
         while let Some(row) = reader.next(self.executor).await? {
             if pick(&key.columns, row) == values {
                 return self.require_parent(child, key, values).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn parent_of(&mut self, key: &ForeignKey) -> Flow<Arc<Table>> {
+        let parent = self.executor.catalog().table(&key.parent)?.clone();
+        self.executor.admit_reader(&parent).map(|()| parent)
+    }
+
+    /// On a snapshot each look-up takes long, so those that come first in the queue are done together.
+    async fn require_all_parents(&mut self) -> Flow<()> {
+        let mut all = Vec::<(Referrer, Parents)>::new();
+        while let Some((referrer, Event::Refers(values))) = self.pending.0.pop_front_if(|it| {
+            matches!(it.1, Event::Refers(_)) && !it.0.key().deferral.is_deferrable
+        }) {
+            let is_same = |it: &(Referrer, _)| {
+                Arc::ptr_eq(&it.0.child, &referrer.child) && it.0.position == referrer.position
+            };
+            let position = all.iter().position(is_same).unwrap_or(all.len());
+            if position == all.len() {
+                all.push((
+                    referrer.clone(),
+                    Parents::new(referrer.key(), &self.parent_of(referrer.key())?, true),
+                ));
+            }
+            all[position].1.add_values(values);
+        }
+        for (referrer, mut parents) in all {
+            if let Some(values) = parents.find_missing(self.executor).await? {
+                return Err(self.lacks_parent(&referrer.child, referrer.key(), &values));
             }
         }
         Ok(())
@@ -124,7 +160,7 @@ impl Changer<'_, '_> {
         values: &[Value],
         assumes: bool,
     ) -> Flow<bool> {
-        let parent = self.executor.catalog().table(&foreign_key.parent)?.clone();
+        let parent = self.parent_of(foreign_key)?;
         let path = parent
             .unique_path_on(&foreign_key.parent_columns)
             .expect("a referenced key cannot be dropped");
@@ -153,6 +189,10 @@ impl Changer<'_, '_> {
         if self.has_parent(key, values, self.is_batch).await? {
             return Ok(());
         }
+        Err(self.lacks_parent(child, key, values))
+    }
+
+    pub(super) fn lacks_parent(&self, child: &Table, key: &ForeignKey, values: &[Value]) -> Stop {
         let (table, name) = (&child.name, &key.name);
         let described = child.describe_key(&key.columns, values, &self.executor.work.context);
         let error = error!(
@@ -160,16 +200,21 @@ impl Changer<'_, '_> {
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
         );
         let detail = format!("Key {described} is not present in table \"{}\".", key.parent);
-        Err(child.blame(name, error.with_detail(detail)).into())
+        child.blame(name, error.with_detail(detail)).into()
     }
 
-    /// Checks every row of a table against one of its foreign keys. Both tables must be steady.
+    /// Checks every row of a table against one of its foreign keys. Outside a draft, each table must be
+    /// small or fresh.
     pub(crate) async fn verify_references(
         &mut self,
         child: &Arc<Table>,
         key: &ForeignKey,
     ) -> Flow<()> {
         const REMEMBERED_MAX: usize = 100_000;
+        if self.executor.work.is_draft() {
+            let orphan = self.find_orphan(child, key, true).await?;
+            return orphan.map_or(Ok(()), |values| Err(self.lacks_parent(child, key, &values)));
+        }
         let (mut reader, mut verified) =
             (TableReader::whole(child), conclave_types::HashSet::default());
         let was_loading = self.executor.set_loading(true);
@@ -188,6 +233,41 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
+    /// For a draft, which then watches the table: the values of a row that has no parent.
+    pub(super) async fn find_orphan(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+        is_new: bool,
+    ) -> Flow<Option<Vec<Value>>> {
+        self.executor.admit_reader(child)?;
+        let (parent, mut reader) = (self.parent_of(key)?, TableReader::whole(child));
+        let mut parents = Parents::new(key, &parent, is_new);
+        self.executor.work.transaction.excuse(&[child.tree]);
+        let search = async {
+            loop {
+                let is_done =
+                    reader.next(self.executor).await?.map(|row| parents.add(row)).is_none();
+                if is_done || parents.is_full() {
+                    match parents.find_missing(self.executor).await? {
+                        None if !is_done => {}
+                        missing => return Ok(missing),
+                    }
+                }
+            }
+        };
+        let outcome = search.await;
+        self.executor.watch(child, &outcome, |_| Concern::Parent {
+            key: key.clone(),
+            parent,
+            is_new,
+        });
+        if matches!(outcome, Ok(Some(_))) {
+            self.executor.work.transaction.read_whole(child.tree);
+        }
+        outcome
+    }
+
     async fn follow_parent(
         &mut self,
         referrer: &Referrer,
@@ -195,6 +275,7 @@ impl Changer<'_, '_> {
         new: Option<Vec<Value>>,
     ) -> Flow<()> {
         let (child, key) = (&referrer.child, referrer.key());
+        self.executor.admit_reader(child)?;
         let action = if new.is_some() { key.on_update } else { key.on_delete };
         if action == ReferentialAction::NoAction && self.has_parent(key, old, false).await? {
             return Ok(());
@@ -262,7 +343,7 @@ impl Changer<'_, '_> {
         Ok(row)
     }
 
-    fn still_referenced(
+    pub(super) fn still_referenced(
         &self,
         referrer: &Referrer,
         values: &[Value],

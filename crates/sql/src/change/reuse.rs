@@ -1,32 +1,26 @@
 //! Lets a later run of a transaction take a bulk load as it is.
 //!
 //! Any change of schema makes a transaction run again, and the data of a large `COPY` is gone by
-//! then. So a load is kept, but only if it is a pure function of its [`Recipe`] and its tables.
+//! then. So a load is kept, but only if it is a pure function of its [`Recipe`] and its table.
 //! That is not a list of things that seemed to matter: it is all that the evaluator is handed (a
 //! plan, slots and a context), and all that the tasks which [`Task::is_reproducible`] admits can
 //! reach (the configuration and the tape). A statement with any other task is computed afresh.
 //!
 //! [`Task::is_reproducible`]: crate::plan::Task::is_reproducible
 
-use std::sync::Arc;
-
 use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::FreshTree;
 use conclave_types::codec;
 use conclave_value::Value;
 
 use crate::answers::{Hash, Hasher};
-use crate::catalog::Table;
-use crate::execute::{Drawn, Executor, Load, Positions, TableReader};
+use crate::execute::{Built, Drawn, Executor, Load, Positions, TableReader};
 use crate::plan::Modify;
 use crate::stop::Flow;
 
 /// All that a load is made from.
 pub(super) struct Recipe<'a> {
-    /// Absent for an index, whose entries follow from the tables alone.
-    statement: Option<(&'a Modify, Vec<Value>)>,
-    tables: &'a [Arc<Table>],
+    statement: (&'a Modify, Vec<Value>),
     /// As they were before the load.
     positions: Positions,
     drawn: Drawn,
@@ -34,14 +28,9 @@ pub(super) struct Recipe<'a> {
 
 impl<'a> Recipe<'a> {
     /// There is none within a routine, whose statements have no numbers and no fixed arguments.
-    pub fn new(
-        executor: &Executor,
-        statement: Option<(&'a Modify, &[Value])>,
-        tables: &'a [Arc<Table>],
-    ) -> Option<Self> {
+    pub fn new(executor: &Executor, (modify, arguments): (&'a Modify, &[Value])) -> Option<Self> {
         (executor.depth == 0).then(|| Self {
-            statement: statement.map(|(modify, arguments)| (modify, arguments.to_vec())),
-            tables,
+            statement: (modify, arguments.to_vec()),
             positions: executor.work.tape.draws.positions(),
             drawn: executor.work.drawn.clone(),
         })
@@ -50,10 +39,9 @@ impl<'a> Recipe<'a> {
     /// Finds what an earlier run built from the same, and goes on from where that left the run.
     pub async fn reuse(&self, executor: &mut Executor<'_>) -> Flow<Option<Load>> {
         let statement = executor.work.statement;
-        if executor.work.tape.loads.iter().all(|load| load.statement != statement) {
-            return Ok(None);
-        }
-        let recipe = self.hash(executor).await?;
+        let last = executor.work.tape.loads.iter().rfind(|load| load.statement == statement);
+        let Some(built) = last.map(|load| load.built.clone()) else { return Ok(None) };
+        let recipe = self.hash(executor, &built).await?;
         let work = &mut *executor.work;
         let fits = |load: &&Load| {
             let mut drawn_from = work.tape.draws.sequences_until(&load.positions);
@@ -67,27 +55,23 @@ impl<'a> Recipe<'a> {
         Ok(Some(load))
     }
 
-    /// Must precede the switch to the new trees.
-    pub async fn describe(
-        &self,
-        executor: &mut Executor<'_>,
-        trees: &[FreshTree],
-        count: u64,
-    ) -> Flow<Load> {
-        let recipe = self.hash(executor).await?;
-        let work = &executor.work;
+    /// Must precede the change of the table.
+    pub async fn keep(&self, executor: &mut Executor<'_>, built: &Built, count: u64) -> Flow<()> {
+        let recipe = self.hash(executor, built).await?;
+        let (work, built) = (&mut *executor.work, built.clone());
         let (positions, drawn) = (work.tape.draws.positions(), work.drawn.clone());
-        Ok(Load {
+        work.tape.loads.push(Load {
             statement: work.statement,
             recipe,
-            trees: trees.to_vec(),
+            built,
             count,
             positions,
             drawn,
-        })
+        });
+        Ok(())
     }
 
-    async fn hash(&self, executor: &mut Executor<'_>) -> Flow<Hash> {
+    async fn hash(&self, executor: &mut Executor<'_>, built: &Built) -> Flow<Hash> {
         let (work, mut hasher) = (&executor.work, Hasher::default());
         let mut buffer = codec::encode(&(&self.statement, &self.positions, &self.drawn));
         let session = (&work.context.zone, work.context.now, &work.configuration);
@@ -95,21 +79,20 @@ impl<'a> Recipe<'a> {
         if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {
             hasher.add(&buffer);
         }
-        for table in self.tables {
-            // A definition names the table's trees, which are all there is to one that stands still.
-            let is_still = executor.is_still(table);
-            hasher.add(&codec::encode(&(table, is_still)));
-            if is_still {
-                continue;
-            }
-            let mut reader = TableReader::whole(table);
-            while let Some(row) = reader.next(executor).await? {
-                buffer.clear();
-                // An opaque key differs from run to run, and nothing depends on it.
-                codec::encode_into(&Some(&row[..table.columns.len()]), &mut buffer);
-                hasher.add(&buffer);
-            }
-            hasher.add(&codec::encode(&None::<&[Value]>));
+        // A definition names the table's trees, which are all there is to one that stands still.
+        // A patch does not depend on the rows: it is checked against them each time.
+        let (table, is_patch) = (&self.statement.0.table, matches!(built, Built::Patches(_)));
+        let is_still = !is_patch && executor.is_still(table);
+        hasher.add(&codec::encode(&(table, is_patch, is_still)));
+        let mut reader = TableReader::whole(table);
+        while !is_patch
+            && !is_still
+            && let Some(row) = reader.next(executor).await?
+        {
+            buffer.clear();
+            // An opaque key differs from run to run, and nothing depends on it.
+            codec::encode_into(&row[..table.columns.len()], &mut buffer);
+            hasher.add(&buffer);
         }
         Ok(hasher.finish())
     }

@@ -23,7 +23,7 @@ impl Changer<'_, '_> {
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.executor.engine.runtime().probe("sql: rewrote a table for an update or a delete");
-        if deletes_every_row(modify) {
+        if matches!(modify.action, Action::Delete { .. }) && touches_every_row(modify) {
             return self.rewrite_as_empty(modify, staged.len() as u64, changes, frame).await;
         }
         let table = &modify.table;
@@ -47,7 +47,7 @@ impl Changer<'_, '_> {
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
                 check_row(table, modify.new_row(frame), &self.executor.work.context)?;
-                loader.push(modify.new_row(frame), &self.executor.work.context).await?;
+                loader.push(modify.new_row(frame), self.executor.work).await?;
             }
             count += 1;
             self.executor.tick().await?;
@@ -55,7 +55,7 @@ impl Changer<'_, '_> {
         self.executor.set_loading(false);
         drop(staged);
         self.copy_other_rows(modify, &old_keys.finish().await?, &mut loader).await?;
-        Ok((loader.finish(&self.executor.work.context).await?, count as u64))
+        Ok((loader.finish(self.executor).await?, count as u64))
     }
 
     /// Needs no scratch tree, and so works on full disks. `count` rows have been found so far.
@@ -99,7 +99,7 @@ impl Changer<'_, '_> {
             if batch.get(position).is_some_and(|(old_key, _)| old_key == key) {
                 position += 1;
             } else {
-                loader.push(row, &self.executor.work.context).await?;
+                loader.push(row, self.executor.work).await?;
             }
         }
         // A hold is void after an eviction. Then this error is never confirmed.
@@ -110,8 +110,13 @@ impl Changer<'_, '_> {
     }
 }
 
-fn deletes_every_row(modify: &Modify) -> bool {
-    let (Action::Delete { is_joined: false }, Node::Scan(scan)) = (&modify.action, &modify.source)
+pub(super) fn touches_every_row(modify: &Modify) -> bool {
+    let source =
+        if let Node::Adaptive(it) = &modify.source { &it.by_rules } else { &modify.source };
+    let (
+        Action::Delete { is_joined: false } | Action::Update { is_joined: false, .. },
+        Node::Scan(scan),
+    ) = (&modify.action, source)
     else {
         return false;
     };

@@ -10,8 +10,7 @@ use super::drop::depended_on;
 use super::table::{append_constraint, validate_default};
 use crate::bind::Binder;
 use crate::catalog::*;
-use crate::change::check_row;
-use crate::execute::{Frame, TableReader};
+use crate::execute::Frame;
 use crate::stop::{Flow, error, fail};
 
 impl Definer<'_, '_> {
@@ -87,7 +86,7 @@ impl Definer<'_, '_> {
                 }
                 new.columns[position].not_null = *not_null;
                 if *not_null {
-                    self.put_verified(old, new).await
+                    self.changer().put_verified(old, new).await
                 } else {
                     self.put_table(new).await
                 }
@@ -105,17 +104,6 @@ impl Definer<'_, '_> {
 
     pub(super) async fn put_table(&mut self, table: Table) -> Flow<()> {
         self.executor.work.put_object(Object::Table(Arc::new(table))).await
-    }
-
-    /// Puts a stricter definition in the catalog, if every row meets it.
-    pub(super) async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
-        self.changer().steady(std::slice::from_ref(old)).await?;
-        let new = Arc::new(new);
-        let (mut reader, proven) = (TableReader::whole(&new), new.as_proven());
-        while let Some(row) = reader.next(self.executor).await? {
-            check_row(&proven, row, &self.executor.work.context)?;
-        }
-        self.executor.work.put_object(Object::Table(new)).await
     }
 
     async fn add_column(
@@ -140,7 +128,7 @@ impl Definer<'_, '_> {
         }
         column.missing = self.executor.value(&default, &mut frame).await?;
         if column.not_null && column.missing.is_null() {
-            self.put_verified(old, new).await
+            self.changer().put_verified(old, new).await
         } else {
             self.put_table(new).await
         }
@@ -151,11 +139,9 @@ impl Definer<'_, '_> {
         append_constraint(self.catalog(), &mut new, constraint, &self.executor.work.context)?;
         match &constraint.kind {
             ConstraintKind::PrimaryKey(_) => self.rekey(old, new).await,
-            ConstraintKind::Unique(_) => {
-                self.changer().rebuild(old, new, &[Path::Index(old.indexes.len())], None).await
-            }
+            ConstraintKind::Unique(_) => self.changer().add_index(old, new).await,
             _ if constraint.is_unproven => self.put_table(new).await,
-            ConstraintKind::Check(_) => self.put_verified(old, new).await,
+            ConstraintKind::Check(_) => self.changer().put_verified(old, new).await,
             ConstraintKind::ForeignKey(_) => {
                 let last = new.foreign_keys.len() - 1;
                 self.put_with_verified_key(old, new, last).await
@@ -170,9 +156,7 @@ impl Definer<'_, '_> {
         position: usize,
     ) -> Flow<()> {
         let key = &new.foreign_keys[position];
-        let tables = [old.clone(), self.catalog().table(&key.parent)?.clone()];
-        self.changer().steady(&tables).await?;
-        self.changer().verify_references(old, key).await?;
+        self.changer().verify_new_key(old, key).await?;
         self.put_table(new).await
     }
 

@@ -75,7 +75,7 @@ impl Definer<'_, '_> {
                 }
                 let check = new.checks.iter_mut().find(|check| check.name == *name);
                 check.ok_or_else(|| no_constraint(old, name))?.is_unproven = false;
-                return self.put_verified(old, new).await;
+                return self.changer().put_verified(old, new).await;
             }
             AlterAction::AddIdentity { column: name, always, options } => {
                 let position = old.column(name)?;

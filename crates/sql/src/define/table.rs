@@ -102,9 +102,11 @@ impl Definer<'_, '_> {
             returning: Vec::new(),
         };
         let plan = bind(self.catalog(), &Statement::Insert(Box::new(insert)), &[])?;
-        let (mut frame, mut changer) = (Frame::new(&[], plan.slot_count), self.changer());
-        changer.enter(&plan, &mut frame).await?;
-        let outcome = changer.modify_many(&plan, &mut frame, &mut RowStore::default()).await?;
+        let mut frame = Frame::new(&[], plan.slot_count);
+        self.executor.enter(&plan.uses, &mut frame)?;
+        self.executor.work.subjects.clone_from(&plan.uses.tables);
+        let outcome =
+            self.changer().modify_many(&plan, &mut frame, &mut RowStore::default()).await?;
         Ok(Outcome { verb: "SELECT", ..outcome })
     }
 
@@ -205,7 +207,7 @@ impl Definer<'_, '_> {
             is_unique: create.unique,
             is_constraint: false,
         });
-        self.changer().rebuild(&old, new, &[Path::Index(old.indexes.len())], None).await
+        self.changer().add_index(&old, new).await
     }
 
     pub(super) async fn truncate(

@@ -1,15 +1,16 @@
-//! Keeps writers out of a table while it is read whole.
+//! Keeps others out of a table that a large transaction changes.
 //!
 //! A hold is an entry of the catalog, committed by a transaction of its own. Committing it raises
-//! the schema version, so every writer that has not seen it fails its check and sees it next time;
-//! and writers that see it wait. From then on the table stands still, and can be read at any size
-//! with nothing to check afterwards. A hold is void once its instance is no longer a member,
-//! because that instance can never commit what it built.
+//! the schema version, so every transaction that has not seen it fails its check and sees it next time;
+//! and writers that see it wait. From then on the table stands still. A hold that bars readers makes
+//! them wait too. A hold is void once its instance is no longer a member, because that instance can
+//! never commit what it built.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_profile::Wait;
+use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 
 use super::Executor;
@@ -19,6 +20,7 @@ use crate::catalog::{Catalog, Hold, Object, ObjectKey, Table, write_change};
 use crate::stop::{Flow, Stop, error, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
+const WAIT_ON_HUB: Duration = Duration::from_secs(1);
 
 /// The holds that one transaction has asked for. They are removed when this is dropped.
 pub(super) struct Holds {
@@ -49,23 +51,27 @@ fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> HoldChanges {
     catalog.holds().filter(|hold| is_void(hold)).map(|hold| (hold.tree, None)).collect()
 }
 
-/// Commits the changes that `decide` makes for the current catalog.
-async fn change_holds(engine: &Engine, decide: impl Fn(&Catalog) -> HoldChanges) -> Flow<()> {
+/// Commits the changes that `decide` makes for the current catalog, and returns the result.
+async fn change_holds(
+    engine: &Engine,
+    decide: impl Fn(&Catalog) -> HoldChanges,
+) -> Flow<Arc<Catalog>> {
     async fn attempt(
         engine: &Engine,
         transaction: &mut Transaction,
         decide: &impl Fn(&Catalog) -> HoldChanges,
-    ) -> Flow<()> {
+    ) -> Flow<Arc<Catalog>> {
         let mut catalog = engine.read_catalog(transaction).await?;
         for (tree, hold) in decide(&catalog) {
             let (key, object) = (ObjectKey::Hold(tree), hold.map(Object::Hold));
             catalog = write_change(transaction, &catalog, key, object).await?.into();
         }
         // Whatever became of the hold, the transaction that wants it has had no effect.
-        Ok(transaction
-            .commit()
-            .await
-            .map_err(|error| if error == Error::Unknown { Error::Unavailable } else { error })?)
+        match transaction.commit().await {
+            Ok(()) => Ok(catalog),
+            Err(Error::Unknown) => Err(Error::Unavailable.into()),
+            Err(error) => Err(error.into()),
+        }
     }
     let mut transaction = engine.database().begin();
     loop {
@@ -77,7 +83,7 @@ async fn change_holds(engine: &Engine, decide: impl Fn(&Catalog) -> HoldChanges)
 }
 
 impl Executor<'_> {
-    fn is_mine(&self, hold: Hold) -> bool {
+    pub fn is_mine(&self, hold: Hold) -> bool {
         let holds = self.work.tape.holds.as_ref();
         holds.is_some_and(|holds| {
             holds.token == hold.token && self.engine.database().me() == hold.member
@@ -107,12 +113,42 @@ impl Executor<'_> {
         self.work.expect_writes();
         match self.catalog().hold_on(table.tree) {
             Some(hold) if !self.is_mine(hold) => Box::pin(self.wait_out(hold)).await,
+            _ if self.work.is_draft() && !self.work.is_fresh(table.tree) => {
+                self.note_use_in_draft(table);
+                self.work.draft().targets.insert(table.tree);
+                let must_hold = self.work.draft().holds_first && !self.is_held(table);
+                if must_hold {
+                    Box::pin(self.hold_and_restart(&[table.tree])).await
+                } else {
+                    Ok(())
+                }
+            }
             _ => Ok(()),
         }
     }
 
+    /// Must precede any reading of the table's rows.
+    pub(crate) fn admit_reader(&mut self, table: &Table) -> Flow<()> {
+        if self.work.is_draft() {
+            self.note_use_in_draft(table);
+        }
+        match self.catalog().hold_on(table.tree) {
+            Some(hold) if self.bars(hold) => Err(Stop::Barred(hold)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn bars(&self, hold: Hold) -> bool {
+        hold.bars_readers
+            && !self.is_mine(hold)
+            && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
+    }
+
     /// Waits until the hold is gone. That changes the schema version, so it ends in a conflict.
-    async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
+    pub async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
+        if self.origin.is_none() {
+            return self.wait_briefly(hold).await;
+        }
         let _blocked = self.identity()?.deadline.behind_another();
         let _shown = self.identity()?.activity.wait(Blockage::Table(hold.token));
         let (engine, runtime) = (self.engine, self.engine.runtime());
@@ -123,7 +159,8 @@ impl Executor<'_> {
         let may_deadlock =
             self.work.tape.holds.as_ref().is_some_and(|holds| holds.token > hold.token);
         let (started, deadline) = (runtime.now(), self.lock_deadline());
-        while engine.current_catalog().await?.hold_on(hold.tree) == Some(hold) {
+        let mut catalog = engine.current_catalog().await?;
+        while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
                 change_holds(engine, |catalog| {
@@ -141,9 +178,26 @@ impl Executor<'_> {
             {
                 return Err(self.lock_timeout());
             }
-            self.sleep((waited / 4).clamp(Duration::from_millis(1), POLL_INTERVAL_MAX)).await?;
+            self.sleep(poll_pause(waited)).await?;
+            catalog = engine.catalogs().poll(engine).await?;
         }
         Err(Stop::Conflict)
+    }
+
+    /// Forwarded work that waited at its origin would then run there, and all of it at once.
+    async fn wait_briefly(&mut self, hold: Hold) -> Flow<()> {
+        let (engine, runtime) = (self.engine, self.engine.runtime());
+        self.work.transaction.abandon_prefetch();
+        let (started, _waiting) =
+            (runtime.now(), self.work.transaction.stopwatch().wait(Wait::HeldTable));
+        let limit = if self.work.is_interactive { Duration::ZERO } else { WAIT_ON_HUB };
+        while runtime.now() - started < limit && !engine.database().has_evicted(hold.member) {
+            runtime.sleep(poll_pause(runtime.now() - started)).await;
+            if engine.catalogs().poll(engine).await?.hold_on(hold.tree) != Some(hold) {
+                break;
+            }
+        }
+        Err(Stop::Declined)
     }
 
     /// Keeps other writers out of the tables. The first time, that ends in a conflict.
@@ -156,23 +210,55 @@ impl Executor<'_> {
                 (!self.is_held(table) && !trees.contains(&table.tree)).then_some(table.tree),
             );
         }
-        if trees.is_empty() {
-            return Ok(());
-        }
+        if trees.is_empty() { Ok(()) } else { self.hold_and_restart(&trees).await }
+    }
+
+    async fn hold_and_restart(&mut self, trees: &[TreeId]) -> Flow<()> {
         // This lets go of the page that the other transaction is about to change.
         self.work.transaction.confirm().await?;
+        let bars_readers =
+            self.work.draft.as_ref().is_some_and(|it| it.holds_first && it.reads_others);
+        self.try_hold(trees, bars_readers).await?;
+        Err(Stop::Conflict)
+    }
+
+    /// Commits holds on all the trees, or else returns another's that is in the way. If they bar
+    /// readers, then so do those that the transaction has already.
+    pub async fn try_hold(&mut self, trees: &[TreeId], bars_readers: bool) -> Flow<Option<Hold>> {
         let (engine, member) = (self.engine, self.engine.database().me());
         let new = || Holds { engine: engine.clone(), token: engine.runtime().random() };
         let token = self.work.tape.holds.get_or_insert_with(new).token;
         self.identity()?.activity.note_hold(token);
-        let all_or_none = |catalog: &Catalog| match trees
-            .iter()
-            .all(|&tree| catalog.hold_on(tree).is_none())
-        {
-            true => trees.iter().map(|&tree| (tree, Some(Hold { tree, member, token }))).collect(),
-            false => Vec::new(),
+        let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
+        let obstacle = |catalog: &Catalog| {
+            trees.iter().filter_map(|&tree| catalog.hold_on(tree)).find(|hold| !is_mine(hold))
         };
-        change_holds(engine, all_or_none).await?;
-        Err(Stop::Conflict)
+        let all_or_none = |catalog: &Catalog| {
+            let own = catalog.holds().filter(|hold| is_mine(hold)).map(|hold| hold.tree);
+            let lacks = |&tree: &TreeId| {
+                catalog.hold_on(tree).is_none_or(|it| bars_readers && !it.bars_readers)
+            };
+            let wanted = trees
+                .iter()
+                .copied()
+                .chain(own)
+                .filter(|_| obstacle(catalog).is_none())
+                .filter(lacks);
+            wanted.map(|tree| (tree, Some(Hold { tree, member, token, bars_readers }))).collect()
+        };
+        Ok(obstacle(&*change_holds(engine, all_or_none).await?))
     }
+
+    /// Gives up a draft's holds before it waits for another's, unless it had some at its snapshot:
+    /// it has kept nothing of what it read of those tables.
+    pub fn release_late_holds(&mut self) {
+        let base = self.work.draft().base.clone();
+        if !base.holds().any(|&hold| self.is_mine(hold)) {
+            self.work.tape.holds = None;
+        }
+    }
+}
+
+fn poll_pause(waited: Duration) -> Duration {
+    (waited / 8).clamp(Duration::from_millis(1), POLL_INTERVAL_MAX)
 }

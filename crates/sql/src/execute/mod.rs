@@ -8,6 +8,7 @@ mod advisory;
 mod analysis;
 mod builtin;
 mod deferred;
+mod draft;
 mod hold;
 mod pack;
 mod query;
@@ -33,13 +34,14 @@ pub(crate) use self::advisory::{AdvisoryLocks, LockRequest};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
 pub(crate) use self::deferred::{Deferred, Duty};
+pub(crate) use self::draft::{Concern, Condition, Watch};
 pub(crate) use self::query::{Cursor, TableReader};
 use self::query::{Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
 pub(crate) use self::stream::{HeldCursor, HeldCursors};
-pub(crate) use self::tape::{Draws, Load, Positions};
+pub(crate) use self::tape::{Built, Draws, Load, Positions};
 pub(crate) use self::work::{Mark, Work};
 use crate::activity::{Blockage, Report};
 use crate::catalog::{Catalog, Object, RoutineId};
@@ -286,6 +288,9 @@ impl<'a> Executor<'a> {
                 .iter()
                 .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
         }
+        if self.catalog().has_holds() || self.work.is_draft() {
+            uses.tables.iter().try_for_each(|table| self.admit_reader(table))?;
+        }
         if uses.locks_rows {
             self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
         }
@@ -494,7 +499,7 @@ impl<'a> Executor<'a> {
         is_plain
     }
 
-    async fn pause(&mut self) -> Flow<()> {
+    pub async fn pause(&mut self) -> Flow<()> {
         self.effort_since_pause = 0;
         if self.is_worker {
             self.engine.runtime().yield_now().await;
@@ -502,6 +507,7 @@ impl<'a> Executor<'a> {
         }
         // Only the origin can notice a cancellation.
         self.identity()?.deadline.lift();
+        self.draft_if_long()?;
         self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         let (runtime, database) = (self.engine.runtime(), self.engine.database());
         let waiting = self.work.transaction.stopwatch().wait(Wait::ProcessorQueue);
@@ -521,7 +527,7 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    fn check_interrupts(&self) -> Flow<()> {
+    pub fn check_interrupts(&self) -> Flow<()> {
         let reason = self.origin.as_ref().and_then(|it| it.identity.canceller.reason());
         if reason.is_some() || self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) {
             return Err(Stop::Interrupted(reason.unwrap_or_else(timed_out)));
@@ -543,7 +549,7 @@ impl<'a> Executor<'a> {
 
     /// Waits for workers, but not past an interruption or an eviction. What they have read then
     /// counts as this transaction's.
-    async fn await_workers<F: Future>(&mut self, future: F) -> Flow<F::Output> {
+    pub async fn await_workers<F: Future>(&mut self, future: F) -> Flow<F::Output> {
         let mut future = pin!(future);
         let output = loop {
             if self.is_worker {

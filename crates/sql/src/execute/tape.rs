@@ -3,7 +3,7 @@
 //! A run that draws the same random numbers and sequence values is more likely to give the same
 //! answers, which are compared in any case. A kept load stands for the draws that it was made of.
 
-use conclave_transaction::{FreshTree, TreeId};
+use conclave_transaction::{FreshTree, Patch, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::Drawn;
@@ -74,12 +74,19 @@ pub(crate) struct CopyData {
     pub is_spent: bool,
 }
 
-/// Trees that a later run may take as they are, if it would build them from the same.
+/// One for each path of a table.
+#[derive(Clone)]
+pub(crate) enum Built {
+    Trees(Vec<FreshTree>),
+    Patches(Vec<Patch>),
+}
+
+/// What a later run may take as it is, if it would build it from the same.
 #[derive(Clone)]
 pub(crate) struct Load {
     pub statement: u32,
     pub recipe: Hash,
-    pub trees: Vec<FreshTree>,
+    pub built: Built,
     pub count: u64,
     /// As they were after it.
     pub positions: Positions,

@@ -7,11 +7,12 @@ use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
 use conclave_value::Context;
 use smallvec::SmallVec;
 
+use super::draft::Draft;
 use super::tape::Tape;
 use super::{Deferred, Drawn, HeldCursors, Portal};
 use crate::Engine;
 use crate::answers::Answers;
-use crate::catalog::{Catalog, Object, ObjectKey, read_version, write_change};
+use crate::catalog::{Catalog, Object, ObjectKey, Table, read_version, write_change};
 use crate::configuration::{Configuration, Isolation};
 use crate::memory::{Charge, GRAIN};
 use crate::stop::{Flow, Stop, fail};
@@ -41,8 +42,15 @@ pub(crate) struct Work {
     pub wants_snapshot: bool,
     /// The statements from this one on are planned by cost, if they are on a snapshot.
     pub first_planned_by_cost: Option<u32>,
-    /// It was too large, so big changes become bulk loads, and the large tables that it reads are held.
+    /// It was too large, so even middling changes are made in bulk.
     pub prefers_loads: bool,
+    /// A patch found no room, whereas deleting through the leaves may need none.
+    pub has_met_full_disks: bool,
+    /// Its earlier steps are dropped once they take too much memory.
+    pub is_replayable: bool,
+    /// Tables that a draft would read, and that its plans do not name.
+    pub subjects: Vec<Arc<Table>>,
+    pub(super) draft: Option<Box<Draft>>,
 
     // The rest belongs to one run.
     /// Only a guess, until [`Work::read_catalog`] has been called.
@@ -113,6 +121,10 @@ impl Work {
             wants_snapshot: false,
             first_planned_by_cost: None,
             prefers_loads: false,
+            has_met_full_disks: false,
+            is_replayable: true,
+            subjects: Vec::new(),
+            draft: None,
             catalog,
             is_catalog_read: false,
             catalog_changes: 0,
@@ -147,8 +159,12 @@ impl Work {
 
     /// Goes back to the start, after a conflict.
     pub async fn restart(&mut self, engine: &Engine) -> Flow<()> {
-        self.forget_run(engine);
-        self.transaction.restart().await?;
+        if self.is_draft() {
+            self.redraft(engine)?;
+        } else {
+            self.forget_run(engine);
+            self.transaction.restart().await?;
+        }
         self.fresh.clear();
         if self.expects_writes {
             self.transaction.expect_writes();
@@ -246,7 +262,10 @@ impl Work {
         if self.is_catalog_read {
             return Ok(());
         }
-        if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot() {
+        if self.is_draft() {
+            Box::pin(self.begin_draft()).await?;
+        } else if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot()
+        {
             Box::pin(self.transaction.use_snapshot()).await?;
         }
         let version = read_version(&mut self.transaction).await?;
@@ -254,6 +273,10 @@ impl Work {
             let (known, transaction) = (&self.catalog, &mut self.transaction);
             self.catalog =
                 Box::pin(engine.catalogs().catalog_at(engine, version, known, transaction)).await?;
+        }
+        if let Some(draft) = &mut self.draft {
+            let noting = Arc::new(self.catalog.noting_lookups());
+            draft.base = std::mem::replace(&mut self.catalog, noting);
         }
         self.follow_path();
         self.is_catalog_read = true;
@@ -313,6 +336,7 @@ impl Work {
     }
 
     pub async fn change_catalog(&mut self, key: ObjectKey, object: Option<Object>) -> Flow<()> {
+        self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(key.clone()));
         self.catalog =
             Arc::new(write_change(&mut self.transaction, &self.catalog, key, object).await?);
         self.catalog_changes += 1;

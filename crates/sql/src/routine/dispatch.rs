@@ -20,7 +20,7 @@ pub(crate) async fn run(
     rows: &mut RowStore,
     enough: usize,
 ) -> Flow<Outcome> {
-    Changer::new(executor).enter(plan, frame).await?;
+    executor.enter(&plan.uses, frame)?;
     match &plan.body {
         Body::Modify(modify)
             if plan.preludes.is_empty()

@@ -482,7 +482,7 @@ impl Session {
     /// Whether parts of the messages since the transaction began may still be in memory.
     pub fn keeps_messages(&self) -> bool {
         matches!(&self.state, State::Open(_, script)
-            if script.is_replayable || self.names.has_named_portals())
+            if script.work.is_replayable || self.names.has_named_portals())
     }
 
     /// Whether an open transaction keeps an engine alive.

@@ -4,21 +4,27 @@
 //! running it again is invisible. An interactive one must give again the answers that its client
 //! has seen (see [`crate::answers`]), and fails with 40001 if it does not.
 
+use std::sync::Arc;
+
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
+use conclave_value::SqlState;
 
 use super::command::Block;
 use super::forward::{ForwardedRequest, send_batch};
 use super::remote::RemoteSession;
 use super::step::Step;
+use crate::catalog::Table;
+use crate::change::Changer;
 use crate::execute::{Executor, Origin, Work};
+use crate::plan::Body;
 use crate::stop::{Flow, Stop};
 use crate::{Client, Engine, Response, routine};
 
 /// A hub declines work that was planned for an older schema. It is planned and sent again, so many
 /// times at most: run here, all such work at once would pull the hot pages away from the hub.
-pub(super) const SCHEMAS_MAX: usize = 4;
+pub(super) const SCHEMAS_MAX: usize = 8;
 
 pub(super) struct Script {
     pub work: Work,
@@ -28,8 +34,6 @@ pub(super) struct Script {
     pub first: usize,
     /// Whether an implicit transaction ends with the last step.
     closes: bool,
-    /// The earlier steps are dropped once they take too much memory.
-    pub is_replayable: bool,
     pub site: Site,
     pub phase: Phase,
 }
@@ -107,7 +111,6 @@ impl Script {
             steps,
             first: 0,
             closes: false,
-            is_replayable: true,
             site: Site::Local(None),
             phase: Phase::Running,
         }
@@ -211,7 +214,7 @@ impl Script {
         use TransactionControl::{Begin, Commit, SetModes, Start};
         let work = &mut self.work;
         let (mut is_forwardable, mut only_reads, mut scans) =
-            (self.is_replayable && !work.wants_snapshot, true, false);
+            (work.is_replayable && !work.wants_snapshot, true, false);
         for step in &mut self.steps[start..] {
             let is_simple_control = match step.control() {
                 // A report of several statements needs a snapshot that lasts.
@@ -266,6 +269,23 @@ impl Script {
         self.work.transaction.expect_trees(&trees);
     }
 
+    /// All that the transaction will use, if that can be told.
+    fn tables_in_use(&self) -> Option<Vec<Arc<Table>>> {
+        let mut tables = (!self.work.is_interactive).then(|| self.work.subjects.clone())?;
+        for step in &self.steps {
+            if let Step::Run(run) = step
+                && run.prepared.statement.planned().is_some()
+            {
+                let (plan, _) = run.bound.as_ref()?;
+                (plan.uses.routines.is_empty()
+                    && !matches!(plan.body, Body::Call(_) | Body::Block(_)))
+                .then_some(())?;
+                tables.extend_from_slice(&plan.uses.tables);
+            }
+        }
+        Some(tables)
+    }
+
     /// Has the next run begin with the first step.
     pub fn start_over(&mut self, engine: &Engine) {
         self.work.rewind(engine);
@@ -285,16 +305,29 @@ impl Script {
             Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
         };
         loop {
-            match self.attempt(engine, origin.as_mut(), start, access_set).await {
-                Err(Stop::Conflict) if self.is_replayable => {}
+            let is_long = match self.attempt(engine, origin.as_mut(), start, access_set).await {
+                Err(Stop::Conflict) if self.work.is_replayable => self.work.is_long_writer(engine),
+                Err(Stop::Lost(error))
+                    if error.state == SqlState::DISK_FULL && self.work.avoid_patches() =>
+                {
+                    false
+                }
+                Err(Stop::Long) if self.work.is_replayable => true,
                 Err(Stop::TooLarge)
-                    if self.is_replayable
+                    if self.work.is_replayable
                         && self.work.expects_writes
                         && !self.work.prefers_loads =>
                 {
                     self.work.prefers_loads = true;
+                    true
                 }
                 other => return other,
+            };
+            if is_long && !self.work.is_draft() {
+                origin.as_ref().ok_or(Stop::Declined)?;
+                engine.runtime().probe("sql: a transaction became a draft");
+                let tables = self.tables_in_use();
+                self.work.start_drafting(tables);
             }
             self.phase = Phase::Running;
             if self.work.answers.given().is_some() {
@@ -328,9 +361,13 @@ impl Script {
             let statement = executor.work.statement;
             mark = executor.work.answers.mark();
             let outcome = match self.block.perform(step, &mut executor).await {
+                Err(Stop::Barred(hold)) => Box::pin(executor.wait_out(hold)).await,
+                outcome => outcome,
+            };
+            let outcome = match outcome {
                 Err(Stop::Interrupted(error)) if is_new && self.block.has_savepoints() => {
                     // From now on the step is just its error, unless some of its rows have left.
-                    self.is_replayable &= executor.work.answers.take_back(mark);
+                    executor.work.is_replayable &= executor.work.answers.take_back(mark);
                     executor.identity()?.canceller.reset();
                     (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
                     Err(Stop::Error(error))
@@ -355,14 +392,32 @@ impl Script {
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
+            if let Stop::Barred(hold) = stop {
+                Box::pin(executor.wait_out(hold)).await?;
+            }
             let Stop::Error(error) = stop else { return Err(stop) };
             // It is the last step that fails, if the client has yet to hear of it.
             _ = self.steps.len() > self.first && executor.work.answers.take_back(mark);
             answer_with(error, &mut executor)?;
             failed = Some(self.steps.len().saturating_sub(self.first + 1));
         }
-        self.work.answers.require_caught_up()?;
+        executor.work.answers.require_caught_up()?;
         let ending = self.block.ending(self.closes);
+        if ending == Ending::Committed
+            && executor.work.is_draft()
+            && executor.work.transaction.has_writes()
+        {
+            let settled = Box::pin(Changer::new(&mut executor).settle_draft()).await?;
+            self.phase = Phase::InDoubt;
+            return Box::pin(settled.commit(&mut executor)).await.map(|()| (ending, failed));
+        }
+        drop(executor);
+        self.conclude(engine, ending).await.map(|()| (ending, failed))
+    }
+
+    /// Commits or confirms what has been run.
+    #[inline]
+    async fn conclude(&mut self, engine: &Engine, ending: Ending) -> Flow<()> {
         if ending == Ending::Stays {
             self.work.weigh(engine, 0)?;
         }
@@ -371,7 +426,7 @@ impl Script {
         }
         let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
         if transaction.is_batch() && Box::pin(send_batch(engine, transaction, commits)).await? {
-            return Ok((ending, failed));
+            return Ok(());
         }
         match (commits, &self.site) {
             (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
@@ -379,7 +434,7 @@ impl Script {
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
         }
-        Ok((ending, failed))
+        Ok(())
     }
 
     fn begin_commit(&mut self) {
@@ -423,7 +478,7 @@ impl Script {
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
         if self.work.step_bytes + self.work.tape.copied_bytes() > engine.settings().replay_bytes {
-            (self.steps, self.is_replayable) = (Vec::new(), false);
+            (self.steps, self.work.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
             self.work.step_bytes = 0;
         }

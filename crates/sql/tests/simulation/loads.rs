@@ -46,8 +46,7 @@ fn loads_at_the_same_time_all_succeed_and_lose_no_writer() {
         assert_eq!(connect(&cluster, 3).await.run(counts).await, "2030 2030");
         assert_sound(&cluster, 1).await;
     });
-    coverage
-        .assert_reached(&["sql: kept a bulk load for a later run", "sql: waited for a held table"]);
+    coverage.assert_reached(&["sql: a transaction became a draft", "sql: waited for a held table"]);
 }
 
 #[test]
@@ -296,5 +295,5 @@ fn a_few_rows_can_be_changed_by_a_scan_of_more_than_the_cache_holds() {
         assert_eq!(a.run("DELETE FROM t WHERE n = 6 RETURNING length(pad)").await, "20000");
         assert_sound(&cluster, 1).await;
     })
-    .assert_reached(&["transaction: too wide to insist on its leaves"]);
+    .assert_reached(&["sql: a draft caught up"]);
 }

@@ -165,11 +165,14 @@ impl Eras {
     }
 
     /// The first rows of `range` that were replaced from `cut` on.
-    fn since(&self, cut: Era, tree: TreeId, range: &KeyRange) -> Page {
+    fn since(&self, cut: Era, tree: TreeId, range: &KeyRange, keys: &[KeyBuffer]) -> Page {
         let mut earliest = BTreeMap::new();
         for (_, era) in self.eras.range(cut..) {
             let Some(rows) = era.trees.get(&tree).filter(|_| !range.is_empty()) else { continue };
-            for (key, &place) in rows.range::<[u8], _>(range.bounds()).take(PAGE_ROWS) {
+            let within = rows.range::<[u8], _>(range.bounds());
+            let within = within.take(if keys.is_empty() { PAGE_ROWS } else { 0 });
+            let among = keys.iter().filter_map(|key| rows.get_key_value(&key[..]));
+            for (key, &place) in within.chain(among) {
                 earliest.entry(key).or_insert(era.change(place));
             }
         }
@@ -193,8 +196,9 @@ impl Settled {
         &self,
         recent: Page,
         (cut, tree, range): (Era, TreeId, &KeyRange),
+        keys: &[KeyBuffer],
     ) -> Result<Page> {
-        let frozen = self.frozen.iter().map(|eras| eras.since(cut, tree, range));
+        let frozen = self.frozen.iter().map(|eras| eras.since(cut, tree, range, keys));
         let mut page = frozen.fold(recent, Page::merge);
         let spills = Vec::from_iter(self.spills.iter().filter(|spill| spill.last_era >= cut));
         for spills in spills.chunks(SPILLS_AT_ONCE) {
@@ -202,7 +206,11 @@ impl Settled {
             let last = page.rows.last().filter(|_| page.more);
             let high = last.map_or_else(|| range.high.clone(), |row| key_after(&row.key));
             let range = KeyRange { low: range.low.clone(), high };
-            let pages = try_join_all(spills.iter().map(|it| it.since(cut, tree, &range))).await?;
+            let ask = async |spill: &Spill| match keys {
+                [] => spill.since(cut, tree, &range).await,
+                keys => spill.among(cut, tree, keys).await,
+            };
+            let pages = try_join_all(Vec::from_iter(spills.iter().map(|it| ask(it)))).await?;
             page = pages.into_iter().fold(page, Page::merge);
         }
         Ok(page)
@@ -276,9 +284,17 @@ impl BeforeImages {
         self.recent.bytes += era.keep(stamp, tree, key, value);
     }
 
-    /// The first recent rows of `range` that were replaced from `cut` on, and all older ones.
-    pub fn since(&self, cut: Era, tree: TreeId, range: &KeyRange) -> (Page, Settled) {
-        (self.recent.since(cut, tree, range), self.settled.clone())
+    /// The first rows of `range` that were replaced from `cut` on, or all those among `keys` if there
+    /// are any. The recent ones are taken at once, and the future needs no lock.
+    pub fn since(
+        &self,
+        cut: Era,
+        tree: TreeId,
+        range: KeyRange,
+        keys: Vec<KeyBuffer>,
+    ) -> impl Future<Output = Result<Page>> + use<> {
+        let (recent, settled) = (self.recent.since(cut, tree, &range, &keys), self.settled.clone());
+        async move { settled.complete(recent, (cut, tree, &range), &keys).await }
     }
 
     pub fn copy_all(&self) -> Collection {

@@ -3,25 +3,28 @@
 //! Each costs a copy of a leaf and a question to every member. One after another, a few hundred a
 //! second would be all, and a table can grow faster than that.
 
-use conclave_profile::Wait;
-use conclave_tree::TreeId;
+use conclave_tree::{Side, TreeId};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
 
 use super::Snapshot;
+use crate::cold::Entry;
 use crate::overflow::Header;
 use crate::rows::{Cursor, Direction, KeyRange, Rows, key_after};
 use crate::scan::next_batch;
-use crate::{Database, Intent, KeyBuffer, Result, Transaction};
+use crate::{Database, Intent, KEY_LENGTH_MAX, KeyBuffer, Result, Transaction};
 
 const READS_AT_ONCE: usize = 128;
 
+/// Fewer keys than this are looked up one after another, since neighbours often share a leaf.
+const KEYS_PER_LANE_MIN: usize = 4;
+
 /// Stored values that were read ahead of their lookups: the last batch of each tree.
 #[derive(Default)]
-pub(crate) struct ReadAhead(HashMap<TreeId, HashMap<KeyBuffer, Vec<u8>>>);
+pub(crate) struct ReadAhead(HashMap<TreeId, HashMap<KeyBuffer, Option<Vec<u8>>>>);
 
 impl ReadAhead {
-    pub fn take(&mut self, tree: TreeId, key: &[u8]) -> Option<Vec<u8>> {
+    pub fn take(&mut self, tree: TreeId, key: &[u8]) -> Option<Option<Vec<u8>>> {
         self.0.get_mut(&tree)?.remove(key)
     }
 }
@@ -29,22 +32,65 @@ impl ReadAhead {
 impl Transaction {
     /// Says that these keys will be looked up next. Only a snapshot makes use of that.
     pub async fn read_ahead(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<()> {
-        let Some(snapshot) = self.attempt.snapshot.clone().filter(|it| it.covers(tree)) else {
+        if !self.is_on_snapshot() {
             return Ok(());
-        };
-        let _waiting = self.stopwatch.wait(Wait::Snapshot);
-        let cursors = keys.iter().map(|key| {
-            let range = KeyRange::new(key, &key_after(key));
-            Cursor::over(tree, range, Direction::Forward, Intent::Read)
-        });
-        let values = snapshot.gather(&self.database, cursors.collect()).await?;
-        let found = keys.iter().zip(values).filter_map(|(&key, value)| Some((key.into(), value?)));
+        }
+        let mut keys = keys.to_vec();
+        keys.retain(|key| key.len() <= KEY_LENGTH_MAX);
+        keys.sort_unstable();
+        keys.dedup();
+        let rows = self.look_up_all(tree, &keys).await?;
+        let found = keys.iter().map(|&key| (key.into(), rows.find(key).map(<[u8]>::to_vec)));
         self.attempt.read_ahead.0.insert(tree, found.collect());
         Ok(())
     }
 }
 
+impl Database {
+    /// The rows that exist of these ascending keys, each as it was at some instant during the call.
+    pub(crate) async fn copy_rows(&self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
+        let lanes = keys.chunks(keys.len().div_ceil(READS_AT_ONCE).max(KEYS_PER_LANE_MIN));
+        let mut rows = Rows::default();
+        let copies = try_join_all(Vec::from_iter(lanes.map(|keys| self.copy_in_turn(tree, keys))));
+        copies.await?.into_iter().for_each(|more| rows.append(more));
+        Ok(rows)
+    }
+
+    async fn copy_in_turn(&self, tree: TreeId, mut keys: &[&[u8]]) -> Result<Rows> {
+        let mut rows = Rows::default();
+        while let Some(first) = keys.first() {
+            let copies =
+                self.0.forest.borrow_leaves(tree, first, None, Direction::Forward, 1).await?;
+            let count = keys.partition_point(|key| copies[0].leaf().covers(key, Side::At));
+            assert!(count > 0, "the first leaf borrowed holds the first key asked for");
+            for key in keys.split_off(..count).expect("there are so many") {
+                match Entry::of(&copies[0].leaf(), key) {
+                    Entry::Decided(value) => value.into_iter().for_each(|it| rows.push(key, it)),
+                    Entry::InRuns(trimmed) => {
+                        let (_, value) = self.cold_value(tree, key, trimmed).await?;
+                        value.into_iter().for_each(|it| rows.push(key, &it));
+                    }
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
+
 impl Snapshot {
+    /// The rows that exist of these ascending keys, as they are stored.
+    pub async fn look_up_all(
+        &self,
+        database: &Database,
+        tree: TreeId,
+        keys: &[&[u8]],
+    ) -> Result<Rows> {
+        let Some((first, last)) = keys.first().zip(keys.last()) else { return Ok(Rows::default()) };
+        let (rows, range) =
+            (database.copy_rows(tree, keys).await?, KeyRange::new(first, &key_after(last)));
+        self.undo((tree, Direction::Forward), (&range, keys), rows).await.map(|(rows, _)| rows)
+    }
+
     /// The first `count` of the `stored` rows, with long values in place of their headers.
     pub async fn with_overflows(
         &self,
@@ -95,7 +141,9 @@ impl Snapshot {
         let mut all = None::<Vec<u8>>;
         while !cursor.rest.is_empty() {
             let (range, rows) = next_batch(database, cursor).await?;
-            for (_, value) in self.as_of_cut(cursor, range, rows).await?.iter() {
+            for (_, value) in
+                self.as_of_cut((cursor.tree, cursor.direction), &range, rows).await?.0.iter()
+            {
                 all.get_or_insert_default().extend_from_slice(value);
             }
         }

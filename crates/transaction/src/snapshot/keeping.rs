@@ -11,7 +11,7 @@ use arc_swap::ArcSwap;
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_pages::Pages;
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_tree::TreeId;
 use conclave_types::{Epoch, Member, codec};
 use futures::FutureExt;
@@ -21,10 +21,11 @@ use tokio::sync::Notify;
 
 pub use self::succession::Bequest;
 pub(super) use self::succession::{Listing, Will};
-use super::before_images::{Arrival, BeforeImages};
+use super::before_images::{Arrival, BeforeImages, Page};
 use super::spill::Spill;
 use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
-use crate::{Database, Settings};
+use crate::patch::PATCHED_KEY;
+use crate::{Database, KeyRange, Settings};
 
 const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
 
@@ -242,14 +243,21 @@ impl Keeping {
                 self.publish(&mut state);
                 Reply::Done
             }
-            Request::BeforeImages { cut, tree, range } => {
+            Request::BeforeImages { cut, tree, range, keys } => {
                 let Some(predecessors) = self.predecessors(&state, id) else {
                     return ready(Reply::GivenUp).boxed();
                 };
-                let (recent, settled) = state.before_images.since(cut, tree, &range);
+                let ignores_patches = self.runtime.planted(Bug::SnapshotsIgnorePatches);
+                let patched =
+                    state.before_images.since(cut, tree, KeyRange::only(PATCHED_KEY), Vec::new());
+                let page = state.before_images.since(cut, tree, range, keys);
                 return Box::pin(async move {
-                    let page = settled.complete(recent, (cut, tree, &range)).await;
-                    page.map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
+                    let is_unpatched = |it: Page| it.rows.is_empty() || tree == TreeId::ROOT;
+                    if !patched.await.is_ok_and(is_unpatched) && !ignores_patches {
+                        return Reply::GivenUp;
+                    }
+                    page.await
+                        .map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
                 });
             }
             Request::List => Reply::Listed(self.list(&state)),

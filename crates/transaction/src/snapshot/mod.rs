@@ -45,7 +45,7 @@ use self::before_images::{BeforeImage, Page};
 pub(crate) use self::gather::ReadAhead;
 pub use self::keeping::Bequest;
 use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
-use crate::rows::{Cursor, Direction, KeyRange, Rows};
+use crate::rows::{Direction, KeyRange, Rows, key_after};
 use crate::{Database, Error, KeyBuffer, Result, Settings};
 
 /// More than there are connections.
@@ -53,6 +53,9 @@ const WAITING_READERS_MAX: usize = 1 << 16;
 
 /// A round of questions that crosses a member's leaving may miss both it and its heir.
 const ROUNDS_MAX: usize = 3;
+
+/// Commits wait while a member looks them up.
+const KEYS_PER_REQUEST: usize = 1024;
 
 const OPENING_PAUSE: Duration = Duration::from_millis(10);
 
@@ -69,7 +72,7 @@ number_type! {
 const ERA_BITS: u32 = 24;
 
 impl Stamp {
-    fn era(self) -> Era {
+    pub(crate) fn era(self) -> Era {
         Era(self.0 >> ERA_BITS)
     }
 }
@@ -119,10 +122,20 @@ struct SnapshotId {
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Prepare { members_since: Epoch, coverage: Coverage, patience: Duration },
+    Prepare {
+        members_since: Epoch,
+        coverage: Coverage,
+        patience: Duration,
+    },
     Cut(Era),
     Release,
-    BeforeImages { cut: Era, tree: TreeId, range: KeyRange },
+    /// Of only these ascending `keys`, if there are any.
+    BeforeImages {
+        cut: Era,
+        tree: TreeId,
+        range: KeyRange,
+        keys: Vec<KeyBuffer>,
+    },
     Close,
     List,
     Inherit(Vec<u8>),
@@ -286,63 +299,94 @@ impl Snapshot {
         self.coverage.includes(tree)
     }
 
+    pub fn coverage(&self) -> Coverage {
+        self.coverage.clone()
+    }
+
     /// Takes `rows`, which are all of `range` and were copied since the snapshot was opened, back
-    /// to the cut. `Conflict` means that the snapshot has been given up.
-    pub async fn as_of_cut(&self, cursor: &Cursor, range: KeyRange, rows: Rows) -> Result<Rows> {
-        assert!(self.covers(cursor.tree), "invariant 3: the tree's before-images are being kept");
+    /// to the cut, and says whether any has changed. `Conflict` means that the snapshot has been given up.
+    pub async fn as_of_cut(
+        &self,
+        scan: (TreeId, Direction),
+        range: &KeyRange,
+        rows: Rows,
+    ) -> Result<(Rows, bool)> {
+        self.undo(scan, (range, &[]), rows).await
+    }
+
+    /// The same for only some `keys` of the range, unless there are none.
+    async fn undo(
+        &self,
+        (tree, direction): (TreeId, Direction),
+        (range, keys): (&KeyRange, &[&[u8]]),
+        rows: Rows,
+    ) -> Result<(Rows, bool)> {
         // The first round finds every row that was changed before it was copied. But members answer
         // at different times, so it may show a later change to a row and miss the one before. The
         // second shows all that came before whatever the first did.
-        let changed = self.earliest_before_images(cursor.tree, &range).await?;
+        let question = Question { tree, range, keys, is_paged: false };
+        let (changed, _) = self.earliest_before_images(question).await?;
         if changed.is_empty() {
-            return Ok(rows);
+            return Ok((rows, false));
         }
-        let mut earliest = self.earliest_before_images(cursor.tree, &range).await?;
+        let (mut earliest, _) = self.earliest_before_images(question).await?;
         earliest.retain(|key, _| changed.contains_key(key));
         let changes = earliest.iter().map(|(key, row)| (&key[..], row.value.as_deref()));
-        Ok(match cursor.direction {
+        let rows = match direction {
             Direction::Forward => rows.overlaid(Direction::Forward, changes),
             Direction::Backward => rows.overlaid(Direction::Backward, changes.rev()),
-        })
+        };
+        Ok((rows, true))
     }
 
+    /// The first keys of `rest` that were written from this cut until that of `later`, and the rows that
+    /// they had. It moves `rest` past them.
+    pub async fn changed_until(
+        &self,
+        later: &Self,
+        tree: TreeId,
+        rest: &mut KeyRange,
+    ) -> Result<(Vec<KeyBuffer>, Rows)> {
+        let question = Question { tree, range: rest, keys: &[], is_paged: true };
+        let (mut earliest, end) = self.earliest_before_images(question).await?;
+        earliest.retain(|key, row| *key < end && row.replaced_at.era() < later.cut);
+        rest.low = end;
+        let existed =
+            earliest.iter().filter_map(|(key, row)| Some((&key[..], row.value.as_deref()?)));
+        let before = existed.collect();
+        Ok((earliest.into_keys().collect(), before))
+    }
+
+    /// Of all who have been members since the cut, with the key up to which they are complete. Nobody whom
+    /// this instance has yet to hear of can have changed a page.
     async fn earliest_before_images(
         &self,
-        tree: TreeId,
-        range: &KeyRange,
-    ) -> Result<BTreeMap<KeyBuffer, BeforeImage>> {
-        let mut earliest = BTreeMap::<_, BeforeImage>::new();
-        for row in self.everyones_before_images(tree, range).await? {
-            if earliest.get(&row.key).is_none_or(|known| row.replaced_at < known.replaced_at) {
-                earliest.insert(row.key.clone(), row);
-            }
-        }
-        Ok(earliest)
-    }
-
-    /// Those of all who have been members since the cut. Nobody whom this instance has yet to hear of
-    /// can have changed a page.
-    async fn everyones_before_images(
-        &self,
-        tree: TreeId,
-        range: &KeyRange,
-    ) -> Result<Vec<BeforeImage>> {
+        question: Question<'_>,
+    ) -> Result<(BTreeMap<KeyBuffer, BeforeImage>, KeyBuffer)> {
+        assert!(self.covers(question.tree), "invariant 3: the tree's before-images are being kept");
         for _ in 0..ROUNDS_MAX {
             let view = self.membership.view();
-            let ask = |&member| self.before_images_of(member, tree, range.clone());
-            let (mut rows, mut spoken_for) = (Vec::new(), Vec::new());
+            let ask = |&member| self.before_images_of(member, question);
+            let (mut earliest, mut spoken_for) = (BTreeMap::<_, BeforeImage>::new(), Vec::new());
+            let mut end = question.range.high.clone();
             for answer in join_all(view.members.iter().map(ask)).await {
-                match answer {
-                    Ok((more, members)) => {
-                        rows.extend(more);
-                        spoken_for.extend(members);
+                let answer = match answer {
+                    Err(Error::Conflict) => continue,
+                    answer => answer?,
+                };
+                for row in answer.rows {
+                    if earliest
+                        .get(&row.key)
+                        .is_none_or(|known| row.replaced_at < known.replaced_at)
+                    {
+                        earliest.insert(row.key.clone(), row);
                     }
-                    Err(Error::Conflict) => {}
-                    Err(error) => return Err(error),
                 }
+                spoken_for.extend(answer.members);
+                end = end.min(answer.end);
             }
             if self.members_until(&view).all(|member| spoken_for.contains(&member)) {
-                return Ok(rows);
+                return Ok((earliest, end));
             }
         }
         Err(Error::Conflict)
@@ -357,29 +401,50 @@ impl Snapshot {
         self.view.members.iter().copied().chain(joined)
     }
 
-    /// With the members whose before-images they are.
-    async fn before_images_of(
-        &self,
-        member: Member,
-        tree: TreeId,
-        mut range: KeyRange,
-    ) -> Result<(Vec<BeforeImage>, Vec<Member>)> {
-        let (mut all, mut members) = (Vec::<BeforeImage>::new(), None);
+    async fn before_images_of(&self, member: Member, question: Question<'_>) -> Result<Answer> {
+        let (mut all, mut members, mut range) = (Vec::new(), None, question.range.clone());
         loop {
-            let request = Request::BeforeImages { cut: self.cut, tree, range: range.clone() };
+            let keys =
+                question.keys.iter().filter(|key| range.contains(key)).take(KEYS_PER_REQUEST);
+            let keys = Vec::from_iter(keys.map(|&key| KeyBuffer::from_slice(key)));
+            let asked = match keys.last() {
+                Some(last) if keys.len() == KEYS_PER_REQUEST => {
+                    KeyRange::new(&range.low, &key_after(last))
+                }
+                _ => range.clone(),
+            };
+            let (end, tree) = (asked.high.clone(), question.tree);
+            let request = Request::BeforeImages { cut: self.cut, tree, range: asked, keys };
             let reply = self.ask(member, &request).await?;
             let Reply::BeforeImages { page: Page { rows, more }, predecessors } = reply else {
                 panic!("BeforeImages got another's reply")
             };
+            range.low = rows.last().filter(|_| more).map_or(end, |last| key_after(&last.key));
             all.extend(rows);
             // What it inherits between two pages is missing from the first.
             let members = members.get_or_insert_with(|| [predecessors, vec![member]].concat());
-            match all.last() {
-                Some(last) if more => range.low = crate::rows::key_after(&last.key),
-                _ => return Ok((all, std::mem::take(members))),
+            if range.is_empty() || question.is_paged {
+                return Ok(Answer { rows: all, end: range.low, members: std::mem::take(members) });
             }
         }
     }
+}
+
+#[derive(Clone, Copy)]
+struct Question<'a> {
+    tree: TreeId,
+    range: &'a KeyRange,
+    /// If there are any, only these are wanted. The last of them ends the range.
+    keys: &'a [&'a [u8]],
+    /// One page of each member is enough.
+    is_paged: bool,
+}
+
+/// The before-images below `end` that these members have made.
+struct Answer {
+    rows: Vec<BeforeImage>,
+    end: KeyBuffer,
+    members: Vec<Member>,
 }
 
 impl Drop for Snapshot {

@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use conclave_tree::{Builder, Direction, ENTRY_SIZE_MAX, Forest, TreeId};
 use conclave_types::codec;
+use futures::future::try_join_all;
 
 use super::before_images::{Arrival, BeforeImage, Eras, Key, Page};
 use super::{Era, Stamp};
-use crate::rows::KeyRange;
-use crate::{Database, Error, FreshTree, Result};
+use crate::rows::{KeyRange, key_after};
+use crate::{Database, Error, FreshTree, KeyBuffer, Result};
 
 const PIECE_BYTES: usize = ENTRY_SIZE_MAX - size_of::<u64>();
 const BLOCKS_AT_ONCE: usize = 16;
@@ -96,6 +97,25 @@ impl Spill {
             }
         }
         Ok(Page { rows, more: next < end })
+    }
+
+    /// The rows of these ascending keys that were replaced from `cut` on.
+    pub async fn among(&self, cut: Era, tree: TreeId, keys: &[KeyBuffer]) -> Result<Page> {
+        let block_of =
+            |key: &[u8]| self.blocks.partition_point(|it| (it.tree, &it.last[..]) < (tree, key));
+        let groups = Vec::from_iter(keys.chunk_by(|one, other| block_of(one) == block_of(other)));
+        let mut rows = Vec::new();
+        for wave in groups.chunks(BLOCKS_AT_ONCE) {
+            let ranges = Vec::from_iter(
+                wave.iter().map(|it| KeyRange::new(&it[0], &key_after(&it[it.len() - 1]))),
+            );
+            let pages =
+                try_join_all(Vec::from_iter(ranges.iter().map(|it| self.since(cut, tree, it))))
+                    .await?;
+            let found = pages.into_iter().flat_map(|page| page.rows);
+            rows.extend(found.filter(|row| keys.binary_search(&row.key).is_ok()));
+        }
+        Ok(Page { rows, more: false })
     }
 
     pub fn block_count(&self) -> usize {

@@ -18,14 +18,16 @@ use self::queueing::Courtesy;
 use crate::access_set::Landmarks;
 use crate::batch::Assumption;
 use crate::cold::Entry;
+use crate::draft::Draft;
 use crate::findings::Findings;
 use crate::manifest::Manifest;
 use crate::memory::Share;
 use crate::overflow::{self, Header};
+use crate::patch::Patch;
 use crate::proof::Standing;
 use crate::queue::{Places, RowHash};
 use crate::reads::{ReadSet, Source};
-use crate::rows::{Cursor, Direction, KeyRange, key_after};
+use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
@@ -56,6 +58,9 @@ pub struct Transaction {
     pub(crate) conflicting_since: Option<Instant>,
 }
 
+/// The most pieces that each overflow value has been seen to have.
+pub(crate) type PieceCounts = HashMap<(TreeId, KeyBuffer), u32>;
+
 /// All that a restart forgets.
 #[derive(Default)]
 pub(crate) struct Attempt {
@@ -64,6 +69,9 @@ pub(crate) struct Attempt {
     pub assumptions: Vec<Assumption>,
     pub snapshot: Option<Arc<Snapshot>>,
     pub read_ahead: ReadAhead,
+    pub draft: Option<Box<Draft>>,
+    /// What it lists for a draft.
+    pub patched: Vec<(TreeId, Patch)>,
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
     prefetched: bool,
@@ -73,8 +81,7 @@ pub(crate) struct Attempt {
     deferred: SmallVec<[RowHash; 2]>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
-    /// The most pieces that each overflow value has been seen to have.
-    pub piece_counts: HashMap<(TreeId, KeyBuffer), u32>,
+    piece_counts: PieceCounts,
     /// Holds a value that `get` returns, if nothing else does.
     value: Vec<u8>,
     pub attached: Vec<FreshTree>,
@@ -151,6 +158,8 @@ impl Transaction {
     ) -> Result<Option<&[u8]>> {
         let mut found = if self.attempt.writes.get(tree, key, as_of).is_some() {
             Found::Written(as_of)
+        } else if self.is_on_snapshot() {
+            Box::pin(self.look_up_on_snapshot(tree, key, as_of)).await?
         } else {
             match self.look_up_here(tree, key, None) {
                 Some(Lead::Read) => Found::Read,
@@ -167,9 +176,6 @@ impl Transaction {
     }
 
     fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Lead> {
-        if self.is_on_snapshot() {
-            return None;
-        }
         self.attempt.unconfirmed = true;
         let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
         let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
@@ -202,6 +208,29 @@ impl Transaction {
         self.look_up(tree, key, Intent::Write, lead).await.map(drop)
     }
 
+    async fn look_up_on_snapshot(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        as_of: Option<Savepoint>,
+    ) -> Result<Found> {
+        let range = KeyRange::only(key);
+        // What was read ahead has the latest writes in it.
+        let is_current = as_of.is_none() || !self.has_changed(tree);
+        let value = match self.attempt.read_ahead.take(tree, key).filter(|_| is_current) {
+            Some(value) => self.note_read(tree, &range, false).map(|()| value)?,
+            None => {
+                let mut cursor =
+                    Cursor::over(tree, range, Direction::Forward, Intent::Read).as_of(as_of);
+                self.scan_stored(&mut cursor, 1).await?.get(0).map(|(_, value)| value.to_vec())
+            }
+        };
+        self.attempt.unconfirmed = true;
+        let Some(value) = value else { return Ok(Found::Nowhere) };
+        self.attempt.value = value;
+        Ok(Found::Copied)
+    }
+
     async fn look_up(
         &mut self,
         tree: TreeId,
@@ -209,18 +238,6 @@ impl Transaction {
         intent: Intent,
         mut lead: Option<Lead>,
     ) -> Result<Found> {
-        if self.is_on_snapshot() {
-            if let Some(value) = self.attempt.read_ahead.take(tree, key) {
-                (self.attempt.value, self.attempt.unconfirmed) = (value, true);
-                return Ok(Found::Copied);
-            }
-            let range = KeyRange::new(key, &key_after(key));
-            let mut cursor = Cursor::over(tree, range, Direction::Forward, intent);
-            let rows = self.scan_stored(&mut cursor, 1).await?;
-            let Some((_, value)) = rows.get(0) else { return Ok(Found::Nowhere) };
-            self.attempt.value = value.to_vec();
-            return Ok(Found::Copied);
-        }
         let mut wants = [Want::new(tree, key, Side::At, intent.mode())];
         let mut patience = self.database.patience();
         while lead.is_none() {
@@ -271,23 +288,37 @@ impl Transaction {
         self.write(tree, key, None)
     }
 
+    /// A draft's forks see rows that the draft then changes.
+    fn with_piece_counts<R>(&mut self, visit: impl FnOnce(&mut PieceCounts) -> R) -> R {
+        match &self.attempt.draft {
+            Some(draft) => visit(&mut draft.piece_counts.lock()),
+            None => visit(&mut self.attempt.piece_counts),
+        }
+    }
+
     pub(crate) fn note_pieces(&mut self, tree: TreeId, key: &[u8], header: Header) {
-        let most = self.attempt.piece_counts.entry((tree, KeyBuffer::from_slice(key))).or_default();
-        *most = header.piece_count().max(*most);
+        self.with_piece_counts(|counts| {
+            let most = counts.entry((tree, KeyBuffer::from_slice(key))).or_default();
+            *most = header.piece_count().max(*most);
+        });
+    }
+
+    /// How many pieces the row has been seen to have.
+    pub fn pieces_of(&mut self, tree: TreeId, key: &[u8]) -> u32 {
+        self.with_piece_counts(|counts| match counts.is_empty() {
+            true => 0,
+            false => counts.get(&(tree, KeyBuffer::from_slice(key))).copied().unwrap_or(0),
+        })
     }
 
     fn drop_pieces(&mut self, tree: TreeId, key: &[u8], keep: u32) -> Result<()> {
-        if self.attempt.piece_counts.is_empty() {
-            return Ok(());
-        }
-        let count = self.attempt.piece_counts.get(&(tree, KeyBuffer::from_slice(key))).copied();
-        (keep..count.unwrap_or(0))
+        (keep..self.pieces_of(tree, key))
             .try_for_each(|number| self.write(tree, &overflow::piece_key(key, number), None))
     }
 
-    fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+    pub(crate) fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         self.will_write = true;
-        if self.is_on_snapshot() {
+        if self.is_on_snapshot() && !self.is_draft() {
             // A snapshot's reads cannot be checked at commit.
             return Err(Error::Conflict);
         }
@@ -332,6 +363,10 @@ impl Transaction {
     /// Undoes the writes made since `savepoint`. The reads still count.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.attempt.writes.rollback_to(savepoint);
+        if let Some(draft) = &mut self.attempt.draft {
+            draft.rollback_to(savepoint);
+            self.attempt.read_ahead = ReadAhead::default();
+        }
     }
 
     /// Keeps a fresh tree if the transaction commits.
@@ -392,6 +427,11 @@ impl Transaction {
             parts.push((reader, cursor));
         }
         Ok((parts, forest.check_tasks()))
+    }
+
+    /// How much of what it has scanned it keeps, to be checked at its commit.
+    pub fn scanned_leaves(&self) -> usize {
+        self.attempt.reads.scanned_bytes() / conclave_types::BLOCK_SIZE
     }
 
     pub fn is_on_snapshot(&self) -> bool {

@@ -128,11 +128,13 @@ fn a_reader_may_look_up_more_leaves_than_the_cache_holds() {
         let life = start(&world, 1).await.next_life(1).await;
         let database = life.layers.clone();
         let read = life.run(async move {
-            let (keys, mut load) = ((0..3000_u16).map(u16::to_be_bytes), database.bulk_load());
+            let (keys, tree) = ((0..3000_u16).map(u16::to_be_bytes), database.create_tree().await?);
+            let (mut leaves, mut transaction) =
+                (database.forest().builder(tree.id()), database.begin());
             for key in keys.clone() {
-                load.push(&key, &[1; 1900]).await?;
+                leaves.push(&key, &[1; 1900]).await?;
             }
-            let (tree, mut transaction) = (load.finish().await?, database.begin());
+            leaves.finish().await?;
             crate::committed!(transaction, {
                 for key in keys.clone() {
                     assert!(transaction.get(tree.id(), &key, Intent::Read).await?.is_some());

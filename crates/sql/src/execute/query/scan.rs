@@ -505,7 +505,8 @@ async fn read_batch(
     frame: &Frame,
 ) -> Flow<Rows> {
     // A row may be changed only once the transaction itself has read it.
-    if (scan.intent == Intent::Read || frame.verifies) && executor.is_still(&scan.table) {
+    let verifies = frame.verifies && !executor.work.is_draft();
+    if (scan.intent == Intent::Read || verifies) && executor.is_still(&scan.table) {
         return Ok(executor.engine.database().scan_still(cursor).await?);
     }
     let rows = executor.work.transaction.scan(cursor, size).await?;

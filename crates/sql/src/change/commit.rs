@@ -1,0 +1,161 @@
+//! Commits a draft: it catches up, holds its tables for one last round, and hands its writes to an
+//! ordinary transaction that also ends the holds.
+//!
+//! Its place in history is the cut of its last snapshot, at which its holds were committed already. If it
+//! holds every table that it has read, those stand still, and its place is the commit itself.
+
+use std::sync::Arc;
+
+use conclave_transaction::{Transaction, TreeId};
+
+use super::Changer;
+use crate::catalog::{Catalog, Change, Hold, Object, ObjectKey, read_hold, write_change};
+use crate::execute::Executor;
+use crate::stop::{Flow, Stop};
+
+/// If writers are quicker than the rounds, they have to wait for a long one in the end.
+const ROUNDS_MAX: usize = 16;
+
+/// A draft that has its place in history.
+pub(crate) struct Settled {
+    base: Arc<Catalog>,
+    changes: Vec<Change>,
+    held: Vec<TreeId>,
+}
+
+impl Changer<'_, '_> {
+    pub async fn settle_draft(&mut self) -> Flow<Settled> {
+        let work = &mut *self.executor.work;
+        let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
+        let changes = work.catalog.changes_since(&base, &keys);
+        work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
+        if !changes.iter().all(|change| is_covered(change, &work.draft().targets)) {
+            let read = work.tables_only_read();
+            work.draft().targets.extend(read);
+        }
+        let (held, read) = (Vec::from_iter(work.draft().targets.clone()), work.tables_only_read());
+        let flush = work.transaction.flush_beneath_patches();
+        self.executor.await_workers(flush).await??;
+        if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
+            self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
+        } else {
+            self.catch_up_and_hold(&held, &read).await?;
+            self.executor.engine.runtime().probe("sql: a draft caught up");
+        }
+        Ok(Settled { base, changes, held })
+    }
+
+    fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {
+        hold.is_some_and(|it| {
+            self.executor.is_mine(it) && (it.bars_readers || only_read.is_empty())
+        })
+    }
+
+    async fn catch_up_and_hold(&mut self, held: &[TreeId], read: &[TreeId]) -> Flow<()> {
+        let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
+        loop {
+            for _ in 0..ROUNDS_MAX {
+                let began = runtime.now();
+                self.catch_up().await?;
+                if runtime.now() - began <= settings.last_round {
+                    break;
+                }
+            }
+            let mut obstacle = self.executor.try_hold(held, !read.is_empty()).await?;
+            if obstacle.is_none() {
+                self.catch_up().await?;
+                obstacle = self.bar_on(read).await?;
+            }
+            let Some(obstacle) = obstacle else { return Ok(()) };
+            self.executor.release_late_holds();
+            match self.executor.wait_out(obstacle).await {
+                Ok(()) | Err(Stop::Conflict) => {}
+                Err(stop) => return Err(stop),
+            }
+        }
+    }
+
+    /// Another draft that is before this one in history, and whose writes are still to come.
+    async fn bar_on(&mut self, tables: &[TreeId]) -> Flow<Option<Hold>> {
+        for &tree in tables {
+            let hold = read_hold(&mut self.executor.work.transaction, tree).await?;
+            if let Some(hold) = hold.filter(|&hold| self.executor.bars(hold)) {
+                return Ok(Some(hold));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whoever deletes from these would not know to look for children.
+fn new_parents(base: &Catalog, change: &Change) -> Vec<TreeId> {
+    let keys = |object: &Option<Object>| match object {
+        Some(Object::Table(table)) => table.foreign_keys.clone(),
+        _ => Vec::new(),
+    };
+    let (old, mut new) = (keys(&change.old), keys(&change.new));
+    new.retain(|key| {
+        !old.iter().any(|it| {
+            (&it.parent, &it.columns, &it.parent_columns)
+                == (&key.parent, &key.columns, &key.parent_columns)
+        })
+    });
+    new.iter().filter_map(|key| Some(base.table(&key.parent).ok()?.tree)).collect()
+}
+
+/// Whether nobody can act on what the change replaces, between the draft's place and its commit.
+fn is_covered(change: &Change, held: &std::collections::BTreeSet<TreeId>) -> bool {
+    match (&change.key, &change.old) {
+        (ObjectKey::Relation(_), None) => true,
+        (_, Some(Object::Table(table))) => held.contains(&table.tree),
+        _ => false,
+    }
+}
+
+impl Settled {
+    pub async fn commit(self, executor: &mut Executor<'_>) -> Flow<()> {
+        let mut transaction = executor.engine.database().begin();
+        transaction.time_with(executor.work.transaction.stopwatch().clone());
+        loop {
+            match self.attempt(executor, &mut transaction).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => return Err(Stop::Conflict),
+                Err(Stop::Conflict) => transaction.restart().await?,
+                Err(stop) => return Err(stop),
+            }
+        }
+    }
+
+    /// Returns false if the draft has to run again.
+    async fn attempt(
+        &self,
+        executor: &mut Executor<'_>,
+        transaction: &mut Transaction,
+    ) -> Flow<bool> {
+        transaction.expect_writes();
+        let mut catalog = executor.engine.read_catalog(transaction).await?;
+        let own = Vec::from_iter(
+            catalog.holds().filter(|&&hold| executor.is_mine(hold)).map(|it| it.tree),
+        );
+        let mut changes =
+            Vec::from_iter(self.changes.iter().map(|it| (it.key.clone(), it.new.clone())));
+        if !changes.iter_mut().flat_map(|it| &mut it.1).all(|new| catalog.renumber(&self.base, new))
+            || !self.held.iter().all(|tree| own.contains(tree))
+            || !executor.catalog().lookups_stand(&self.base, &catalog)
+        {
+            executor.engine.runtime().probe("sql: the catalog changed under a draft");
+            return Ok(false);
+        }
+        transaction.adopt(&executor.work.transaction).await?;
+        // What goes is taken out first, so that a rename leaves no name with two owners.
+        let (going, coming): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|(_, new)| new.is_none());
+        let ends = own.into_iter().map(|tree| (ObjectKey::Hold(tree), None));
+        for (key, object) in going.into_iter().chain(coming).chain(ends) {
+            catalog = write_change(transaction, &catalog, key, object).await?.into();
+        }
+        let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
+        assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
+        Ok(transaction.commit().await.map(|()| true)?)
+    }
+}

@@ -1,0 +1,204 @@
+//! Inserts, updates and deletes of any size on a live table, as one patch for each of its trees.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::ReferentialAction;
+use conclave_transaction::{Cursor, Direction, Intent, Patch, Purpose, TreeId};
+
+use super::Changer;
+use super::load::Loader;
+use super::modify::Changes;
+use super::parents::Parents;
+use super::watch::{decode_all, uses_once};
+use super::write::check_row;
+use crate::catalog::{ForeignKey, Path, Table};
+use crate::execute::{Frame, RowStore};
+use crate::plan::{Action, Modify, Plan};
+use crate::stop::Flow;
+
+/// What is left to check of a patched table, at the end of its statement.
+pub(super) enum Unchecked {
+    /// The rows of this patch must have their parents.
+    Parents(Arc<Table>, ForeignKey, Patch),
+    /// The rows that it has lost must have no children.
+    Children(Arc<Table>),
+}
+
+impl Modify {
+    pub(super) fn is_insert(&self) -> bool {
+        matches!(self.action, Action::Insert { .. })
+    }
+
+    fn assigns(&self, columns: &[usize]) -> bool {
+        match &self.action {
+            Action::Update { assignments, .. } => {
+                assignments.iter().any(|it| columns.contains(&it.0))
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn changes_a_unique_key(&self) -> bool {
+        let Action::Update { assignments, .. } = &self.action else { return false };
+        let mut unique = self.table.indexes.iter().filter(|index| index.is_unique);
+        self.assigns(&self.table.key)
+            || unique.any(|index| assignments.iter().any(|it| index.reads(it.0)))
+    }
+}
+
+impl Changer<'_, '_> {
+    /// Whether each row's change can be worked out without looking at the changes before it.
+    pub(super) fn is_patchable(&self, plan: &Plan, modify: &Modify) -> bool {
+        let only_refuses =
+            |action| matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        let referrers = self.executor.catalog().referrers(&modify.table);
+        self.executor.engine.database().can_patch()
+            && !self.executor.work.has_met_full_disks
+            && (plan.preludes.is_empty() || uses_once(plan, &modify.table))
+            && match &modify.action {
+                Action::Insert { on_conflict, .. } => on_conflict.is_none(),
+                Action::Update { .. } => !modify.changes_a_unique_key(),
+                Action::Delete { .. } => referrers
+                    .iter()
+                    .all(|it| only_refuses(it.key().on_delete) && !it.key().deferral.is_deferrable),
+            }
+    }
+
+    /// Sorts the staged changes, and the rest of the source's, into patches.
+    pub(super) async fn build_patches(
+        &mut self,
+        modify: &Modify,
+        (staged, changes): (RowStore, &mut Changes),
+        frame: &mut Frame,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<(Vec<Patch>, u64)> {
+        self.executor.engine.runtime().probe("sql: made a patch of a large change");
+        let (table, mut count) = (&modify.table, 0);
+        let is_delete = matches!(modify.action, Action::Delete { .. });
+        self.executor.work.draft().has_patched_a_delete |= is_delete;
+        let purpose = if is_delete { Purpose::FlushingDeletes } else { Purpose::Growth };
+        let mut loader =
+            Loader::for_purpose(self.executor, table, &Vec::from_iter(table.paths()), purpose);
+        self.executor.set_loading(true);
+        loop {
+            // The last staged change leaves the frame as the source expects to find it.
+            if let Some(row) = staged.get(count) {
+                frame.restore(modify.carried.iter().copied(), row);
+            } else if !self.next_change(modify, changes, frame).await? {
+                break;
+            }
+            let old = (!modify.is_insert()).then(|| modify.before_image(frame));
+            let new = (!is_delete).then(|| modify.new_row(frame));
+            new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
+            loader.replace(old, new, self.executor.work).await?;
+            if let Some(rows) = &mut returned {
+                self.executor.add_row(&modify.returning, frame, rows).await?;
+            }
+            count += 1;
+            self.executor.tick().await?;
+        }
+        self.executor.set_loading(false);
+        Ok((loader.into_patches(self.executor).await?, count as u64))
+    }
+
+    pub(super) async fn apply_patches(&mut self, modify: &Modify, patches: &[Patch]) -> Flow<()> {
+        let table = &modify.table;
+        self.begin_writing(table).await?;
+        for (path, patch) in table.paths().zip(patches) {
+            let claims_keys = modify.is_insert() && table.is_unique(path);
+            if claims_keys && !self.is_vacant(table.tree_of(path), patch).await? {
+                self.require_free_keys(table, path, patch).await?;
+            }
+            self.executor
+                .work
+                .transaction
+                .apply_patch(table.tree_of(path), patch, claims_keys)
+                .await?;
+        }
+        let keys = table
+            .foreign_keys
+            .iter()
+            .filter(|key| modify.is_insert() || modify.assigns(&key.columns));
+        self.unchecked.extend(
+            keys.map(|key| Unchecked::Parents(table.clone(), key.clone(), patches[0].clone())),
+        );
+        if matches!(modify.action, Action::Delete { .. }) {
+            self.unchecked.push(Unchecked::Children(table.clone()));
+        }
+        Ok(())
+    }
+
+    /// Whether the tree has no row among the patch's keys, as when files are loaded in order.
+    async fn is_vacant(&mut self, tree: TreeId, patch: &Patch) -> Flow<bool> {
+        let (Some(keys), transaction) = (patch.keys(), &mut self.executor.work.transaction) else {
+            return Ok(true);
+        };
+        let mut cursor =
+            Cursor::new(tree, &keys.low, Some(&keys.high), Direction::Forward, Intent::Read);
+        let excused = transaction.excuse(&[tree]);
+        let first = transaction.scan(&mut cursor, 1).await;
+        transaction.excuse(&excused);
+        Ok(first?.is_empty())
+    }
+
+    async fn require_free_keys(&mut self, table: &Table, path: Path, patch: &Patch) -> Flow<()> {
+        let (tree, mut reader) = (table.tree_of(path), patch.reader());
+        loop {
+            let transaction = &mut self.executor.work.transaction;
+            let entries = transaction.scan_patch(tree, &mut reader, false).await?;
+            if entries.is_empty() {
+                return Ok(());
+            }
+            let keys = Vec::from_iter(entries.iter().map(|(key, _)| key));
+            if let Some((key, _)) = transaction.look_up_all(tree, &keys).await?.get(0) {
+                // The transaction may go on from the error, and then rests on that row.
+                transaction.get(tree, key, Intent::Read).await?;
+                return Err(table.duplicate_key(path, key, &self.executor.work.context).into());
+            }
+            self.executor.pause().await?;
+        }
+    }
+
+    pub(super) async fn check_patched(&mut self) -> Flow<()> {
+        for unchecked in std::mem::take(&mut self.unchecked) {
+            match unchecked {
+                Unchecked::Parents(table, key, patch) => {
+                    self.require_parents(&table, &key, &patch).await?
+                }
+                Unchecked::Children(table) => {
+                    for referrer in self.executor.catalog().referrers(&table).to_vec() {
+                        if let Some(values) =
+                            self.find_orphan(&referrer.child, referrer.key(), false).await?
+                        {
+                            return Err(self.still_referenced(&referrer, &values)?.into());
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn require_parents(
+        &mut self,
+        table: &Table,
+        key: &ForeignKey,
+        patch: &Patch,
+    ) -> Flow<()> {
+        let (mut parents, mut reader) =
+            (Parents::new(key, &self.parent_of(key)?, true), patch.reader());
+        loop {
+            let rows =
+                self.executor.work.transaction.scan_patch(table.tree, &mut reader, true).await?;
+            decode_all(table, &rows)?.iter().for_each(|row| parents.add(row));
+            if (parents.is_full() || rows.is_empty())
+                && let Some(values) = parents.find_missing(self.executor).await?
+            {
+                return Err(self.lacks_parent(table, key, &values));
+            } else if rows.is_empty() {
+                return Ok(());
+            }
+            self.executor.pause().await?;
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Large transactions, which are drafted on a snapshot and hold only what they write (journal 162).
+//!
+//! A transaction that writes becomes a draft when it turns out to read or to change too much. It runs
+//! first with nothing held, and catches up at its commit (`change::commit`). If what it read has
+//! changed by then, it runs again with its tables held from before its snapshot.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_transaction::{FreshTree, TreeId};
+use conclave_value::{Context, Value};
+
+use super::{Executor, Work};
+use crate::Engine;
+use crate::catalog::{Catalog, ForeignKey, ObjectKey, Path, Table};
+use crate::plan::{Expression, Slot};
+use crate::stop::{Flow, Stop, not_serializable};
+
+/// After so many runs a draft holds its tables from the start, whatever has ended them.
+const RUNS_WITHOUT_HOLDS: u32 = 4;
+const RUNS_MAX: u32 = 256;
+
+/// A writer that has scanned so many times as much as makes a reader long becomes a draft: at its first
+/// conflict, or at once.
+const LONG_AFTER_CONFLICT: usize = 2;
+const LONG_AT_ONCE: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Draft {
+    // What earlier runs have taught.
+    runs: u32,
+    pub(super) holds_first: bool,
+    /// It has read tables that it does not write.
+    pub(super) reads_others: bool,
+
+    // The rest belongs to one run.
+    /// The catalog of its first snapshot.
+    pub base: Arc<Catalog>,
+    /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
+    pub targets: BTreeSet<TreeId>,
+    pub watches: Vec<Watch>,
+    pub has_patched_a_delete: bool,
+    pub changed: BTreeSet<ObjectKey>,
+}
+
+/// A table that was read without keeping its keys, and what to do when one of its rows changes.
+pub(crate) struct Watch {
+    pub table: Arc<Table>,
+    pub concern: Concern,
+}
+
+pub(crate) enum Concern {
+    /// No row that passes this, or used to, may change.
+    Condition(Box<Condition>),
+    /// Rows must pass the table's checks.
+    Checks,
+    /// Rows must have a parent. If `is_new` is false, only the draft can have taken it away.
+    Parent { key: ForeignKey, parent: Arc<Table>, is_new: bool },
+    /// The entries of this index of the table, in its private tree, must follow.
+    Index(usize, FreshTree),
+}
+
+/// A scan's, with all that it needs to be evaluated later.
+pub(crate) struct Condition {
+    pub path: Path,
+    /// The encoded values that the first columns of the path may have, in order.
+    pub prefixes: Vec<Vec<u8>>,
+    pub filter: Vec<Expression>,
+    pub slots: Vec<Value>,
+    pub base: Slot,
+    pub context: Context,
+}
+
+impl Work {
+    pub fn is_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    pub fn draft(&mut self) -> &mut Draft {
+        self.draft.as_deref_mut().expect("it is a draft")
+    }
+
+    fn has_scanned(&self, engine: &Engine, times: usize) -> bool {
+        let long = engine.database().settings().long_read_leaves.saturating_mul(times);
+        self.transaction.scanned_leaves() > long && self.expects_writes && self.is_replayable
+    }
+
+    /// Whether its next run, after a conflict, should be a draft.
+    pub fn is_long_writer(&self, engine: &Engine) -> bool {
+        self.has_scanned(engine, LONG_AFTER_CONFLICT)
+    }
+
+    /// The next run will be one. It is expected to read just these tables, and those related to them.
+    pub fn start_drafting(&mut self, tables: Option<Vec<Arc<Table>>>) {
+        let mut trees = Vec::new();
+        for table in tables.iter().flatten() {
+            let parents =
+                table.foreign_keys.iter().filter_map(|key| self.catalog.table(&key.parent).ok());
+            let children = self.catalog.referrers(table).iter().map(|referrer| &referrer.child);
+            trees.extend(parents.chain(children).chain([table]).flat_map(|it| it.trees()));
+        }
+        self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
+        (self.draft, self.wants_snapshot) = (Some(Box::default()), true);
+    }
+
+    /// Has the next run do without patches. Returns false if that cannot help.
+    pub fn avoid_patches(&mut self) -> bool {
+        let has_deleted = self.draft.as_ref().is_some_and(|draft| draft.has_patched_a_delete);
+        self.has_met_full_disks |= has_deleted;
+        has_deleted && self.is_replayable
+    }
+
+    /// Goes back to the start. It takes no measures on pages, as a draft has none.
+    pub(super) fn redraft(&mut self, engine: &Engine) -> Flow<()> {
+        let (is_stale, reads_others) =
+            (self.transaction.is_stale(), !self.tables_only_read().is_empty());
+        let draft = self.draft();
+        draft.runs += 1;
+        draft.holds_first |= is_stale || draft.runs > RUNS_WITHOUT_HOLDS;
+        draft.reads_others |= reads_others;
+        match draft.runs {
+            RUNS_MAX => return Err(Stop::Lost(not_serializable("It met conflicts for too long."))),
+            RUNS_WITHOUT_HOLDS => self.transaction.expect_draft_of(None),
+            _ => {}
+        }
+        self.rewind(engine);
+        Ok(())
+    }
+
+    pub(super) async fn begin_draft(&mut self) -> Flow<()> {
+        let Draft { runs, holds_first, reads_others, .. } = *self.draft();
+        *self.draft() = Draft { runs, holds_first, reads_others, ..Draft::default() };
+        Ok(self.transaction.begin_draft(!holds_first).await?)
+    }
+
+    /// The tables that a draft has read and does not change, by the trees of their rows.
+    pub fn tables_only_read(&self) -> Vec<TreeId> {
+        let (Some(draft), read) = (&self.draft, self.transaction.trees_read()) else {
+            return Vec::new();
+        };
+        let is_read =
+            |table: &&Arc<Table>| table.trees().any(|tree| read.binary_search(&tree).is_ok());
+        let tables = draft.base.tables().filter(is_read).map(|table| table.tree);
+        tables.filter(|tree| !draft.targets.contains(tree)).collect()
+    }
+}
+
+impl Executor<'_> {
+    /// Has the transaction run again as a draft, unless it is one. It will read at least `tables`.
+    pub fn require_draft(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        if self.work.is_draft() {
+            return Ok(());
+        }
+        self.identity()?;
+        self.work.subjects.extend_from_slice(tables);
+        Err(Stop::Long)
+    }
+
+    /// Checking what it has read would take many leaves from those who write them.
+    pub(super) fn draft_if_long(&mut self) -> Flow<()> {
+        if self.work.has_scanned(self.engine, LONG_AT_ONCE) {
+            self.require_draft(&[])
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Ends reads that were excused from a draft's footprint. Only a statement that succeeded is watched.
+    pub fn watch<T>(
+        &mut self,
+        table: &Arc<Table>,
+        outcome: &Flow<T>,
+        concern: impl FnOnce(&T) -> Concern,
+    ) {
+        self.work.transaction.excuse(&[]);
+        match outcome {
+            Ok(result) => self
+                .work
+                .draft()
+                .watches
+                .push(Watch { table: table.clone(), concern: concern(result) }),
+            Err(_) => self.work.transaction.read_whole(table.tree),
+        }
+    }
+
+    /// What is read through an index that is being built cannot be told from the index's own changes.
+    pub(super) fn note_use_in_draft(&mut self, table: &Table) {
+        self.work.catalog.note_name(&table.name);
+        let is_built = |watch: &Watch| {
+            watch.table.tree == table.tree && matches!(watch.concern, Concern::Index(..))
+        };
+        if self.work.draft().watches.iter().any(is_built) {
+            self.work.transaction.read_whole(table.tree);
+        }
+    }
+}

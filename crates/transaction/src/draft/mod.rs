@@ -1,0 +1,197 @@
+//! Drafts: transactions that write, though they read a snapshot.
+//!
+//! A draft keeps only the ranges that it has read (`footprint`). Its writes are in memory or in
+//! patches. It never commits itself: the layer above keeps everybody away from what it writes, shows by
+//! `round`s that its reads still stand, and has an ordinary transaction [`Transaction::adopt`] its writes.
+
+mod footprint;
+mod overlay;
+mod round;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_runtime::Bug;
+use conclave_tree::TreeId;
+use conclave_types::codec;
+use parking_lot::Mutex;
+
+pub(crate) use self::footprint::Footprint;
+pub use self::round::{Changed, Changes, Round};
+use crate::fresh::reference_key;
+use crate::patch::{PATCHED_KEY, Patch};
+use crate::snapshot::Coverage;
+use crate::transaction::PieceCounts;
+use crate::{Error, RESERVED, Result, Savepoint, Transaction};
+
+/// Each is a layer that the draft's reads, and later everyone's, have to consider.
+const PATCHES_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Draft {
+    /// Its forks add to these too.
+    pub footprint: Arc<Mutex<Footprint>>,
+    pub piece_counts: Arc<Mutex<PieceCounts>>,
+    /// Oldest first.
+    patches: Vec<Applied>,
+}
+
+struct Applied {
+    tree: TreeId,
+    patch: Patch,
+    /// The savepoints after this one come after the patch.
+    after: Savepoint,
+    /// Its keys had to be free, which counts as read even if it is undone.
+    claims_keys: bool,
+    is_undone: bool,
+}
+
+impl Draft {
+    pub fn fork(&self) -> Self {
+        let (footprint, piece_counts) = (self.footprint.clone(), self.piece_counts.clone());
+        Self { footprint, piece_counts, patches: Vec::new() }
+    }
+
+    pub fn has_patches(&self) -> bool {
+        self.patches.iter().any(|it| !it.is_undone)
+    }
+
+    /// The patches of `tree` that were in force at the savepoint, or are now. Oldest first.
+    fn patches_of(&self, tree: TreeId, as_of: Option<Savepoint>) -> Vec<Patch> {
+        let is_seen = |it: &&Applied| {
+            it.tree == tree && !it.is_undone && as_of.is_none_or(|point| it.after < point)
+        };
+        self.patches.iter().filter(is_seen).map(|it| it.patch.clone()).collect()
+    }
+
+    pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.patches.iter_mut().for_each(|it| it.is_undone |= it.after >= savepoint);
+    }
+}
+
+impl Transaction {
+    /// Says which trees a draft will read. Reading another costs a `Conflict`.
+    pub fn expect_draft_of(&mut self, trees: Option<&[TreeId]>) {
+        self.coverage = trees.map_or(Coverage::All, Coverage::of);
+    }
+
+    /// Makes a draft of a transaction that has read nothing yet. If it `stops_early`, then reading
+    /// something that has already changed is a `Conflict`.
+    pub async fn begin_draft(&mut self, stops_early: bool) -> Result<()> {
+        self.use_snapshot().await?;
+        let footprint = Arc::new(Mutex::new(Footprint::new(stops_early)));
+        self.attempt.draft = Some(Box::new(Draft { footprint, ..Draft::default() }));
+        Ok(())
+    }
+
+    pub fn is_draft(&self) -> bool {
+        self.attempt.draft.is_some()
+    }
+
+    fn draft(&self) -> &Draft {
+        self.attempt.draft.as_deref().expect("it is a draft")
+    }
+
+    /// Whether something that the draft has read is known to have changed.
+    pub fn is_stale(&self) -> bool {
+        self.attempt.draft.as_ref().is_some_and(|draft| draft.footprint.lock().is_stale)
+    }
+
+    pub fn declare_stale(&mut self) -> Error {
+        self.draft().footprint.lock().is_stale = true;
+        Error::Conflict
+    }
+
+    /// The trees that the draft has read, but for the root and its own fresh ones.
+    pub fn trees_read(&self) -> Vec<TreeId> {
+        self.attempt.draft.as_ref().map(|it| it.footprint.lock().trees()).unwrap_or_default()
+    }
+
+    /// From now on reads of these trees, and only of these, are not kept: the caller watches them.
+    /// Returns those that were excused until now.
+    pub fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {
+        self.draft().footprint.lock().excuse(trees)
+    }
+
+    /// Counts every change of `tree` against the draft.
+    pub fn read_whole(&mut self, tree: TreeId) {
+        self.draft().footprint.lock().add_whole(tree);
+    }
+
+    /// Counts it against the draft if any row of `tree` is deleted.
+    pub fn rely_on_rows_of(&mut self, tree: TreeId) {
+        self.draft().footprint.lock().rely_on_rows_of(tree);
+    }
+
+    /// Writes all of `patch`. Its keys must have been read, or be watched, or follow from keys that are.
+    /// If it `claims_keys`, then they were found free by [`Self::look_up_all`], and are watched here.
+    pub async fn apply_patch(
+        &mut self,
+        tree: TreeId,
+        patch: &Patch,
+        claims_keys: bool,
+    ) -> Result<()> {
+        if self.draft().patches.len() == PATCHES_MAX {
+            return Err(Error::TooLarge);
+        }
+        let after = self.savepoint();
+        self.supersede_writes(tree, patch).await?;
+        // It has writes now, and the next savepoint is a later one.
+        self.write(TreeId::ROOT, PATCHED_KEY, Some(&[]))?;
+        patch.levels.put_in_use();
+        self.attempt.read_ahead = Default::default();
+        let applied = Applied { tree, patch: patch.clone(), after, claims_keys, is_undone: false };
+        self.attempt.draft.as_mut().expect("it is a draft").patches.push(applied);
+        Ok(())
+    }
+
+    /// The patches that are to be listed, oldest first.
+    fn final_patches(&self) -> Vec<(TreeId, Patch)> {
+        let is_dropped =
+            |tree| self.attempt.writes.get(TreeId::ROOT, &reference_key(tree), None) == Some(None);
+        let kept = self.draft().patches.iter().filter(|it| !it.is_undone && !is_dropped(it.tree));
+        kept.map(|it| (it.tree, it.patch.clone())).collect()
+    }
+
+    pub fn has_patches(&self) -> bool {
+        !self.final_patches().is_empty()
+    }
+
+    /// Must precede the last round.
+    pub fn flush_beneath_patches(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (database, patches) = (self.database.clone(), self.final_patches());
+        async move {
+            for (tree, patch) in &patches {
+                if !database.0.runtime.planted(Bug::PatchOverUnflushedLeaves) {
+                    database.flush_beneath(*tree, patch).await?;
+                }
+            }
+            Ok(())
+        }
+    }
+
+    /// Makes the writes of `draft` its own, but for those that the caller has made to the root tree.
+    pub async fn adopt(&mut self, draft: &Self) -> Result<()> {
+        self.will_write = true;
+        let patches = draft.final_patches();
+        if !patches.is_empty() {
+            self.database.0.runtime.probe("transaction: patches were listed");
+            let count = self.patch_count().await? + 1;
+            for tree in BTreeSet::from_iter(patches.iter().map(|it| it.0)) {
+                let own = patches.iter().filter(|it| it.0 == tree).map(|it| &it.1);
+                self.list_patches(tree, &own.collect::<Vec<_>>()).await?;
+            }
+            self.write(TreeId::ROOT, PATCHED_KEY, Some(&codec::encode(&count)))?;
+            self.attempt.patched = patches;
+        }
+        for write in draft.attempt.writes.iter() {
+            let is_reference = write.key.starts_with(&[RESERVED, b't']);
+            if write.tree != TreeId::ROOT || is_reference {
+                self.write(write.tree, write.key, write.value)?;
+            }
+        }
+        self.attempt.attached.clone_from(&draft.attempt.attached);
+        self.attempt.dropped_a_tree = draft.attempt.dropped_a_tree;
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! Reading a snapshot, with a draft's patches and writes laid over it.
+
+use conclave_profile::Wait;
+use conclave_tree::TreeId;
+use conclave_types::{KeyBuffer, KeyRange};
+
+use crate::cold::unless_tombstone;
+use crate::overflow::Header;
+use crate::patch::{Patch, PatchReader};
+use crate::scan::next_batch;
+use crate::snapshot::{Coverage, Snapshot};
+use crate::{Cursor, Direction, Error, Intent, RESERVED, Result, Rows, Transaction};
+
+impl Transaction {
+    /// Nobody else knows of it, so it has no before-images and no changes to be watched.
+    fn is_private(&self, tree: TreeId) -> bool {
+        self.attempt.attached.iter().any(|fresh| fresh.id() == tree)
+    }
+
+    pub(super) fn require_coverage(&mut self, snapshot: &Snapshot, tree: TreeId) -> Result<()> {
+        if snapshot.covers(tree) || self.is_private(tree) {
+            return Ok(());
+        }
+        self.coverage = Coverage::All;
+        Err(Error::Conflict)
+    }
+
+    pub(crate) fn note_read(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        has_changed: bool,
+    ) -> Result<()> {
+        let draft =
+            self.attempt.draft.as_ref().filter(|_| tree != TreeId::ROOT && !self.is_private(tree));
+        match draft.is_none_or(|draft| draft.footprint.lock().add(tree, range, has_changed)) {
+            true => Ok(()),
+            false => Err(Error::Conflict),
+        }
+    }
+
+    /// The next batch of a scan on the snapshot.
+    pub(crate) async fn scan_snapshot(
+        &mut self,
+        snapshot: &Snapshot,
+        cursor: &mut Cursor,
+    ) -> Result<Rows> {
+        let (tree, direction) = (cursor.tree, cursor.direction);
+        self.require_coverage(snapshot, tree)?;
+        let _waiting = self.stopwatch.wait(Wait::Snapshot);
+        let (mut range, mut rows) = next_batch(&self.database, cursor).await?;
+        if !self.is_private(tree) {
+            let has_changed;
+            (rows, has_changed) = snapshot.as_of_cut((tree, direction), &range, rows).await?;
+            self.note_read(tree, &range, has_changed)?;
+        }
+        let Some(draft) = &self.attempt.draft else { return Ok(rows) };
+        for patch in draft.patches_of(tree, cursor.as_of) {
+            let mut reader = patch.reader_of(range.clone(), direction);
+            let entries = reader.next(&self.database).await?;
+            if !reader.rest().is_empty() {
+                range = range.before(reader.rest(), direction);
+                rows = rows.iter().take_while(|(key, _)| range.contains(key)).collect();
+                cursor.go_back_to(range.end(direction));
+            }
+            let changes = entries.iter().map(|(key, stored)| (key, unless_tombstone(stored)));
+            rows = rows.overlaid(direction, changes);
+        }
+        Ok(self.with_writes(rows, &range, cursor))
+    }
+
+    /// Whether the transaction's own changes may hide some of the snapshot's rows of `tree`.
+    pub(crate) fn has_changed(&self, tree: TreeId) -> bool {
+        let is_patched = |draft: &super::Draft| !draft.patches_of(tree, None).is_empty();
+        self.attempt.draft.as_deref().is_some_and(is_patched)
+            || self.attempt.writes.touches(tree)
+            || self.is_private(tree)
+    }
+
+    /// What the transaction has made of `key`, if it has written it, as it is stored.
+    pub async fn own_entry(&self, tree: TreeId, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
+        if let Some(written) = self.attempt.writes.get(tree, key, None) {
+            return Ok(Some(written.map(<[u8]>::to_vec)));
+        }
+        let patches = self.attempt.draft.as_ref().map(|draft| draft.patches_of(tree, None));
+        for patch in patches.unwrap_or_default().iter().rev() {
+            if let Some(entry) = self.database.unless_blocked(patch.levels.entry(key)).await? {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+
+    /// On a snapshot, the rows that exist of these ascending keys, as they are stored. They do not
+    /// count as read: a draft must watch them in some other way.
+    pub async fn look_up_all(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
+        let snapshot = self.attempt.snapshot.clone().expect("it is on a snapshot");
+        self.require_coverage(&snapshot, tree)?;
+        let _waiting = self.stopwatch.wait(Wait::Snapshot);
+        self.attempt.unconfirmed = true;
+        let rows = match self.is_private(tree) {
+            true => self.database.copy_rows(tree, keys).await?,
+            false => snapshot.look_up_all(&self.database, tree, keys).await?,
+        };
+        let mut own = Vec::new();
+        for &key in keys.iter().filter(|_| self.has_changed(tree)) {
+            own.extend(self.own_entry(tree, key).await?.map(|entry| (key, entry)));
+        }
+        Ok(rows.overlaid(Direction::Forward, own.iter().map(|(key, it)| (*key, it.as_deref()))))
+    }
+
+    /// Writes in memory hide all patches, so those that a new one covers take its values.
+    pub(super) async fn supersede_writes(&mut self, tree: TreeId, patch: &Patch) -> Result<()> {
+        let Some(range) = patch.keys() else { return Ok(()) };
+        let written = self.attempt.writes.within(tree, &range, None);
+        for key in Vec::from_iter(written.map(|(key, _)| KeyBuffer::from_slice(key))) {
+            if let Some(entry) = self.database.unless_blocked(patch.levels.entry(&key)).await? {
+                self.write(tree, &key, entry.as_deref())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The next rows that a patch of `tree` puts there, and none only at the end. Long values are
+    /// given only if they `are_wanted`, for which it must be the latest that was applied.
+    pub async fn scan_patch(
+        &mut self,
+        tree: TreeId,
+        reader: &mut PatchReader,
+        are_wanted: bool,
+    ) -> Result<Rows> {
+        let mut rows = Rows::default();
+        while rows.is_empty() && reader.rest().low[..] < [RESERVED][..] && !reader.rest().is_empty()
+        {
+            for (key, stored) in reader.next(&self.database).await?.iter() {
+                let Some(value) = unless_tombstone(stored).filter(|_| key < &[RESERVED][..]) else {
+                    continue;
+                };
+                match Header::parse(value).filter(|_| are_wanted) {
+                    None => rows.push(key, value),
+                    Some(header) => rows
+                        .push(key, &self.read_pieces(tree, key, header, Intent::Read, None).await?),
+                }
+            }
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,123 @@
+//! Catching up: moving a draft to a newer snapshot, and looking at what has changed in between.
+//!
+//! The older snapshot's before-images name exactly those rows. None is missed, since a commit hands
+//! them in before its member's clock leaves its era, or else takes a new stamp.
+
+use std::sync::Arc;
+
+use conclave_runtime::Bug;
+use conclave_tree::TreeId;
+use conclave_types::{KeyBuffer, KeyRange};
+
+use super::Applied;
+use crate::snapshot::Snapshot;
+use crate::{Database, RESERVED, Result, Rows, Transaction};
+
+/// The time between two snapshots.
+#[derive(Clone)]
+pub struct Round {
+    database: Database,
+    from: Arc<Snapshot>,
+    to: Arc<Snapshot>,
+}
+
+/// The rows of one tree that were written during a round, in ascending order.
+pub struct Changes {
+    round: Round,
+    tree: TreeId,
+    rest: KeyRange,
+}
+
+/// Some of them: their keys, and those that existed at the start of the round and at its end.
+pub struct Changed {
+    pub keys: Vec<KeyBuffer>,
+    pub before: Rows,
+    pub after: Rows,
+}
+
+impl Round {
+    pub fn changes(&self, tree: TreeId) -> Changes {
+        Changes { round: self.clone(), tree, rest: KeyRange::new(&[], &[RESERVED]) }
+    }
+}
+
+impl Changes {
+    /// `after` is left empty, and long values are their headers.
+    async fn next_keys(&mut self) -> Result<Option<Changed>> {
+        if self.rest.is_empty() {
+            return Ok(None);
+        }
+        let Round { from, to, .. } = &self.round;
+        let (keys, before) = from.changed_until(to, self.tree, &mut self.rest).await?;
+        Ok(Some(Changed { keys, before, after: Rows::default() }))
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Changed>> {
+        let Some(Changed { keys, before, .. }) = self.next_keys().await? else { return Ok(None) };
+        let (Round { database, from, to }, tree) = (&self.round, self.tree);
+        let sought = Vec::from_iter(keys.iter().map(|key| &key[..]));
+        let after = to.look_up_all(database, tree, &sought).await?;
+        let after = to.with_overflows(database, tree, &after, after.len()).await?;
+        let before = from.with_overflows(database, tree, &before, before.len()).await?;
+        Ok(Some(Changed { keys, before, after }))
+    }
+}
+
+impl Transaction {
+    /// Moves the draft to a new snapshot. It is stale, and this a `Conflict`, if anything in its
+    /// footprint has changed. What was excused is for the caller to check.
+    pub async fn next_round(&mut self) -> Result<Round> {
+        let from = self.attempt.snapshot.clone().expect("it is a draft");
+        let opening = self.database.0.snapshots.open(from.coverage());
+        let to = self.database.unless_blocked(opening).await?;
+        (self.attempt.snapshot, self.attempt.read_ahead) = (Some(to.clone()), Default::default());
+        let round = Round { database: self.database.clone(), from, to };
+        let mut trees = self.trees_read();
+        trees.extend(self.draft().patches.iter().map(|it| it.tree));
+        trees.sort_unstable();
+        trees.dedup();
+        trees.retain(|&tree| !self.attempt.attached.iter().any(|fresh| fresh.id() == tree));
+        for tree in trees {
+            self.require_coverage(&round.from, tree)?;
+            if !self.reads_stand(&round, tree).await?
+                && !self.database.0.runtime.planted(Bug::DraftIgnoresChanges)
+            {
+                return Err(self.declare_stale());
+            }
+        }
+        Ok(round)
+    }
+
+    async fn reads_stand(&self, round: &Round, tree: TreeId) -> Result<bool> {
+        let reads = self.draft().footprint.lock().reads_of(tree);
+        let is_claim = |it: &&Applied| it.tree == tree && it.claims_keys;
+        let claims = Vec::from_iter(self.draft().patches.iter().filter(is_claim));
+        let mut changes = round.changes(tree);
+        if claims.is_empty() && !reads.relies_on_rows {
+            // Even an empty range has to be asked for, in case the tree has been patched.
+            changes.rest = reads.span().unwrap_or_else(|| KeyRange::only(&[]));
+        }
+        while let Some(Changed { keys, before, .. }) = changes.next_keys().await? {
+            if keys.iter().any(|key| reads.contains(key)) {
+                return Ok(false);
+            }
+            for (claim, key) in claims
+                .iter()
+                .flat_map(|it| keys.iter().map(move |key| (it, key)))
+                .collect::<Vec<_>>()
+            {
+                if self.database.unless_blocked(claim.patch.levels.entry(key)).await?.is_some() {
+                    return Ok(false);
+                }
+            }
+            if reads.relies_on_rows {
+                let existed = Vec::from_iter(before.iter().map(|(key, _)| key));
+                if round.to.look_up_all(&self.database, tree, &existed).await?.len() < existed.len()
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,166 @@
+//! Patches: changes of any size, sorted into private runs, that commit by being listed.
+//!
+//! That changes answers without touching a leaf, which takes four things (journal 162):
+//!
+//! 1. **Older entries of the delta must lose.** The patch's range is flushed after the draft's snapshot.
+//!    What is in the delta afterwards has been written since, and the draft's rounds show that the
+//!    patch has no such key.
+//! 2. **Transactions under way must notice.** The layer above changes a row that they have all read.
+//! 3. **No older manifest may be used afterwards.** Before that layer acts on the row's new value, it
+//!    calls [`Database::heed_patches`]. Findings from below a manifest's floor are ignored.
+//! 4. **Older snapshots must not see it.** The commit leaves a before-image under [`PATCHED_KEY`], and
+//!    a snapshot that would need it is given up.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use conclave_runs::{Levels, Listed, NewRun, Rank, Scan};
+use conclave_runtime::Bug;
+use conclave_tree::{Generation, Key, TreeId};
+use conclave_types::{Direction, KeyRange, codec};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::cold::TOMBSTONE;
+use crate::{Database, Error, Intent, RESERVED, Result, Rows, Transaction};
+
+/// In the root tree, it counts the commits with patches. In another, it is only ever a before-image.
+pub(crate) const PATCHED_KEY: &[u8] = &[RESERVED, b'p'];
+
+const READ_BYTES: usize = 128 << 10;
+
+/// Sorted entries and tombstones that no tree lists yet. Their files last while a clone does.
+#[derive(Clone)]
+pub struct Patch {
+    runs: Arc<[NewRun]>,
+    pub(crate) levels: Arc<Levels>,
+}
+
+/// Goes through the entries of a patch, tombstones included.
+pub struct PatchReader(Scan);
+
+/// Asks for every entry that `range` has now to leave the delta, unless it changes meanwhile, and for
+/// all its leaves to defer to the runs.
+pub struct FlushRequest {
+    pub tree: TreeId,
+    pub range: KeyRange,
+    pub done: oneshot::Sender<Result<()>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Patching {
+    flusher: Mutex<Option<mpsc::UnboundedSender<FlushRequest>>>,
+    /// The manifests here have the patches of so many commits.
+    heeded: AtomicU64,
+}
+
+impl Patch {
+    /// The runs ascend.
+    pub(crate) fn new(database: &Database, runs: Vec<NewRun>) -> Self {
+        let listed = runs.iter().map(|run| Listed { rank: Rank::BOTTOM, meta: run.meta.clone() });
+        Self { levels: database.runs().no_runs().replaced_by(listed), runs: runs.into() }
+    }
+
+    pub(crate) fn runs(&self) -> &[NewRun] {
+        &self.runs
+    }
+
+    pub(crate) fn listed_at(&self, rank: Rank) -> impl Iterator<Item = Listed> {
+        self.runs.iter().map(move |run| Listed { rank, meta: run.meta.clone() })
+    }
+
+    /// All its keys lie in this, if it has any.
+    pub fn keys(&self) -> Option<KeyRange> {
+        Some(KeyRange::new(&self.runs.first()?.meta.keys.low, &self.runs.last()?.meta.keys.high))
+    }
+
+    pub fn reader(&self) -> PatchReader {
+        self.reader_of(KeyRange::all(), Direction::Forward)
+    }
+
+    pub(crate) fn reader_of(&self, range: KeyRange, direction: Direction) -> PatchReader {
+        PatchReader(self.levels.scan(range, direction))
+    }
+
+    /// Frees one that has no clone, without waiting for a sweep.
+    pub(crate) fn discard(self, database: &Database) {
+        let store = database.runs().clone();
+        database.0.runtime.spawn(async move {
+            for run in self.runs.iter() {
+                let _ = store.delete(run.meta.id).await;
+            }
+        });
+    }
+}
+
+impl PatchReader {
+    /// The next entries as they are stored, and none only at the end.
+    pub async fn next(&mut self, database: &Database) -> Result<Rows> {
+        let mut rows = Rows::default();
+        while !self.0.rest().is_empty() && rows.memory_bytes() < READ_BYTES {
+            database.unless_blocked(self.0.read()).await?;
+            self.0.advance(|key, value| {
+                rows.push(key, value.unwrap_or(TOMBSTONE));
+                rows.memory_bytes() < READ_BYTES
+            });
+        }
+        Ok(rows)
+    }
+
+    /// The keys that it has not passed.
+    pub(crate) fn rest(&self) -> &KeyRange {
+        self.0.rest()
+    }
+}
+
+impl Database {
+    /// For whoever flushes this member's trees. There is at most one request for each draft.
+    pub fn flush_requests(&self) -> mpsc::UnboundedReceiver<FlushRequest> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        *self.0.patching.flusher.lock() = Some(sender);
+        receiver
+    }
+
+    pub fn can_patch(&self) -> bool {
+        self.0.patching.flusher.lock().is_some()
+    }
+
+    pub(crate) async fn flush_beneath(&self, tree: TreeId, patch: &Patch) -> Result<()> {
+        let Some(range) = patch.keys() else { return Ok(()) };
+        let (done, outcome) = oneshot::channel();
+        let flusher = self.0.patching.flusher.lock().clone().expect("patches need a flusher");
+        flusher.send(FlushRequest { tree, range, done }).map_err(|_| Error::Unavailable)?;
+        outcome.await.map_err(|_| Error::Unavailable)?
+    }
+
+    /// Makes this member's manifests as new as the patches that [`Transaction::patch_count`] counted.
+    pub async fn heed_patches(&self, count: u64) -> Result<()> {
+        let heeded = &self.0.patching.heeded;
+        if heeded.load(Ordering::SeqCst) < count && !self.0.runtime.planted(Bug::IgnorePatches) {
+            self.unless_blocked(self.read_manifests()).await?;
+            heeded.fetch_max(count, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Makes the runs the rows of a fresh and empty tree. Nobody else reads it, so no order matters.
+    pub(crate) async fn list_first_runs(&self, tree: TreeId, patch: &Patch) -> Result<()> {
+        let first = Generation::NONE.next();
+        if !self.publish_first(tree, patch).await? {
+            return Err(Error::Unavailable);
+        }
+        let (step, _) =
+            self.0.forest.trim((tree, &[]), first, |_| |_: Key, _: &[u8]| false).await?;
+        assert!(step.next.is_none(), "an empty tree has one leaf");
+        self.unless_blocked(self.0.pages.durable(step.logged_at)).await?;
+        self.read_manifest(tree).await.map(drop)
+    }
+}
+
+impl Transaction {
+    /// How many commits have had patches.
+    pub async fn patch_count(&mut self) -> Result<u64> {
+        let count = self.get(TreeId::ROOT, PATCHED_KEY, Intent::Read).await?.map(codec::decode);
+        count.unwrap_or(Ok(0)).map_err(|_| Error::Corrupt("a count is malformed".to_owned()))
+    }
+}
