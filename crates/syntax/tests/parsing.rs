@@ -16,6 +16,9 @@ const SAMPLES: &[&str] = &[
     "SELECT CASE WHEN a LIKE 'x%' THEN 1 ELSE 2 :: numeric ( 5 , 2 ) END , ( SELECT 1 UNION SELECT 2 ) ; COMMIT",
     "CREATE TABLE t ( a serial PRIMARY KEY , b varchar ( 3 ) DEFAULT E'\\n' CHECK ( b <> '' ) REFERENCES u ON DELETE CASCADE )",
     "DO $$ DECLARE r t % ROWTYPE ; BEGIN FOR i IN 1 .. 3 LOOP SELECT 1 INTO r ; EXIT WHEN i > 1 ; END LOOP ; RAISE 'a %' , 1 ; EXCEPTION WHEN others THEN NULL ; END $$",
+    "SELECT s . f ( VARIADIC ARRAY [ a [ 1 ] , ( b ) . c ] ) :: s . e [ ] , nextval ( 's.q' :: regclass ) FROM s . t , unnest ( a ) WITH ORDINALITY u WHERE a OPERATOR ( pg_catalog . ~ ) b",
+    "CREATE CONSTRAINT TRIGGER g AFTER INSERT OR UPDATE OF a ON s . t DEFERRABLE FOR EACH ROW WHEN ( new . a > 0 ) EXECUTE FUNCTION f ( 'x' ) ; COMMENT ON COLUMN s . t . a IS 'b'",
+    "CREATE TYPE e AS ENUM ( 'a' ) ; CREATE UNIQUE INDEX ON t ( lower ( b ) DESC ) WHERE a > 0 ; ALTER TABLE t ALTER a TYPE e USING a :: e ; DECLARE c CURSOR WITH HOLD FOR SELECT 1 ; FETCH 2 FROM c",
     "COPY t ( a ) FROM STDIN ( FORMAT csv , DELIMITER '|' ) ; GRANT SELECT ON t TO u ; SET a TO 1 /* é */ -- \"",
 ];
 
@@ -166,6 +169,15 @@ fn outline(trees: impl Iterator<Item = Statement>) -> String {
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases.max(20_000), ..ProptestConfig::default() })]
+
+    #[test]
+    fn fuzz_names_in_texts(text in mutants()) {
+        _ = (conclave_syntax::parse_type(&text), conclave_syntax::parse_signature(&text));
+        _ = conclave_syntax::rewrite(&text, |_, _| Some("é".to_owned()));
+        if let Ok(same) = conclave_syntax::rewrite(&text, |_, _| None) {
+            prop_assert_eq!(same, text);
+        }
+    }
 
     #[test]
     fn fuzz_a_template_with_its_literals_is_the_statement_it_came_from(text in mutants()) {

@@ -109,6 +109,9 @@ impl<'a> Lookup<'a> {
             return Ok(oid);
         }
         let (catalog, name) = (self.catalog, &*parse_name(text));
+        if unqualified(name).is_empty() {
+            fail!(SYNTAX_ERROR, "invalid name syntax");
+        }
         Ok(match kind {
             Type::RegType => catalog.declared(&conclave_syntax::parse_type(text)?)?.base.oid(),
             Type::RegRole if name == self.administrator => ADMINISTRATOR_OID,

@@ -178,3 +178,33 @@ fn triggers_and_deferred_keys_hold_while_instances_race() {
         assert!(join_all([1, 2, 3].map(work)).await.iter().sum::<u32>() < 120);
     });
 }
+
+#[test]
+fn the_functions_of_the_catalog_take_any_identifier() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(include_str!("../../../conclave/tests/compatibility/drivers/bank.sql")).await;
+        let calls = "o::regclass, o::regtype, o::regproc, o::regprocedure, o::regnamespace, o::regrole,
+            format_type(o, n), pg_get_indexdef(o, n, true), pg_get_constraintdef(o), pg_get_triggerdef(o),
+            pg_get_viewdef(o), pg_get_functiondef(o), pg_get_function_result(o), pg_table_is_visible(o),
+            col_description(o, n), acldefault('?', o), has_table_privilege(o, n::text), ('é'::name)[n]";
+        let query = format!(
+            "SELECT count(DISTINCT ROW({calls})::text) FROM
+                (SELECT generate_series::oid o FROM generate_series(16380, 16520)
+                    UNION ALL SELECT oid FROM pg_type UNION ALL VALUES (0::oid), (4294967295::oid)) objects,
+                (VALUES (NULL), (-2147483647), (-1), (0), (1), (5), (2147483647)) numbers (n)"
+        );
+        b.run(&query).await;
+        for text in ["", ".", "\"", "a.b.c.d", "(", "é(", "ledger.", "f(int,"] {
+            for call in
+                ["pg_get_expr(?, 0)", "?::regclass", "?::regtype", "?::regprocedure", "?::regrole"]
+            {
+                let query = format!("SELECT {}", call.replace('?', &format!("'{text}'")));
+                assert!(
+                    b.query(&query).await.is_err_and(|state| !state.starts_with("XX")),
+                    "{query}"
+                );
+            }
+        }
+    });
+}
