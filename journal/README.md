@@ -120,6 +120,10 @@ Entries stay as they were written, and many use words that the code has since gi
 - [151. Attacking the runs](151-attacking-the-runs.md)
 - [161. A batch of inserts goes to the hub](161-batches-go-to-the-hub.md)
 - [162. Large work is drafted on a snapshot](162-large-work-on-a-snapshot.md)
+- [105. DataFusion for reports?](105-datafusion.md)
+- [106. Long queries: planned twice, and run on several threads](106-long-queries.md)
+- [107. Spilling](107-spilling.md)
+- [108. Splitting the executor](108-splitting-the-executor.md)
 
 ## Speed
 

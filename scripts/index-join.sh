@@ -8,7 +8,7 @@ conclave=$1 port=$2
 shift 2
 scratch=$(mktemp -d)
 export CONCLAVE_DIR=$scratch/cluster
-trap '"$conclave" down > /dev/null 2>&1; rm -rf "$scratch"' EXIT
+trap '"$conclave" down > /dev/null 2>&1 || true; rm -rf "$scratch"' EXIT
 
 joins=(
     "all rows|SELECT count(*) FROM a x JOIN a y ON y.id = x.id"

@@ -208,7 +208,7 @@ impl Planner<'_> {
         let right = sizes.estimate(&hash.right);
         let rows = self.price_hash(left, &mut hash, right);
         let others = [lookup, by_loop].into_iter().flatten().map(|mut join| {
-            let cost = left.estimate.cost + price_by_key(sizes, left, &join);
+            let cost = left.estimate.cost + price_by_key(sizes, left, &mut join);
             join.estimate = Some(Estimate { rows, cost });
             join
         });
@@ -282,10 +282,10 @@ impl Planner<'_> {
     }
 }
 
-/// Of the right side of a loop or a lookup, for all the left rows.
-fn price_by_key(sizes: &Sizes, left: &Outline, join: &Join) -> f64 {
+/// Of the right side of a loop or a lookup, for all the left rows. Tells a lookup how to read.
+fn price_by_key(sizes: &Sizes, left: &Outline, join: &mut Join) -> f64 {
     let (count, each) = (left.estimate.rows.max(1.0), sizes.estimate(&join.right).cost);
-    match (&join.right, &join.kind, join.method) {
+    match (&mut join.right, &join.kind, join.method) {
         (Node::Scan(scan), _, Method::Lookup) => {
             // Keys that lie close together are read as one range.
             let first = scan.access.equal.iter().find_map(|choices| match choices {
@@ -295,6 +295,7 @@ fn price_by_key(sizes: &Sizes, left: &Outline, join: &Join) -> f64 {
             let is_merged = first.is_some() && first == left.ascends_by;
             let passes = if is_merged { 1.0 } else { (count / BATCH_ROWS).ceil() };
             let seeks = (count * cost::BATCHED_SEEK).min(passes * sizes.row_count(&scan.table));
+            scan.is_dense = seeks < count * cost::BATCHED_SEEK;
             cost::SEEK + seeks + count * (each - cost::SEEK + 2.0 + cost::BUILD)
         }
         // A loop is ruinous if the estimate is too low, so it must be much the better.

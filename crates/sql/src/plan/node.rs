@@ -110,6 +110,8 @@ pub(crate) struct Scan {
     pub enough: Option<Limit>,
     /// Ascending keys at which it may be divided among workers.
     pub cuts: Vec<Vec<u8>>,
+    /// The keys that a join looks up in it are expected to lie close together.
+    pub is_dense: bool,
     pub estimate: Option<Estimate>,
 }
 
@@ -372,6 +374,7 @@ impl Scan {
             wait: LockWait::Wait,
             enough: None,
             cuts: Vec::new(),
+            is_dense: false,
             estimate: None,
         }
     }

@@ -414,12 +414,7 @@ async fn stretches(
         let snapshot = transaction.can_fork().then_some(transaction);
         if snapshot.is_some() || executor.is_still(&scan.table) {
             let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds)).collect();
-            let sweep = Sweep::new(
-                snapshot,
-                scan.table.tree_of(scan.access.path),
-                ranges,
-                scan.has_whole_keys(),
-            );
+            let sweep = Sweep::new(snapshot, scan, ranges);
             return Ok(vec![Stretch::Sweep(Box::new(sweep))]);
         }
     }

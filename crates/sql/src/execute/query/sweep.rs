@@ -10,9 +10,11 @@ use futures::future::try_join_all;
 
 use crate::Engine;
 use crate::execute::Executor;
+use crate::plan::Scan;
 use crate::stop::Flow;
 
 const LANES_MAX: usize = 32;
+const DENSE_LANES: usize = 3;
 const RANGES_PER_LANE: usize = 4;
 /// What a lane reads ahead of need.
 const LANE_BYTES: usize = 64 << 10;
@@ -70,20 +72,22 @@ impl Entries {
 
 impl Sweep {
     /// The ranges ascend, and do not overlap.
-    pub fn new(
-        snapshot: Option<&Transaction>,
-        tree: TreeId,
-        ranges: Vec<KeyRange>,
-        are_points: bool,
-    ) -> Self {
-        let size = ranges.len().div_ceil(LANES_MAX).max(RANGES_PER_LANE);
+    pub fn new(snapshot: Option<&Transaction>, scan: &Scan, ranges: Vec<KeyRange>) -> Self {
+        let tree = scan.table.tree_of(scan.access.path);
+        let is_dense = scan.is_dense && ranges.len() > LANES_MAX;
+        let size = ranges
+            .len()
+            .div_ceil(if is_dense { DENSE_LANES } else { LANES_MAX })
+            .max(RANGES_PER_LANE);
         let (mut ranges, mut lanes) = (ranges.into_iter(), VecDeque::new());
         while ranges.len() > 0 {
             let (reader, ranges) =
                 (snapshot.map(Transaction::fork), ranges.by_ref().take(size).collect());
-            lanes.push_back(Lane { reader, ranges, cursor: None, found: VecDeque::new() });
+            let mut lane = Lane { reader, ranges, cursor: None, found: VecDeque::new() };
+            lane.cursor = is_dense.then(|| lane.seek(tree).long());
+            lanes.push_back(lane);
         }
-        Self { tree, are_points, lanes }
+        Self { tree, are_points: scan.has_whole_keys(), lanes }
     }
 
     pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<Entries>> {
@@ -115,13 +119,14 @@ impl Lane {
             && self.found.iter().map(|it| it.bytes.len()).sum::<usize>() < LANE_BYTES
     }
 
+    fn seek(&self, tree: TreeId) -> Cursor {
+        let (low, high) = (&self.ranges[0].low, self.ranges[self.ranges.len() - 1].high.as_deref());
+        Cursor::new(tree, low, high, Direction::Forward, Intent::Read)
+    }
+
     /// Reads one batch.
     async fn read(&mut self, engine: &Engine, tree: TreeId, are_points: bool) -> Flow<()> {
-        let mut cursor = self.cursor.take().unwrap_or_else(|| {
-            let (low, high) =
-                (&self.ranges[0].low, self.ranges[self.ranges.len() - 1].high.as_deref());
-            Cursor::new(tree, low, high, Direction::Forward, Intent::Read)
-        });
+        let mut cursor = self.cursor.take().unwrap_or_else(|| self.seek(tree));
         let rows = match &mut self.reader {
             Some(reader) => reader.scan(&mut cursor, usize::MAX).await?,
             None => engine.database().scan_still(&mut cursor).await?,
