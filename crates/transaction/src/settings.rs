@@ -25,10 +25,10 @@ pub struct Settings {
     pub turn_limit: Duration,
     /// How long a row may be held before its queue moves on.
     pub queue_lease: Duration,
-    /// How long a commit waits for rows that others have been shown, if the transaction arrived whole,
-    pub brief_commit_wait: Duration,
-    /// and if it is interactive.
-    pub patient_commit_wait: Duration,
+    /// How long a commit waits for rows that others have been shown.
+    pub commit_wait_limit: Duration,
+    /// A transaction that arrived whole does not wait for one that has had its row for so long.
+    pub idle_holder_limit: Duration,
     /// How often the queues are searched for holders that are dead, or have had their time.
     pub queue_check_interval: Duration,
     /// How often trees that nobody keeps are looked for.
@@ -53,8 +53,8 @@ impl Default for Settings {
             blocked_limit: Duration::from_millis(8500),
             turn_limit: Duration::from_secs(1),
             queue_lease: Duration::from_secs(10),
-            brief_commit_wait: Duration::from_millis(200),
-            patient_commit_wait: Duration::from_secs(3),
+            idle_holder_limit: Duration::from_millis(200),
+            commit_wait_limit: Duration::from_secs(3),
             queue_check_interval: Duration::from_millis(200),
             reclaim_interval: Duration::from_secs(10),
             notice_patience: Duration::from_millis(500),

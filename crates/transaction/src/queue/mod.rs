@@ -108,7 +108,8 @@ impl Queues {
                 queues.receive(from, codec::decode(message).expect("a member sends only these"));
             }
         });
-        runtime.spawn(queues.clone().tend(settings.queue_check_interval));
+        runtime
+            .spawn(queues.clone().tend(settings.queue_check_interval, settings.idle_holder_limit));
         queues
     }
 
@@ -161,7 +162,7 @@ impl Queues {
         let (now, mut verdicts) = (self.runtime.now(), Verdicts::new());
         match message {
             Message::Join { owner, row, number, purpose } => {
-                if purpose != Purpose::Commit {
+                if !purpose.is_commit() {
                     self.announce_locking(row, now);
                 }
                 let verdict = self.table.lock().join(owner, row, (from, number), purpose, now);
@@ -193,19 +194,24 @@ impl Queues {
     }
 
     /// Moves on the queues that are held up by the dead or the idle.
-    async fn tend(self: Arc<Self>, interval: Duration) {
+    async fn tend(self: Arc<Self>, interval: Duration, idle_limit: Duration) {
         scopeguard::defer!(self.waiting.lock().clear());
         while !self.membership.is_evicted() {
             self.runtime.sleep(interval).await;
             let (view, now, mut verdicts) =
                 (self.membership.view(), self.runtime.now(), Verdicts::new());
             self.waiting.lock().retain(|_, (master, _)| !view.has_evicted(*master));
-            let cutoff = now.as_nanos().saturating_sub(self.lease.as_nanos() as u64);
+            let ago = |span: Duration| {
+                Instant::from_nanos(now.as_nanos().saturating_sub(span.as_nanos() as u64))
+            };
             self.locked.expire(now);
             let mut table = self.table.lock();
             table.forget_the_dead(|member| !view.has_evicted(member), now, &mut verdicts);
-            if table.expire(Instant::from_nanos(cutoff), now, &mut verdicts) {
+            if table.expire(ago(self.lease), now, &mut verdicts) {
                 self.runtime.probe("queue: a place expired");
+            }
+            if table.overtake_idle(ago(idle_limit), &mut verdicts) {
+                self.runtime.probe("queue: commits overtook an idle holder");
             }
             drop(table);
             self.tell(verdicts);

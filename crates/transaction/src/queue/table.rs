@@ -27,6 +27,14 @@ pub(crate) enum Purpose {
     ShowIfFree,
     /// To commit a change of it, which takes a moment. Other such commits need not keep off.
     Commit,
+    /// The same, but it does not wait for a holder whose client is idle.
+    HastyCommit,
+}
+
+impl Purpose {
+    pub fn is_commit(self) -> bool {
+        matches!(self, Self::Commit | Self::HastyCommit)
+    }
 }
 
 /// Names a transaction wherever it runs: its origin, and a number that this gave it.
@@ -127,7 +135,7 @@ impl Table {
         let party = Party { runs_on, held: SmallVec::new(), awaited: None };
         self.parties.entry(owner).or_insert(party).runs_on = runs_on;
         self.stop_waiting(owner);
-        let is_shown = purpose != Purpose::Commit;
+        let is_shown = !purpose.is_commit();
         let Some(queue) = self.rows.get_mut(&row) else {
             let waiters = VecDeque::new();
             self.rows.insert(
@@ -148,11 +156,11 @@ impl Table {
         if queue.holder == owner {
             queue.is_shown |= is_shown;
             return Some(Verdict::Granted);
-        } else if purpose == Purpose::Commit && queue.is_overtaken {
+        } else if purpose.is_commit() && queue.is_overtaken {
             return Some(Verdict::Granted);
         } else if purpose == Purpose::ShowIfFree {
             return Some(Verdict::Taken);
-        } else if self.end_of_chain(row) == owner {
+        } else if self.end_of_chain(row).holder == owner {
             return Some(Verdict::Deadlock);
         }
         let behind = self.parties[&owner].held.iter().map(|held| self.rows[held].weight);
@@ -211,13 +219,31 @@ impl Table {
         !stale.is_empty()
     }
 
+    /// Lets commits pass where a hasty one waits, directly or not, for a holder that has been idle
+    /// since before `cutoff`. Returns whether there were any.
+    pub fn overtake_idle(&mut self, cutoff: Instant, verdicts: &mut Verdicts) -> bool {
+        let is_hasty = |waiter: &Waiter| waiter.purpose == Purpose::HastyCommit;
+        let wanted = self.rows.iter().filter(|(_, queue)| queue.waiters.iter().any(is_hasty));
+        let is_idle = |&row: &RowHash| self.end_of_chain(row).held_since < cutoff;
+        let stale = Vec::from_iter(wanted.map(|(&row, _)| row).filter(is_idle));
+        for &row in &stale {
+            self.queue(row).is_overtaken = true;
+            let commits = self.rows[&row].waiters.iter().filter(|it| it.purpose.is_commit());
+            for (owner, address) in Vec::from_iter(commits.map(|it| (it.owner, it.address))) {
+                self.stop_waiting(owner);
+                verdicts.push((address, Verdict::Granted));
+            }
+        }
+        !stale.is_empty()
+    }
+
     fn pass_on(&mut self, row: RowHash, now: Instant, verdicts: &mut Verdicts) {
         let weight = self.rows[&row].weight;
         self.add_weight(row, -weight);
         let queue = self.queue(row);
         let Some(next) = queue.take_next() else { return drop(self.rows.remove(&row)) };
         (queue.holder, queue.weight) = (next.owner, weight - next.weight);
-        (queue.is_shown, queue.is_overtaken) = (next.purpose != Purpose::Commit, false);
+        (queue.is_shown, queue.is_overtaken) = (!next.purpose.is_commit(), false);
         let party = self.party(next.owner);
         party.awaited = None;
         party.held.push(row);
@@ -233,11 +259,11 @@ impl Table {
         }
     }
 
-    /// The transaction that is not waiting, and for which the waiters for `row` wait in the end.
-    fn end_of_chain(&self, mut row: RowHash) -> Owner {
+    /// The queue whose holder is not waiting, and for which the waiters for `row` wait in the end.
+    fn end_of_chain(&self, mut row: RowHash) -> &Queue {
         loop {
-            let holder = self.rows[&row].holder;
-            let Some(next) = self.parties[&holder].awaited else { return holder };
+            let queue = &self.rows[&row];
+            let Some(next) = self.parties[&queue.holder].awaited else { return queue };
             row = next;
         }
     }
@@ -272,8 +298,7 @@ impl Queue {
 
     fn take_next(&mut self) -> Option<Waiter> {
         let waiters = self.waiters.iter().enumerate().rev();
-        let (heaviest, _) =
-            waiters.max_by_key(|(_, it)| (it.purpose == Purpose::Commit, it.weight))?;
+        let (heaviest, _) = waiters.max_by_key(|(_, it)| (it.purpose.is_commit(), it.weight))?;
         let position = if self.passes < PASSES_MAX { heaviest } else { 0 };
         self.passes = if position == 0 { 0 } else { self.passes + 1 };
         self.waiters.remove(position)

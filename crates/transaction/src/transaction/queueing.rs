@@ -12,9 +12,9 @@ use crate::{Error, Result};
 /// How a commit treats the rows that other transactions have been shown.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Courtesy {
-    /// It waits briefly.
+    /// It waits only for holders that are getting on.
     #[default]
-    Brief,
+    Hasty,
     /// Its client is used to waiting.
     Patient,
     /// It has waited.
@@ -59,7 +59,7 @@ impl Transaction {
 
     /// Says that the client has been waiting between statements, as those of other databases do.
     pub fn commit_patiently(&mut self) {
-        if self.courtesy == Courtesy::Brief {
+        if self.courtesy == Courtesy::Hasty {
             self.courtesy = Courtesy::Patient;
         }
     }
@@ -77,21 +77,21 @@ impl Transaction {
     pub(crate) async fn wait_for_holders(&mut self) {
         let database = self.database.clone();
         let Shared { runtime, settings, queues, .. } = &*database.0;
-        let limit = match std::mem::replace(&mut self.courtesy, Courtesy::Spent) {
-            Courtesy::Patient => settings.patient_commit_wait,
-            _ => settings.brief_commit_wait,
+        let purpose = match std::mem::replace(&mut self.courtesy, Courtesy::Spent) {
+            Courtesy::Patient => Purpose::Commit,
+            _ => Purpose::HastyCommit,
         };
         runtime.probe("queue: a commit queued for its rows");
         self.let_go();
         let rows = self.attempt.deferred.clone();
         let join_all = async {
             for &row in &rows {
-                self.join(row, Purpose::Commit).await?;
+                self.join(row, purpose).await?;
             }
             Ok::<_, Error>(())
         };
         // The commit itself finds out if this instance can no longer serve.
-        if runtime.timeout(limit, join_all).await.is_err() {
+        if runtime.timeout(settings.commit_wait_limit, join_all).await.is_err() {
             runtime.probe("queue: a commit overtook a holder");
             queues.overtake(database.0.queue_master(), &rows, self.places.as_deref());
         }
