@@ -103,6 +103,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [67. Interactive transactions on busy rows](67-interactive-transactions.md)
 - [68. Ten times the caches](68-ten-times-the-caches.md)
 - [69. Scenario 1 on real machines](69-saturation-on-real-machines.md)
+- [171. Clients that lock in order are not asked to try again](171-deferred-places.md)
 
 ## SQL
 
@@ -135,6 +136,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [85. What other ledgers showed](85-other-ledgers.md)
 - [86. The first second of a fresh ledger](86-a-sudden-start.md)
 - [87. What helps between machines can hurt on one](87-sharing-one-machine.md)
+- [170. What the hub spends, again](170-a-stack-of-freed-blocks.md)
 - [129. One scorecard](129-the-scorecard.md)
 - [130. The standby, hedged writes and remote sessions, each on and off](130-three-mechanisms-on-and-off.md)
 - [131. Stalls with no fault](131-stalls-with-no-fault.md)
