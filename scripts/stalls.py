@@ -10,7 +10,7 @@ program, *given = sys.argv[1:]
 instances, disks, connections, rate, port = given + ["8", "24", "3000", "40000", "17000"][len(given):]
 scratch = tempfile.TemporaryDirectory()
 os.environ["CONCLAVE_DIR"] = f"{scratch.name}/cluster"
-SECONDS, RESULT = 100, f"{scratch.name}/run.json"
+SECONDS, RESULT = 76, f"{scratch.name}/run.json"
 
 
 def run(words):
@@ -43,7 +43,7 @@ def kill_everything():
 # Each begins at its second, or when the one before has ended.
 PHASES = [(5, "no fault", None), (25, "hub killed", kill_hub), (35, "next hub killed", kill_hub),
           (42, "both rejoin", lambda: run("up --detach")), (47, "all restarted in turn", restart_in_turn),
-          (85, "everything killed", kill_everything)]
+          (68, "everything killed", kill_everything)]
 try:
     run(f"up --detach --instances {instances} --disks {disks} --cache 2GiB --port {port}")
     run("bench --case customers --steps load --quiet")
