@@ -19,7 +19,7 @@ A node is slow if, for a second and while it fares five times worse than the oth
 
 - its heartbeats take 20 ms on most links. That is a mean over 1.5 s without the worst, so one pause of any length shows nothing;
 - it loses packets on more than one link;
-- its threads wait for a processor three times as long as they run; or
+- its threads wait for a processor three times as long as they run, while the others' machines have time to spare; or
 - one thread has slept for a second in the middle of a task. That sees a deadlock on any lock of any layer, for two stores a poll.
 
 Each such eviction is followed by a rest of 4 s, doubling from the fourth on to 256 s, in which nobody else goes if that node turns out to be well.
@@ -33,6 +33,9 @@ So slowness that merely follows the work moves it at most ten times in five minu
 - **Memory must be in the record.** The rests were first kept by each node. One that rejoined had forgotten them, and was the next judge.
 - **Heartbeats keep step** with a process that runs for 10 ms in every 100, since each is sent 100 ms after an answer. (This was
   reasoned, and then tested.) They now go at uneven times.
+
+On a shared machine at a load of 100, `status` then called an instance starved that had merely had a burst of work beside an idle one.
+Hence the condition of spare time: where the machine is full for all, moving the work gains nothing.
 
 **Measured** with real processes on a busy 32-core machine: from 6 s after that limp began, the longest payment took 26 ms. In the
 audit the longest stalls were 2.6 s for the limp, 1.2 s for 30 ms on the link, and 2.2 s for a blocked thread. Its third victim in a row

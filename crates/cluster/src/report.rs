@@ -29,7 +29,7 @@ pub(crate) struct Report {
     /// How long a majority of the vote disks took to answer the last heartbeat.
     pub vote_latency: Duration,
     pub vigour: Vigour,
-    /// The nodes that it finds slow, or keeps out for having been. For operators.
+    /// The nodes that it has found slow for long enough to evict them. For operators.
     pub slow_nodes: BTreeMap<NodeId, Slowness>,
     pub peers: BTreeMap<Token, Contact>,
     pub disks: BTreeMap<DiskId, Contact>,
@@ -69,6 +69,8 @@ pub(crate) struct Vigour {
     pub running: Duration,
     /// And for how long they have waited for a processor.
     pub waiting: Duration,
+    /// The processor time that its machine has left unused in each second.
+    pub spare: Duration,
     /// One of them is asleep in the middle of a task, and does not wake.
     pub is_stuck: bool,
 }

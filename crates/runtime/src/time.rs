@@ -87,6 +87,8 @@ pub struct ThreadUsage {
     pub running: Duration,
     /// Ready to run, and without a processor.
     pub waiting: Duration,
+    /// For how long all the machine's processors together have had nothing to do.
+    pub idle: Duration,
     /// Whether one has slept in the middle of a task ever since this was last asked.
     pub is_blocked: bool,
 }

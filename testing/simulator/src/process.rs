@@ -79,7 +79,9 @@ impl ProcessState {
     pub(crate) fn thread_usage(&mut self, now: Instant) -> ThreadUsage {
         let (asked_at, usage) = &mut self.usage;
         let threads_time = 2 * (now - std::mem::replace(asked_at, now));
-        if !self.lag.is_zero() {
+        if self.lag.is_zero() {
+            usage.idle += threads_time;
+        } else {
             let running = if self.is_starved { threads_time / 20 } else { threads_time };
             usage.running += running;
             usage.waiting += threads_time - running;

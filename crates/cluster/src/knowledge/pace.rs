@@ -113,6 +113,7 @@ impl Threads {
         {
             let each_second = |time: Duration| time.div_f64((*to - *from).as_secs_f64().max(0.1));
             vigour.running = each_second(new.running - old.running);
+            vigour.spare = each_second(new.idle.saturating_sub(old.idle));
             vigour.waiting = each_second(new.waiting - old.waiting);
         }
         vigour

@@ -64,7 +64,11 @@ impl Knowledge {
         });
         nodes.sort_by_key(|node| node.seat.member);
         self.probation.review(&record, &mut nodes, self.now, &self.settings);
-        let slowness = |node: &NodeEvidence| Some((node.seat.member.node, node.limp?.slowness));
+        // A moment's slowness is no news for an operator.
+        let slowness = |node: &NodeEvidence| {
+            let limp = node.limp.filter(|it| it.lasted >= self.settings.slow_patience)?;
+            Some((node.seat.member.node, limp.slowness))
+        };
         self.slow_nodes = nodes.iter().filter_map(slowness).collect();
         let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
         let disks = self.disk_evidence(&record);

@@ -17,6 +17,8 @@ const MARGIN: u32 = 5;
 const STARVED_RATIO: f64 = 3.0;
 const STARVED_WAITING: Duration = Duration::from_millis(500);
 
+const SPARE_MIN: Duration = Duration::from_millis(250);
+
 /// Fewer may be bad luck.
 const LOSSES_MIN: u32 = 3;
 
@@ -35,7 +37,9 @@ pub(crate) fn diagnose(
 
     let usual_ratio = median(others.iter().map(|other| starvation(vigour(other))))?;
     let is_starved = starvation(own) >= STARVED_RATIO.max(usual_ratio * f64::from(MARGIN));
-    if is_starved && own.waiting >= STARVED_WAITING {
+    // On a machine that all share and that is full, whoever has the work waits most.
+    let others_have_room = median(others.iter().map(|other| vigour(other).spare))? >= SPARE_MIN;
+    if is_starved && own.waiting >= STARVED_WAITING && others_have_room {
         return Some(Slowness::Starved);
     }
 

@@ -151,7 +151,7 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
 
 fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String {
     let fate = match instance.member {
-        true => "If that lasts it will be evicted.",
+        true => "It is not evicted while others are slow, or have just been.",
         false => "It is kept out until it has been well for a while.",
     };
     let remedy = match slowness {

@@ -75,6 +75,11 @@ pub(super) fn polling<R>(poll: impl FnOnce() -> R) -> R {
     })
 }
 
+fn idle_time() -> Option<Duration> {
+    let text = std::fs::read_to_string("/proc/uptime").ok()?;
+    Duration::try_from_secs_f64(text.split_whitespace().nth(1)?.parse().ok()?).ok()
+}
+
 pub(super) fn usage() -> ThreadUsage {
     let Ledger { threads, running, waiting } = &mut *LEDGER.lock();
     let (mut is_one_asleep, mut is_one_at_work) = (false, false);
@@ -92,6 +97,7 @@ pub(super) fn usage() -> ThreadUsage {
     ThreadUsage {
         running: *running,
         waiting: *waiting,
+        idle: idle_time().unwrap_or_default(),
         is_blocked: is_one_asleep && !is_one_at_work,
     }
 }
