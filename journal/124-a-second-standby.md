@@ -27,5 +27,19 @@ at most 2 s, while any member is still opening. The same keeps a straggler from 
 
 `scripts/stalls.py target/release/conclave`: 8 instances, 24 disks, 3,000 connections and 40,000 a second, on a quiet 32-core machine.
 
-One run, before the change to joining, as the longest wait: no fault 28 ms, the hub killed 181, the next 221, both rejoining 189,
-all restarted in turn 48, and everything killed 2,736, for 500 of which nothing ran.
+The longest wait of any payment, in milliseconds, in three runs at debe51f and in one before the change to joining:
+
+| | bound | before | run 1 | run 2 | run 3 |
+|---|---|---|---|---|---|
+| no fault | | 28 | 33 | 14 | 20 |
+| the hub is killed | 500 | 181 | 230 | 187 | 209 |
+| the next one, 10 s later | 500 | 221 | 225 | 211 | 184 |
+| both rejoin together | 100 | **189** | 31 | 57 | 65 |
+| all eight are restarted in turn | 250 | 48 | 98 | 63 | 75 |
+| every process is killed, and started 0.5 s later | 5,000 | 2,736 | 3,506 | 4,112 | 2,818 |
+
+After each failure but the last, p99 was over 25 ms for at most 1 s. Of a kill's 0.2 s, 60 to 110 ms pass before the dying process's
+sockets have closed, 6 go to the ballot and the fence, and about 60 to sealing its log and opening its pages.
+
+**Not measured:** separate machines; the old code on this quiet machine, so the gain of the second standby rests on the one run
+at the top; and its cost at the highest rate. The script does not verify the books. Killing processes is not a loss of power.
