@@ -54,7 +54,8 @@ impl Settings {
         // A few runs must fit the headroom of a small disk group.
         let capacity: u64 = config.disks.iter().map(|disk| disk.size.0).sum();
         let runs = &mut settings.transaction.runs;
-        runs.run_bytes = (capacity / 128).clamp(settings.storage.extent_size, runs.run_bytes);
+        let extent = settings.storage.extent_size;
+        runs.run_bytes = (capacity / 128 / extent * extent).clamp(extent, runs.run_bytes);
         pages.redo.capacity_bytes = instance.redo.0;
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
         if let Some(seconds) = tuning.checkpoint_interval_seconds {

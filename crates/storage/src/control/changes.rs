@@ -49,7 +49,9 @@ impl Control {
         self.node.runtime.probe("storage: step asked");
         // A file in quarantine waits, but without keeping other files waiting.
         let (_changing, file) = loop {
+            let next = self.next_change.lock().await;
             let changing = self.changing.lock().await;
+            drop(next);
             let file = self.catalog.read(|catalog| catalog.named(name).cloned());
             match &file {
                 Some(file) if self.catalog.read(|catalog| catalog.is_shrinking(file.id)) => {

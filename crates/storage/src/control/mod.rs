@@ -40,6 +40,8 @@ pub(crate) struct Control {
     contents_limit: usize,
     /// Held by a change to a file from its first look at the catalog until it is in the catalog.
     changing: Mutex<()>,
+    /// Members' changes wait here for `changing`, so that a move or a resync is behind two at most.
+    next_change: Mutex<()>,
     /// Held, before `changing`, by whoever changes the goal or makes an epoch for it.
     reshaping: Mutex<()>,
     /// What kept the rebalancing from its last step.
@@ -71,6 +73,7 @@ impl Control {
             log: Mutex::new(log),
             queue,
             changing: Mutex::new(()),
+            next_change: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),

@@ -329,6 +329,33 @@ fn a_file_that_grew_in_small_steps_is_moved_at_the_rate_that_was_asked_for() {
     });
 }
 
+/// Flushes and compactions make and delete files all the time, and must not keep a disk from being emptied.
+#[test]
+fn a_move_does_not_queue_behind_all_who_wait_to_change_files() {
+    simulate(0..2, |world| async move {
+        world.configure(|settings| settings.device.latency = 8 * MILLISECOND..9 * MILLISECOND);
+        let cluster = start(&world, 4, 3).await;
+        let life = cluster.next_life(1).await;
+        let (group, extent) = (life.layers, cluster.group(1).await.extent_size());
+        for number in 0..20 {
+            group.create(&format!("still/{number}"), extent, Options::database()).await.unwrap();
+        }
+        for number in 0..40 {
+            let (group, name) = (group.clone(), format!("passing/{number}"));
+            life.runtime.spawn(async move {
+                while group.create(&name, extent, Options::database()).await.is_ok() {
+                    drop(group.delete(&name).await);
+                }
+            });
+        }
+        let (began, request) =
+            (world.elapsed(), Reshape { bytes_per_second: Some(1 << 30), ..remove(4) });
+        cluster.carry_out(&request).await;
+        let took = world.elapsed() - began;
+        assert!(took < 30 * SECOND, "it took {took:?}");
+    });
+}
+
 #[test]
 fn mistakes_are_refused_and_change_nothing() {
     simulate(0..2, |world| async move {
