@@ -17,7 +17,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use conclave_runs::{Levels, Listed, NewRun, Rank, Scan};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, Key, TreeId};
-use conclave_types::{Direction, KeyRange, codec};
+use conclave_types::{Direction, KeyBuffer, KeyRange, codec};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -28,6 +29,7 @@ use crate::{Database, Error, Intent, RESERVED, Result, Rows, Transaction};
 pub(crate) const PATCHED_KEY: &[u8] = &[RESERVED, b'p'];
 
 const READ_BYTES: usize = 128 << 10;
+const READS_AT_ONCE: usize = 32;
 
 /// Sorted entries and tombstones that no tree lists yet. Their files last while a clone does.
 #[derive(Clone)]
@@ -80,6 +82,18 @@ impl Patch {
 
     pub(crate) fn reader_of(&self, range: KeyRange, direction: Direction) -> PatchReader {
         PatchReader(self.levels.scan(range, direction))
+    }
+
+    /// Whether it has an entry, a tombstone included, for one of the keys.
+    pub(crate) async fn has_any(&self, database: &Database, keys: &[KeyBuffer]) -> Result<bool> {
+        let doubtful = Vec::from_iter(keys.iter().filter(|key| !self.levels.excludes(key)));
+        for wave in doubtful.chunks(READS_AT_ONCE) {
+            let reads = try_join_all(Vec::from_iter(wave.iter().map(|key| self.levels.entry(key))));
+            if database.unless_blocked(reads).await?.iter().any(Option::is_some) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Frees one that has no clone, without waiting for a sweep.

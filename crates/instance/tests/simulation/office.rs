@@ -4,6 +4,7 @@
 //! Units only move between rows, or are minted and counted. A clock ticks, and each tick notes how many
 //! summaries it saw, as each summary notes the clock. Together they must have one serial order.
 
+use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
@@ -12,6 +13,7 @@ use futures::future::join_all;
 use crate::client::{Client, Form, Outcome};
 use crate::connection::Statement;
 use crate::disks;
+use crate::drains::{self, ask, code, connect};
 use crate::faults::Faults;
 use crate::ledger::Ledger;
 use crate::run::{PATIENCE, Run, SECOND, Trouble};
@@ -184,7 +186,6 @@ fn large_work_has_a_serial_order_beside_small() {
     simulate(0..16, the_office_is_struck).assert_reached(&[
         "sql: a draft caught up",
         "sql: a draft took its place at its snapshot",
-        "sql: a change concerned a watch",
         "sql: an index that is being built caught up",
         "transaction: patches were listed",
     ]);
@@ -207,4 +208,103 @@ fn each_way_of_listing_a_patch_wrongly_is_caught() {
     for bug in [Bug::PatchOverUnflushedLeaves, Bug::IgnorePatches, Bug::SnapshotsIgnorePatches] {
         catch_bug(bug, 0..100, the_office_is_struck);
     }
+}
+
+/// Each statement sees what the earlier ones have patched, and nothing that was undone.
+#[test]
+fn patches_and_single_writes_follow_each_other_in_one_transaction() {
+    simulate(0..2, |world| async move {
+        let cluster = drains::start(&world, 2).await;
+        let (mut own, mut other) = (connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap());
+        let fill = |first: i64| {
+            format!("INSERT INTO t SELECT g, g, 1, repeat('x', CASE WHEN g % 100 = 0 THEN 5000 ELSE 200 END)
+                FROM generate_series({first}, {first} + 2499) g")
+        };
+        let sums = "SELECT count(*), sum(n), (SELECT count(*) FROM t WHERE n = 2) FROM t";
+        let steps = [
+            ("CREATE TABLE t (id int PRIMARY KEY, tag int UNIQUE, n int, pad text); CREATE INDEX ON t (n)", None),
+            (&fill(1), None),
+            ("BEGIN; UPDATE t SET n = 2 WHERE id = 1", None),
+            (&fill(2501), Some([5000, 5001, 1])),
+            ("UPDATE t SET n = n + 1, pad = 'y' WHERE id < 4001", Some([5000, 9001, 3999])),
+            ("DELETE FROM t WHERE id = 3000; SAVEPOINT s", Some([4999, 8999, 3998])),
+            ("DELETE FROM t WHERE id > 10", Some([10, 21, 9])),
+            ("ROLLBACK TO s", Some([4999, 8999, 3998])),
+            ("DELETE FROM t WHERE id BETWEEN 2 AND 2000", Some([3000, 5001, 1999])),
+        ];
+        for (step, expected) in steps {
+            assert_eq!(ask(&mut own, step).await.error, None, "{step}");
+            if let Some(expected) = expected {
+                assert_eq!(ask(&mut own, sums).await.results, [[expected]], "{step}");
+            }
+        }
+        assert_eq!(code(&ask(&mut own, &format!("SAVEPOINT s; {}", fill(4000))).await), Some("23505"));
+        assert_eq!(ask(&mut other, sums).await.results, [[[2500, 2500, 0]]]);
+        assert_eq!(ask(&mut own, "ROLLBACK TO s; COMMIT").await.error, None);
+        assert_eq!(ask(&mut other, sums).await.results, [[[3000, 5001, 1999]]]);
+        let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+        assert_eq!(session.unwrap().check(false).await.unwrap().problems.len(), 0);
+    })
+    .assert_reached(&["transaction: patches were listed"]);
+}
+
+/// An index outlives an unrelated table that takes its identifier, and stops no writer before its commit.
+#[test]
+fn an_open_index_build_stops_nobody_and_catches_up() {
+    simulate(0..2, |world| async move {
+        let cluster = drains::start(&world, 2).await;
+        let (mut own, mut other) =
+            (connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap());
+        let create = "CREATE TABLE t AS SELECT g AS id, g AS tag FROM generate_series(1, 3000) g";
+        for step in [create, "BEGIN; CREATE UNIQUE INDEX by_tag ON t (tag)"] {
+            assert_eq!(ask(&mut own, step).await.error, None);
+        }
+        let meanwhile = "CREATE TABLE u (id int PRIMARY KEY); UPDATE t SET tag = 3001 - tag WHERE id IN (1, 3000);
+            INSERT INTO t VALUES (0, 0)";
+        assert_eq!(ask(&mut other, meanwhile).await.error, None);
+        let builds = world.probe_count("sql: a draft caught up");
+        assert_eq!(ask(&mut own, "COMMIT").await.error, None);
+        assert_eq!(world.probe_count("sql: a draft caught up"), builds + 1);
+        assert_eq!(world.probe_count("sql: the catalog changed under a draft"), 0);
+        let questions = "SELECT id FROM t WHERE tag IN (0, 1) ORDER BY 1;
+            SELECT count(*) - count(DISTINCT oid) FROM pg_class";
+        assert_eq!(ask(&mut other, questions).await.results.concat(), [[0], [3000], [0]]);
+    });
+}
+
+/// While the large statement waits for its commit, another transaction makes one small change.
+#[test]
+fn a_draft_commits_unless_a_change_concerns_it() {
+    const SCHEMA: &str = "DROP TABLE IF EXISTS t, child, parent;
+        CREATE TABLE parent (id int PRIMARY KEY, n int); CREATE TABLE t (id int PRIMARY KEY, n int);
+        INSERT INTO parent VALUES (0, 0), (1, 0), (2, 0); CREATE TABLE child (id int REFERENCES t);
+        INSERT INTO t SELECT g, g % 2 FROM generate_series(1, 6000) g";
+    let (purge, key) =
+        ("DELETE FROM t WHERE n + 0 = 0", "ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES parent");
+    let cases = [
+        (purge, "INSERT INTO t VALUES (0, 1); INSERT INTO child VALUES (1)", true),
+        (purge, "INSERT INTO t VALUES (0, 0)", false),
+        (purge, "UPDATE t SET n = 0 WHERE id = 1", false),
+        (purge, "INSERT INTO child VALUES (2)", false),
+        ("ALTER TABLE t ADD CHECK (n < 2)", "INSERT INTO t VALUES (0, 1)", true),
+        ("ALTER TABLE t ADD CHECK (n < 2)", "INSERT INTO t VALUES (0, 2)", false),
+        (key, "INSERT INTO t VALUES (0, 2); UPDATE parent SET n = 1", true),
+        (key, "INSERT INTO t VALUES (0, 3)", false),
+        (key, "DELETE FROM parent WHERE id = 1", false),
+        ("CREATE UNIQUE INDEX ON t ((abs(id)))", "INSERT INTO t VALUES (-1, 0)", false),
+    ];
+    simulate(0..2, move |world| async move {
+        let cluster = drains::start(&world, 2).await;
+        let (mut own, mut other) =
+            (connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap());
+        for (large, small, commits) in cases {
+            for step in [SCHEMA, "BEGIN", large] {
+                assert_eq!(ask(&mut own, step).await.error, None, "{step}");
+            }
+            assert_eq!(world.within(SECOND, ask(&mut other, small)).await.error, None);
+            let reply = ask(&mut own, "COMMIT").await;
+            assert_eq!(code(&reply), (!commits).then_some("40001"), "{large}, then {small}");
+        }
+    })
+    .assert_reached(&["sql: a change concerned a watch"]);
 }

@@ -123,8 +123,8 @@ impl Transaction {
         self.draft().footprint.lock().rely_on_rows_of(tree);
     }
 
-    /// Writes all of `patch`. Its keys must have been read, or be watched, or follow from keys that are.
-    /// If it `claims_keys`, then they were found free by [`Self::look_up_all`], and are watched here.
+    /// Writes all of `patch`. A change of one of its keys makes the draft stale. If it `claims_keys`,
+    /// then they were found free by [`Self::look_up_all`], and that holds even once it is undone.
     pub async fn apply_patch(
         &mut self,
         tree: TreeId,

@@ -11,7 +11,7 @@ use conclave_types::{KeyBuffer, KeyRange};
 
 use super::Applied;
 use crate::snapshot::Snapshot;
-use crate::{Database, RESERVED, Result, Rows, Transaction};
+use crate::{Database, Error, RESERVED, Result, Rows, Transaction};
 
 /// The time between two snapshots.
 #[derive(Clone)]
@@ -48,6 +48,9 @@ impl Changes {
             return Ok(None);
         }
         let Round { from, to, .. } = &self.round;
+        if !from.covers(self.tree) {
+            return Err(Error::Conflict);
+        }
         let (keys, before) = from.changed_until(to, self.tree, &mut self.rest).await?;
         Ok(Some(Changed { keys, before, after: Rows::default() }))
     }
@@ -90,7 +93,8 @@ impl Transaction {
 
     async fn reads_stand(&self, round: &Round, tree: TreeId) -> Result<bool> {
         let reads = self.draft().footprint.lock().reads_of(tree);
-        let is_claim = |it: &&Applied| it.tree == tree && it.claims_keys;
+        // An entry that has come into the delta since the flush would hide the patch's, whatever it holds.
+        let is_claim = |it: &&Applied| it.tree == tree && (it.claims_keys || !it.is_undone);
         let claims = Vec::from_iter(self.draft().patches.iter().filter(is_claim));
         let mut changes = round.changes(tree);
         if claims.is_empty() && !reads.relies_on_rows {
@@ -101,12 +105,8 @@ impl Transaction {
             if keys.iter().any(|key| reads.contains(key)) {
                 return Ok(false);
             }
-            for (claim, key) in claims
-                .iter()
-                .flat_map(|it| keys.iter().map(move |key| (it, key)))
-                .collect::<Vec<_>>()
-            {
-                if self.database.unless_blocked(claim.patch.levels.entry(key)).await?.is_some() {
+            for claim in &claims {
+                if claim.patch.has_any(&self.database, &keys).await? {
                     return Ok(false);
                 }
             }
