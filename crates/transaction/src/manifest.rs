@@ -238,6 +238,10 @@ impl Database {
         edit: &Edit,
         target: Rank,
     ) -> Result<bool> {
+        // Only its maker's hold keeps a new run from the sweep until it is listed.
+        let is_moved = |run: RunId| edit.removed.iter().any(|&(_, removed)| removed == run);
+        let is_safe = |run: RunId| run.maker == self.me() || is_moved(run);
+        assert!(edit.added.iter().all(|it| is_safe(it.meta.id)), "only its maker lists a new run");
         self.publish(tree, |manifest| {
             manifest.levels.admits(edit, target).then(|| (manifest.generation(), edit.clone()))
         })

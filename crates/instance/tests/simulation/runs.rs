@@ -35,16 +35,20 @@ pub async fn meddle(run: Run) {
             run.runtime.probe(SEVERAL_LEVELS);
         }
         let rival = async |_| {
+            // A plan belongs to the instance that drew it up, and goes stale while that one sleeps.
+            let stack = run.any_stack().await;
+            let known = stack.database.known_manifests().remove(&tree);
+            let plan = known.and_then(|it| it.levels.next_compaction(&BTreeSet::new()));
             run.sleep_up_to(*run.world.choose(&[MILLISECOND, 100 * MILLISECOND])).await;
-            let (choice, levels) = (run.below(10), manifest.levels.clone());
+            let choice = run.below(10);
             let work = move |Stack { compactor, .. }| async move {
-                match (choice, levels.next_compaction(&BTreeSet::new())) {
+                match (choice, plan) {
                     (0, _) => compactor.sweep().await,
                     (1 | 2, Some(compaction)) => compactor.compact(tree, &compaction, 0).await,
                     _ => compactor.flush(tree).await,
                 }
             };
-            inside(run.any_stack().await, work).await
+            inside(stack, work).await
         };
         let rivals = join_all((0..*run.world.choose(&[1, 2, 3])).map(rival));
         // One of them may be paused.
