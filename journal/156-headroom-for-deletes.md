@@ -18,6 +18,11 @@ While the group is full, any tombstone is worth a merge, and one member compacts
 The simulation fills three disks with a table and its index, deletes all rows in scattered batches, and demands that nine tenths as many fit again.
 The simulation of the whole stack pretends at random that room is short, so that merges are cut under every fault.
 
+With real processes (d97a192, unoptimised, on a busy machine), three disks of 384 MiB were filled with rows of 1 KB in random order, and all was restarted.
+Half the rows were then deleted, in ranges all over the table. Every delete succeeded at once, but **the space came back only after two minutes**: 132 MiB of debt had to be
+paid first, in pieces. The runs went from 243 to 121 MiB, and new rows fitted again. Meanwhile up to 1,100 of 1,140 MiB were in use, since the
+least piece takes an extent of 4 MiB. A still smaller group might get stuck that way, and then needs `TRUNCATE`, `DROP` or a disk.
+
 **Left.** Which trees have tombstones in their leaves is known only in the hub's memory. After a change of hub they are flushed with that tree's next delete or
 ordinary flush. A statement that both deletes and writes rows gets no headroom. The file of pages never shrinks.
 
