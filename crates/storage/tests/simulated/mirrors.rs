@@ -288,6 +288,36 @@ fn a_stray_write_of_an_evicted_node_is_wiped_from_a_returning_disk() {
     });
 }
 
+/// Nobody can fence a disk that only the evicted node reaches, so its write does land there.
+#[test]
+fn a_write_that_lands_after_its_writers_eviction_is_wiped_from_a_returning_disk() {
+    simulate(0..24, |world| async move {
+        let (cluster, file) = cluster_with_file(&world, Options::database()).await;
+        let group = cluster.group(1).await;
+        let copy = map_of(&group, "file").await.unwrap().extents().next().unwrap()[0];
+        let (away, doomed) = (copy.disk.0, cluster.file(3, "file").await);
+        world.sleep(Duration::from_secs(12)).await;
+        let writer = cluster.next_life(3).await.runtime;
+        cluster.node(3).pause();
+        writer.spawn(async move { write_block(&doomed, 0, 666).await });
+        (1..=2).for_each(|node| world.cut(&cluster.node(node), &cluster.disk(away)));
+        until_state(&cluster, away, DiskState::Offline, PATIENCE).await;
+        cluster.members([1, 2]).await;
+        // It must not hear of its eviction before it has written.
+        let others = (1..=4).filter(|&disk| disk != away).map(|disk| cluster.disk(disk));
+        for other in others.chain([cluster.node(1), cluster.node(2)]) {
+            world.cut(&cluster.node(3), &other);
+        }
+        cluster.node(3).resume();
+        let stray = || cluster.drive(away).peek(device_offset(&group, copy), BLOCK_SIZE);
+        world.until(Duration::from_secs(1), || stray() == block_of(666)).await;
+        cluster.node(3).kill();
+        world.heal();
+        assert_sound(&cluster).await;
+        assert_filled(&file, 1).await;
+    });
+}
+
 #[test]
 fn a_resync_keeps_to_its_rate_shows_progress_and_ends_under_constant_writes() {
     let coverage = simulate(0..12, |world| async move {

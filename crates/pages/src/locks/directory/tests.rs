@@ -87,7 +87,7 @@ fn a_recall_that_crosses_an_eviction_ends_at_the_disk_and_leaves_nothing_behind(
 }
 
 #[test]
-fn a_dead_owners_page_waits_for_the_logs_even_if_a_survivor_partitions_it() {
+fn a_dead_owners_page_waits_for_the_logs_even_if_a_survivor_shares_it() {
     let mut scene = Scene::new();
     let [master, owner, sharer, writer] = scene.nodes;
     scene.request(owner, Mode::Exclusive, 1);
