@@ -17,3 +17,7 @@ A parent is assumed to *exist*, whatever its value, so an upload that refers to 
 **Not chosen: forwarding the `COPY`'s text.** The hub would parse for all instances, and do the cold look-ups.
 
 **Left as it was.** A transaction that has scanned a range, or made a tree, settles its assumptions at its origin. `ON CONFLICT` assumes nothing.
+
+**Measured** once, on a 32-core machine that others kept at a load of over 100. Eight instances; 200,000 rows with two random unique keys, 5,000 to a `COPY`: 4.2 s through one
+client and 2.4 s through eight, both including the shell that makes the rows. On eight real machines the hub's one redo log bounds all batches together at about a million rows a
+second, where bd4fd95 loaded 4.4 million *sorted* rows a second through eight logs. That is the cost. A `COPY` of millions of rows avoids it (journal 162).

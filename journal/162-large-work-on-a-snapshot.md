@@ -59,3 +59,34 @@ random. Reading the code again found that a draft which gave up its holds to let
 
 **Bulk loads** now sort through runs, and a result larger than half the cache stays in them. A file costs a change of the metadata, about 30 ms in the simulator, so a
 batch is never smaller than an extent, and only the last output is stamped.
+
+A draft at first checked only an insert's patches against the keys written meanwhile, since any other entry changes only with its row. But whatever moves an index entry from
+the runs into the delta without changing the row would then hide the patch's tombstone. Every patch is checked now.
+
+## Measured
+
+One run each at about af6045d, on a 32-core machine that others kept at a load of 100 to 160, so these are upper bounds. Three instances with caches of 512 MiB;
+`conclave bench --case customers --accounts 100000 --history 1000000 --steps load`, then `--steps run --rate 3000 --connections 100` around each statement, sent by `psql` to the second instance.
+
+| beside the payments | took | p99 | longest payment |
+|---|---|---|---|
+| nothing | | 7 ms | 13 ms |
+| `CREATE INDEX ON transfers (payer)` | 2.0 s | 10 | 24 |
+| the same at 12,000 a second (19 and 33 ms without it) | 4.5 s | **111** | 137 |
+| `ADD CHECK` | 0.8 s | 10 | 22 |
+| `ADD FOREIGN KEY (payer) REFERENCES accounts` | 4.3 s | 14 | 26 |
+| `INSERT` of a million transfers with random keys, and that index | 3.4 s | 10 | 26 |
+| `UPDATE` of 300,000 | 0.5 s | 11 | 30 |
+| `DELETE ... RETURNING` of 200,000 into an archive | 1.1 s | 13 | 43 |
+| `DELETE` of 800,000, by a scan of the whole table | 2.0 s | 10 | 17 |
+| `CREATE TABLE AS` of 80,000 sums, twice | 7.1 and 1.0 s | **51 and 153** | 84 and 212 |
+
+The last wrote its rows in the commit that changes the schema version, which every payment waits for. A draft now loads them in bulk first.
+Six `COPY`s of a million sorted rows each, at once into one table, took 4.2 s. A role that stored the sum of 5 million accounts and then slept for 10 s cost a payment at most 82 ms.
+Nothing here was measured at 40,000 a second, or beside PostgreSQL.
+
+## Not done
+
+- Each patch ends the older snapshots' reading of its table, those of other drafts included. Concurrent large `COPY`s keep their patches, but check their keys again.
+- The flush before a patch runs at the draft's instance, and takes the delta's leaves from the hub for a moment.
+- A large `DELETE` from a table that is referred to reads its children whole, even where an index would do.

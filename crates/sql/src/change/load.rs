@@ -182,11 +182,11 @@ impl Changer<'_, '_> {
 
     fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
-        let is_shared = !work.is_fresh(modify.table.tree);
         match (modify.is_insert(), work.prefers_loads) {
             (true, true) => SMALL_INSERT_BYTES.min(settings.load_threshold_bytes),
-            // A draft's writes go through the leaves while the table is held.
-            _ if may_patch && work.is_draft() && is_shared => settings.load_threshold_bytes / 16,
+            // A draft's writes go through the leaves in the commit that changes the schema version,
+            // for which every transaction waits.
+            _ if may_patch && work.is_draft() => settings.load_threshold_bytes / 16,
             // Rewriting a table to change a small part of it is the last resort.
             (false, false) if !may_patch => settings.operator_memory_bytes / 8 * 7,
             _ => settings.load_threshold_bytes,
