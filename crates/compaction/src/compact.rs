@@ -153,7 +153,7 @@ impl Compactor {
         Ok(())
     }
 
-    async fn delete(self, runs: Vec<RunId>) {
+    pub(crate) async fn delete(self, runs: Vec<RunId>) {
         self.runtime().sleep(self.settings.delete_delay).await;
         for run in runs {
             if let Err(error) = self.database().runs().delete(run).await {

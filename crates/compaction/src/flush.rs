@@ -4,26 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use conclave_mesh::Channel;
 use conclave_runs::{NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{
     Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId, unless_tombstone,
 };
 use conclave_tree::{Generation, Key, Leaf, Step};
-use conclave_types::{Member, codec};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::Compactor;
-use crate::budget::Budget;
+use crate::report::{Advice, Agenda, Reporter};
 
 /// About a tenth of a millisecond of work, after which payments get a turn.
 const ROWS_PER_TURN: usize = 1024;
 const LEAVES_PER_TURN: usize = 8;
 /// What a leaf of a delta typically holds.
-const LEAF_BYTES: usize = 2048;
+pub(crate) const LEAF_BYTES: usize = 2048;
 
 /// How often in a row a flush that was asked for may lose a slice to a rival.
 const DEFEATS_MAX: usize = 32;
@@ -33,12 +31,17 @@ const DRAFT_PACE: u64 = 128 << 20;
 /// Each has up to three slices in memory.
 const FLUSHES_MAX: usize = 2;
 
+/// Bytes a second. Until its flush ends, an oversized tree costs more than that.
+const OVERSIZED_PACE: u64 = 48 << 20;
+
 type Writing = Task<Result<(Slice, NewRun)>>;
 
 /// Which entries a flush moves. One that it leaves is like one that has changed since it was copied.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Take {
     All,
+    /// All, and the emptied leaves are merged at once, as they are too many to fill again.
+    AllAndLeaves,
     Tombstones,
 }
 
@@ -50,44 +53,68 @@ struct Slice {
     /// Where the next slice begins, unless this is the last.
     high: Option<Vec<u8>>,
     entries: Rows,
+    take: Take,
     pace: Pace,
 }
 
 impl Compactor {
     /// The hub flushes for all, since it has most leaves, and rivals would undo each other's work.
     pub(crate) async fn keep_flushing(self) {
-        let (database, budget) = (self.database(), Arc::new(Mutex::new(Budget::default())));
-        let shared = budget.clone();
-        self.serve_reports(&budget);
-        let pace = Pace::new(Pace::UNLIMITED);
-        let mut flushing = BTreeMap::<TreeId, Task<()>>::new();
+        let (database, agenda) = (self.database(), Arc::new(Mutex::new(Agenda::default())));
+        self.serve_reports(&agenda);
+        self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
+        let (pace, mut reporter) = (Pace::new(Pace::UNLIMITED), Reporter::default());
+        let mut busy = BTreeMap::<TreeId, Task<()>>::new();
         loop {
             self.runtime().sleep(self.settings.tick).await;
-            budget.lock().add(database.take_growth(), &self.settings);
-            flushing.retain(|_, task| task.now_or_never().is_none());
+            let mut report = reporter.next(database);
+            busy.retain(|_, task| task.now_or_never().is_none());
             let is_rival = self.runtime().buggify("flush: a rival");
-            if let Some(hub) = self.router.other_hub().filter(|_| !is_rival) {
-                let growth = budget.lock().take_all();
-                database.slow_large_commits(self.report(hub, growth).await);
-                continue;
-            }
-            let (manifests, mut budget) = (database.known_manifests(), budget.lock());
-            let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
-            let may = |tree| depth(tree) < self.settings.depth_max && !flushing.contains_key(&tree);
-            if flushing.len() < FLUSHES_MAX
-                && let Some((tree, take)) = self.next_flush(&mut budget, may)
-            {
-                let flush = self.clone().flush_or_rest(tree, take, pace.clone(), shared.clone());
-                flushing.insert(tree, self.runtime().spawn_owned(flush));
-            }
-            pace.set(budget.pace(&self.settings));
-            database.slow_large_commits(budget.is_overdrawn(&self.settings));
+            let advice = if let Some(hub) = self.router.other_hub().filter(|_| !is_rival) {
+                report.growth.extend(agenda.lock().budget.take_all());
+                self.report(hub, report).await
+            } else {
+                agenda.lock().hear(report, &self.settings);
+                self.start_what_is_due(&agenda, &mut busy, &pace);
+                let mut agenda = agenda.lock();
+                let is_behind = agenda.budget.is_overdrawn(&self.settings);
+                let mut warm_trees = agenda.usage.close_tick();
+                warm_trees.retain(|&tree| database.has_runs_of(tree));
+                agenda.advice = Advice { is_behind, warm_trees };
+                agenda.advice.clone()
+            };
+            database.slow_large_commits(advice.is_behind);
+            database.set_warm_trees(advice.warm_trees);
         }
+    }
+
+    fn start_what_is_due(
+        &self,
+        shared: &Arc<Mutex<Agenda>>,
+        busy: &mut BTreeMap<TreeId, Task<()>>,
+        pace: &Pace,
+    ) {
+        let (manifests, mut agenda) = (self.database().known_manifests(), shared.lock());
+        let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
+        let may = |tree| depth(tree) < self.settings.depth_max && !busy.contains_key(&tree);
+        if busy.len() < FLUSHES_MAX
+            && let Some((tree, take)) = self.next_flush(&mut agenda, may)
+        {
+            let flush = self.clone().flush_or_rest(tree, take, pace.clone(), shared.clone());
+            busy.insert(tree, self.runtime().spawn_owned(flush));
+        }
+        let has_room = busy.len() <= FLUSHES_MAX && !self.room.get().is_full;
+        let may = |tree| has_room && !busy.contains_key(&tree);
+        if let Some((tree, retrieval)) = agenda.retrievals.take_due(&self.settings, may) {
+            let retrieval = self.clone().retrieve_or_rest(tree, retrieval, shared.clone());
+            busy.insert(tree, self.runtime().spawn_owned(retrieval));
+        }
+        pace.set(agenda.budget.pace(&self.settings));
     }
 
     fn next_flush(
         &self,
-        budget: &mut Budget,
+        Agenda { budget, usage, .. }: &mut Agenda,
         may: impl Fn(TreeId) -> bool,
     ) -> Option<(TreeId, Take)> {
         if self.room.get().is_full
@@ -95,32 +122,26 @@ impl Compactor {
         {
             return Some((tree, Take::Tombstones));
         }
-        budget.take_due(&self.settings, may).map(|tree| (tree, Take::All))
+        let is_wanted = !self.room.get().is_full && self.settings.promoted_bytes < u64::MAX;
+        let oversized = usage.take_oversized(|tree| is_wanted && may(tree));
+        let grown = || Some((budget.take_due(&self.settings, may)?, Take::All));
+        oversized.map(|tree| (tree, Take::AllAndLeaves)).or_else(grown)
     }
 
-    /// Returns whether the hub's flushes are behind. A report that is lost only puts one off.
-    async fn report(&self, hub: Member, growth: Vec<(TreeId, Growth)>) -> bool {
-        if growth.is_empty() && !self.database().is_slowing_large_commits() {
-            return false;
-        }
-        let call = self.membership().mesh().call(hub, Channel::Growth, &codec::encode(&growth));
-        let reply = self.runtime().timeout(self.settings.retry_pause, call).await;
-        matches!(reply, Ok(Ok(reply)) if codec::decode(&reply).is_ok_and(|is_behind| is_behind))
-    }
-
-    fn serve_reports(&self, budget: &Arc<Mutex<Budget>>) {
-        let (budget, settings) = (budget.clone(), self.settings.clone());
-        self.membership().mesh().serve_calls(Channel::Growth, move |_, message| {
-            let growth: Vec<_> = codec::decode(&message).expect("a member sends only reports");
-            let mut budget = budget.lock();
-            budget.add(growth, &settings);
-            std::future::ready(codec::encode(&budget.is_overdrawn(&settings)))
-        });
-    }
-
-    async fn flush_or_rest(self, tree: TreeId, take: Take, pace: Pace, budget: Arc<Mutex<Budget>>) {
+    async fn flush_or_rest(self, tree: TreeId, take: Take, pace: Pace, agenda: Arc<Mutex<Agenda>>) {
         let began = self.runtime().now();
-        match self.flush_at(tree, take, pace).await {
+        let start = if take == Take::All {
+            agenda.lock().retrievals.start_of_flush(tree)
+        } else {
+            Vec::new()
+        };
+        let pace = if take == Take::AllAndLeaves { Pace::new(OVERSIZED_PACE) } else { pace };
+        match self.flush_at((tree, start), take, pace).await {
+            Ok(()) if take == Take::AllAndLeaves => {
+                tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
+                agenda.lock().usage.forget_misses();
+                self.router.end_spreading();
+            }
             Ok(()) => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")
             }
@@ -128,18 +149,23 @@ impl Compactor {
                 self.rest_after(&error, "a flush", tree).await;
                 // It may have tombstones, which full disks must not forget.
                 let growth = Growth { tombstones: 1, ..Growth::default() };
-                budget.lock().add([(tree, growth)], &self.settings);
+                agenda.lock().budget.add([(tree, growth)], &self.settings);
             }
         }
     }
 
     /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
     pub async fn flush(&self, tree: TreeId) -> Result<()> {
-        self.flush_at(tree, Take::All, Pace::new(Pace::UNLIMITED)).await
+        self.flush_at((tree, Vec::new()), Take::All, Pace::new(Pace::UNLIMITED)).await
     }
 
     /// One slice is copied and written while the one before is published and trimmed.
-    async fn flush_at(&self, tree: TreeId, take: Take, pace: Pace) -> Result<()> {
+    async fn flush_at(
+        &self,
+        (tree, start): (TreeId, Vec<u8>),
+        take: Take,
+        pace: Pace,
+    ) -> Result<()> {
         assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
         let (written, mut to_publish) = mpsc::channel::<Writing>(1);
         let publish_all = async {
@@ -151,19 +177,19 @@ impl Compactor {
             }
             Ok(())
         };
-        tokio::try_join!(biased; publish_all, self.write_slices(tree, take, pace, written))
+        tokio::try_join!(biased; publish_all, self.write_slices((tree, start), take, pace, written))
             .map(drop)
     }
 
     async fn write_slices(
         &self,
-        tree: TreeId,
+        (tree, start): (TreeId, Vec<u8>),
         take: Take,
         pace: Pace,
         written: mpsc::Sender<Writing>,
     ) -> Result<()> {
         let mut flush = self.database().read_manifest(tree).await?.generation().next();
-        let (hub, mut next) = (self.router.other_hub(), Some(Vec::new()));
+        let (hub, mut next) = (self.router.other_hub(), Some(start));
         // Going on would take the leaves from a new hub.
         let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
         while let Some(low) = next.filter(|_| is_in_place()) {
@@ -171,7 +197,7 @@ impl Compactor {
             let slice = self.copy((tree, flush), (low, KeyRange::END), take, pace.clone()).await?;
             next = slice.high.clone();
             if !slice.entries.is_empty() {
-                place.send(self.runtime().spawn_owned(self.clone().write(slice, take)));
+                place.send(self.runtime().spawn_owned(self.clone().write(slice)));
                 flush = flush.next();
             }
         }
@@ -231,9 +257,9 @@ impl Compactor {
         let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low, &pace));
         while let Some(key) = walk.next(self).await? {
             let copy = |leaf: &Leaf| {
-                let rest = leaf
-                    .range(&key, None)
-                    .filter(|&(_, value)| take == Take::All || unless_tombstone(value).is_none());
+                let rest = leaf.range(&key, None).filter(|&(_, value)| {
+                    take != Take::Tombstones || unless_tombstone(value).is_none()
+                });
                 rest.for_each(|(key, value)| entries.push_parts(key.prefix, key.suffix, value));
             };
             walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
@@ -247,15 +273,15 @@ impl Compactor {
         // Leaves that have stayed empty are merged now, while the others are still full.
         forest.tidy().await;
         self.database().unless_blocked(forest.pages().durable(walk.step.logged_at)).await?;
-        Ok(Slice { tree, flush, low, high: walk.step.next, entries, pace })
+        Ok(Slice { tree, flush, low, high: walk.step.next, entries, take, pace })
     }
 
-    async fn write(self, slice: Slice, take: Take) -> Result<(Slice, NewRun)> {
+    async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
         let prefixer = (self.prefixers)(slice.tree).await;
         let expected_bytes = slice.entries.memory_bytes() as u64 * 5 / 8;
         let mut writer =
             self.database().runs().writer(prefixer, expected_bytes).paced(slice.pace.clone());
-        if take == Take::Tombstones {
+        if slice.take == Take::Tombstones {
             self.runtime().probe("flush: only tombstones were taken");
             writer = writer.for_purpose(Purpose::FlushingDeletes);
         }
@@ -305,6 +331,9 @@ impl Compactor {
             (walk.step, is_trimmed) = forest.trim((slice.tree, &key), slice.flush, judge).await?;
             is_whole &= is_trimmed;
             self.runtime().probe("flush: a leaf was trimmed");
+            if slice.take == Take::AllAndLeaves {
+                forest.offer_if_small(slice.tree, &key);
+            }
         }
         self.runtime().probe("flush: trimmed");
         Ok(is_whole)
@@ -332,22 +361,22 @@ impl Slice {
 }
 
 /// Goes along a tree's leaves, and fetches those that are not here in waves.
-struct Walk {
+pub(crate) struct Walk {
     tree: TreeId,
-    step: Step,
+    pub step: Step,
     leaves: usize,
     fetched: usize,
     pace: Pace,
 }
 
 impl Walk {
-    fn from(tree: TreeId, low: &[u8], pace: &Pace) -> Self {
+    pub fn from(tree: TreeId, low: &[u8], pace: &Pace) -> Self {
         let step = Step { next: Some(low.to_vec()), logged_at: Default::default() };
         Self { tree, step, leaves: 0, fetched: 0, pace: pace.clone() }
     }
 
     /// A key of the next leaf.
-    async fn next(&mut self, compactor: &Compactor) -> Result<Option<Vec<u8>>> {
+    pub async fn next(&mut self, compactor: &Compactor) -> Result<Option<Vec<u8>>> {
         let Some(key) = self.step.next.take() else { return Ok(None) };
         if self.leaves == self.fetched {
             self.fetched += compactor.database().forest().fetch_for_walk(self.tree, &key).await?;

@@ -5,6 +5,9 @@
 //! |---|---|---|
 //! | `budget` | the hub | which tree has grown enough, and is of a kind that gains from runs |
 //! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
+//! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
+//! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
+//! | `report` | the others | tell the hub what they see |
 //! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
@@ -13,7 +16,7 @@
 //!
 //! # Invariants
 //!
-//! 1. **Neither a flush nor a compaction changes any answer,** and each may stop at any step. Nobody owns
+//! 1. **No flush, retrieval or compaction changes any answer,** and each may stop at any step. Nobody owns
 //!    a tree: of two rivals, the transaction that publishes lets only one through.
 //! 2. **Only what is durable is published:** the redo of the marks, and so of the rows that were copied
 //!    under them, and every copy of the run.
@@ -30,8 +33,11 @@ mod check;
 mod compact;
 mod flush;
 mod memory;
+mod report;
+mod retrieve;
 mod room;
 mod sweep;
+mod usage;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -41,7 +47,7 @@ use conclave_cluster::Membership;
 use conclave_routing::Router;
 use conclave_runs::Prefixer;
 use conclave_runtime::{Runtime, Watched};
-use conclave_transaction::{Database, TreeId};
+use conclave_transaction::{Database, Result, Transaction, TreeId};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +56,10 @@ pub use check::{Problem, RunsReport};
 /// Says how a tree's keys fall into groups, if they do.
 pub type Prefixers = Arc<dyn Fn(TreeId) -> BoxFuture<'static, Option<Prefixer>> + Send + Sync>;
 
+/// Says whether the transaction may write to a tree, and makes its commit fail if that changes.
+pub type Gate =
+    Arc<dyn for<'a> Fn(&'a mut Transaction, TreeId) -> BoxFuture<'a, Result<bool>> + Send + Sync>;
+
 /// Sizes and times. No promise depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -57,6 +67,8 @@ pub struct Settings {
     pub delta_bytes: u64,
     /// The same for rows that came back from the runs by being updated, and are likely to be again.
     pub promoted_bytes: u64,
+    /// Rows are retrieved when scans have passed so many tombstones in the last sixteen ticks or so.
+    pub clutter_max: u64,
     /// How many bytes of rows make one flushed run.
     pub slice_bytes: usize,
     /// The pause between telling the members of a flush and trimming, for their requests under way.
@@ -84,6 +96,7 @@ impl Default for Settings {
         Self {
             delta_bytes: 128 << 20,
             promoted_bytes: 512 << 20,
+            clutter_max: 20_000,
             slice_bytes: 16 << 20,
             trim_delay: Duration::from_millis(25),
             depth_max: 24,
@@ -104,6 +117,7 @@ impl Settings {
         Self {
             delta_bytes: 2 << 10,
             promoted_bytes: 2 << 10,
+            clutter_max: 16,
             slice_bytes: 6 << 10,
             least_memory: 2 << 10,
             trim_delay: Duration::from_millis(2),
@@ -114,7 +128,8 @@ impl Settings {
 
     /// Never flushes.
     pub fn off() -> Self {
-        Self { delta_bytes: u64::MAX, promoted_bytes: u64::MAX, ..Self::default() }
+        let never = u64::MAX;
+        Self { delta_bytes: never, promoted_bytes: never, clutter_max: never, ..Self::default() }
     }
 }
 
@@ -129,6 +144,7 @@ pub struct Statistics {
     pub debt_bytes: u64,
     pub flushes: u64,
     pub flushed_bytes: u64,
+    pub retrievals: u64,
     pub compactions: u64,
     pub compacted_bytes: u64,
     /// Flushes and compactions that ended in an error.
@@ -140,6 +156,7 @@ pub struct Statistics {
 struct Counters {
     flushes: AtomicU64,
     flushed_bytes: AtomicU64,
+    retrievals: AtomicU64,
     compactions: AtomicU64,
     compacted_bytes: AtomicU64,
     failures: AtomicU64,
@@ -150,6 +167,7 @@ struct Counters {
 pub struct Compactor {
     router: Router,
     prefixers: Prefixers,
+    gate: Gate,
     settings: Arc<Settings>,
     counters: Arc<Counters>,
     room: Watched<room::Room>,
@@ -157,9 +175,9 @@ pub struct Compactor {
 
 impl Compactor {
     /// Once for each database. Its tasks run in the database's scope.
-    pub fn start(router: &Router, prefixers: Prefixers, settings: Settings) -> Self {
+    pub fn start(router: &Router, prefixers: Prefixers, gate: Gate, settings: Settings) -> Self {
         let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
-        let compactor = Self { router: router.clone(), prefixers, settings, counters, room };
+        let compactor = Self { router: router.clone(), prefixers, gate, settings, counters, room };
         compactor.runtime().spawn(compactor.clone().keep_flushing());
         compactor
             .runtime()
@@ -181,6 +199,7 @@ impl Compactor {
             debt_bytes: trees().map(|levels| levels.debt_bytes()).sum(),
             flushes: counters.flushes.load(Relaxed),
             flushed_bytes: counters.flushed_bytes.load(Relaxed),
+            retrievals: counters.retrievals.load(Relaxed),
             compactions: counters.compactions.load(Relaxed),
             compacted_bytes: counters.compacted_bytes.load(Relaxed),
             failures: counters.failures.load(Relaxed),

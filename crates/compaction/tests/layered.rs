@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_compaction::{Compactor, Prefixers, Settings};
+use conclave_compaction::{Compactor, Gate, Prefixers, Settings};
 use conclave_routing::Router;
 use conclave_runtime::{Bug, Runtime};
 use conclave_simulator::{World, catch_bug, simulate};
@@ -41,7 +41,9 @@ async fn start_slow(
                 Some(by_first_byte())
             })
         });
-        let compactor = Compactor::start(&Router::small(&database), prefixers, settings.clone());
+        let gate: Gate = Arc::new(|_, _| Box::pin(async { Ok(true) }));
+        let compactor =
+            Compactor::start(&Router::small(&database), prefixers, gate, settings.clone());
         async { Layers { database, compactor } }
     };
     let cluster = testing::start(world, 3, conclave_transaction::Settings::small(), open).await;
@@ -157,6 +159,7 @@ fn a_tree_with_runs_answers_as_a_map_does() {
         "flush: trimmed",
         "flush: a rival came first",
         "compaction: published",
+        "retrieval: trimmed",
         "transaction: a manifest was too old",
         "transaction: a before-image was read from the runs",
     ]);
@@ -164,7 +167,7 @@ fn a_tree_with_runs_answers_as_a_map_does() {
 
 #[test]
 fn mistakes_with_tombstones_and_before_images_are_caught() {
-    for bug in [Bug::NoTombstoneUntilTrim, Bug::BeforeImageIgnoresRuns] {
+    for bug in [Bug::NoTombstoneUntilTrim, Bug::RetrievalSkipsRows, Bug::BeforeImageIgnoresRuns] {
         catch_bug(bug, 0..32, answers_are_those_of_a_map);
     }
 }
@@ -242,4 +245,62 @@ fn a_dropped_tree_gives_back_its_runs() {
         assert_eq!(database.runs().files().await.unwrap(), []);
         assert!(nodes.iter().all(|node| node.database.known_manifests().is_empty()));
     });
+}
+
+/// Takes the first row from one end, and returns its key.
+async fn take_first(database: &Database, tree: TreeId, direction: Direction) -> Vec<u8> {
+    let mut transaction = database.begin();
+    let taken = committed!(transaction, {
+        let mut cursor = Cursor::prefix(tree, &[], direction, Intent::Write);
+        let key = transaction.scan(&mut cursor, 1).await?.row(0).0.to_vec();
+        transaction.delete(tree, &key)?;
+        key
+    });
+    taken.unwrap()
+}
+
+async fn a_flushed_backlog_is_consumed(world: World) {
+    const COUNT: u16 = 600;
+    let settings =
+        Settings { delta_bytes: 16 << 10, promoted_bytes: 64 << 10, ..Settings::small() };
+    let (_cluster, nodes, tree) = start(&world, settings).await;
+    let mut keys = Vec::from_iter((0..COUNT).map(|number| number.to_be_bytes().to_vec()));
+    for some in keys.chunks(20) {
+        let mut transaction = nodes[0].database.begin();
+        let outcome = committed!(transaction, {
+            some.iter().try_for_each(|key| transaction.put(tree, key, &[7; 60]))?
+        });
+        outcome.unwrap();
+    }
+    world.sleep(Duration::from_secs(2)).await;
+    nodes[0].compactor.flush(tree).await.unwrap();
+    let direction = *world.choose(&[Direction::Forward, Direction::Backward]);
+    if direction == Direction::Backward {
+        keys.reverse();
+    }
+    let mut report = nodes[1].database.begin();
+    report.use_snapshot().await.unwrap();
+    let mut everything = Cursor::prefix(tree, &[], direction, Intent::Read);
+    for key in &keys {
+        assert_eq!(&take_first(&world.choose(&nodes).database, tree, direction).await, key);
+        assert_eq!(report.scan(&mut everything, 1).await.unwrap().row(0).0, key);
+        world.sleep(Duration::from_millis(30)).await;
+    }
+    let database = &nodes[0].database;
+    for _ in 0..20 {
+        let mut idle = database.begin();
+        let all = || Cursor::prefix(tree, &[], direction, Intent::Write);
+        committed!(idle, { assert!(idle.scan(&mut all(), 1).await?.is_empty()) }).unwrap();
+        world.sleep(Duration::from_millis(100)).await;
+    }
+    let levels = &database.read_manifest(tree).await.unwrap().levels;
+    assert!(levels.runs().count() <= 1 && levels.bytes() < 16 << 10, "the rows were retrieved");
+    let leaves = database.forest().borrow_leaves(tree, &[], None, Direction::Forward, 100).await;
+    let entries: usize = leaves.unwrap().iter().map(|it| it.leaf().range(&[], None).count()).sum();
+    assert!(entries < 20, "{entries} tombstones are left");
+}
+
+#[test]
+fn a_backlog_is_retrieved_ahead_of_its_consumers() {
+    simulate(0..8, a_flushed_backlog_is_consumed);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
-use conclave_compaction::{Compactor, Prefixers};
+use conclave_compaction::{Compactor, Gate, Prefixers};
 use conclave_pages::{EmptyCache, Pages};
 use conclave_profile::Profiler;
 use conclave_routing::Router;
@@ -58,7 +58,8 @@ impl Stack {
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
-        let compactor = Compactor::start(&router, prefixers_of(&engine), settings.compaction);
+        let compactor =
+            Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
         Ok(Self {
             runtime,
@@ -75,6 +76,14 @@ impl Stack {
             scrubber,
         })
     }
+}
+
+fn gate_of(engine: &Engine) -> Gate {
+    let engine = engine.clone();
+    Arc::new(move |transaction, tree| {
+        let engine = engine.clone();
+        Box::pin(async move { engine.admits_writer(transaction, tree).await })
+    })
 }
 
 fn prefixers_of(engine: &Engine) -> Prefixers {

@@ -174,6 +174,11 @@ impl Router {
         Ok(())
     }
 
+    /// On the hub, says that what did not fit its cache has been moved out of it.
+    pub fn end_spreading(&self) {
+        self.placement.end_spreading();
+    }
+
     /// For an instance that is about to drain: waits until another is ready to be the hub.
     pub async fn await_standby(&self) {
         self.placement.await_standby().await;

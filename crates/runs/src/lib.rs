@@ -11,6 +11,7 @@
 //! | `writer`, `run` | making one run, and looking into one |
 //! | `levels`, `scan` | looking into all the runs of a tree |
 //! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
+//! | `excise` | cutting a range of keys out of all runs |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
 //! | `pins` | keeping replaced runs a while for a backup |
 //! | `verify` | checking and mending a run |
@@ -32,6 +33,7 @@
 //! 6. **Memory does not grow with the data,** but for 100 bytes for each segment of about 2 MiB.
 
 mod ends;
+mod excise;
 mod file;
 mod filter;
 mod layout;
@@ -52,6 +54,7 @@ use std::time::Duration;
 
 pub use conclave_storage::Purpose;
 pub use ends::Prefixer;
+pub use excise::{Excision, Remnants};
 pub use file::{Flaws, verify_block};
 pub use layout::{Digest, FORMAT, RunId, RunMeta};
 pub use levels::{Edit, Levels, Listed, Rank};

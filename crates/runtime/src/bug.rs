@@ -87,6 +87,8 @@ bugs! {
     NoticeBeforeCommit,
     /// A row is deleted without a tombstone from a leaf that has been copied, and not yet trimmed.
     NoTombstoneUntilTrim,
+    /// A retrieval cuts rows out of the runs that it has not brought back to the leaves.
+    RetrievalSkipsRows,
     /// A flush is published although another has taken its generation.
     FlushIgnoresRivals,
     /// A before-image says "absent" of a row that is in a run.

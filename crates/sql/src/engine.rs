@@ -198,6 +198,21 @@ impl Engine {
         self.serving(crate::check::check(self)).await
     }
 
+    /// Whether `tree` is a table's or an index's whose writers are not kept out. The transaction reads
+    /// the schema version, like any other that writes rows.
+    pub async fn admits_writer(
+        &self,
+        transaction: &mut Transaction,
+        tree: TreeId,
+    ) -> conclave_transaction::Result<bool> {
+        let catalog = self.read_catalog(transaction).await.map_err(|stop| match stop {
+            Stop::Conflict => conclave_transaction::Error::Conflict,
+            _ => conclave_transaction::Error::Unavailable,
+        })?;
+        let table = catalog.tables().find(|it| it.paths().any(|path| it.tree_of(path) == tree));
+        Ok(table.is_some_and(|table| catalog.hold_on(table.tree).is_none()))
+    }
+
     /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
     pub async fn prefixer(&self, tree: TreeId) -> Option<Prefixer> {
         let catalog = self.current_catalog().await.ok()?;

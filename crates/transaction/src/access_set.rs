@@ -55,6 +55,13 @@ pub(crate) enum Extent {
     },
 }
 
+impl Touch {
+    pub fn is_same_row_as(&self, other: &Self) -> bool {
+        matches!((&self.extent, &other.extent), (Extent::Row, Extent::Row))
+            && (self.tree, &self.key) == (other.tree, &other.key)
+    }
+}
+
 impl AccessSet {
     pub fn clear(&mut self) {
         self.touches.clear();

@@ -11,6 +11,7 @@ use conclave_runtime::Bug;
 use conclave_tree::{Generation, Leaf, TreeId};
 use conclave_types::{Direction, KeyBuffer, KeyRange, key_after};
 
+use crate::clutter::TOMBSTONES_BEARABLE;
 use crate::manifest::Manifest;
 use crate::{Database, Error, Result, Rows};
 
@@ -135,7 +136,7 @@ impl Database {
                     Box::new(ColdCursor { manifest, scan, position: KeyBuffer::new() })
                 }
             };
-            let taking = async { Ok::<_, Error>(open.take(self, range, portion).await) };
+            let taking = async { Ok::<_, Error>(open.take(self, (tree, range), portion).await) };
             match self.unless_blocked(taking).await? {
                 Err(conclave_runs::Error::Deleted(run)) => deleted = self.note_deleted(run),
                 taken => {
@@ -174,7 +175,7 @@ impl ColdCursor {
     async fn take(
         &mut self,
         database: &Database,
-        range: &KeyRange,
+        (tree, range): (TreeId, &KeyRange),
         portion: Portion,
     ) -> conclave_runs::Result<(Cold, KeyRange)> {
         let (mut rows, mut left, mut passed) = (Rows::default(), range.clone(), 0);
@@ -194,6 +195,9 @@ impl ColdCursor {
                 passed += usize::from(value.is_none());
                 !portion.is_met_by(&rows)
             });
+        }
+        if passed > TOMBSTONES_BEARABLE * rows.len().max(1) && portion.rows < usize::MAX {
+            database.note_clutter(tree, (range, direction), passed);
         }
         self.position = left.start(direction).into();
         let cold = Cold { generation: self.manifest.generation(), rows };

@@ -3,7 +3,7 @@
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Leaf, Needs, Side, Supplies, TreeId, Want, Write};
+use conclave_tree::{Generation, Latched, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
 use crate::cold::{Entry, TOMBSTONE};
@@ -326,6 +326,9 @@ impl Transaction {
             Verdict::Flushed(flushed) => return Err(Obstacle::Flushed(flushed)),
         }
         let stamp = Stamp(shared.pages.clock().tick());
+        if stamp.0.is_multiple_of(shared.settings.growth_sampling) {
+            shared.lookups.add(&self.attempt.reads);
+        }
         let logged_at = match goal {
             Goal::Check => self.attempt.reads.logged_at(&latched, &shared.last_writes),
             // This record follows all that the transaction saw, in the same log.
@@ -355,7 +358,9 @@ impl Transaction {
         let growth = self.measure_growth(&latched, stamp);
         let writes: SmallVec<[Write; 8]> = indexed()
             .map(|(want, write)| {
-                let tombstone = || self.keeps_tombstones(&latched.leaf(want)).then_some(TOMBSTONE);
+                let is_needed =
+                    || self.database.needs_tombstone(write.tree, &latched.leaf(want), write.key);
+                let tombstone = || is_needed().then_some(TOMBSTONE);
                 Write { want, key: write.key, value: write.value.or_else(tombstone) }
             })
             .collect();
@@ -366,12 +371,6 @@ impl Transaction {
         let logged = |position| shared.last_writes.note(rows, position);
         let position = latched.apply_and_tell(&writes, note, supplies, logged);
         position.inspect(|_| shared.growth.add(&growth)).map_err(Obstacle::Supplies)
-    }
-
-    /// Invariant 6. A flush that has only copied the leaf may yet publish the row.
-    fn keeps_tombstones(&self, leaf: &Leaf) -> bool {
-        let is_late = self.database.0.runtime.planted(Bug::NoTombstoneUntilTrim);
-        (if is_late { leaf.marks().trimmed } else { leaf.marks().copied }) > Generation::NONE
     }
 
     /// The reads have just been found to stand, so they give the rows that are in the runs.
@@ -421,7 +420,8 @@ impl Transaction {
         let read = reads.lookup();
         for (index, write) in (reads.len()..).zip(writes.iter()) {
             let was_read = || read.value(write.tree, write.key).flatten().is_some();
-            let growth = Growth::of(&write, &latched.leaf(index), weight, was_read);
+            let growth =
+                Growth::of(&self.database, (&write, &latched.leaf(index)), weight, was_read);
             match trees.last_mut() {
                 Some((tree, sum)) if *tree == write.tree => *sum += growth,
                 _ => trees.push((write.tree, growth)),

@@ -11,9 +11,11 @@ use conclave_runtime::{Instant, Runtime};
 use conclave_tree::Forest;
 use conclave_types::Member;
 
+use crate::clutter::ClutterMeter;
 use crate::fresh::FreshTrees;
 use crate::growth::GrowthMeter;
 use crate::last_writes::LastWrites;
+use crate::lookups::LookupMeter;
 use crate::manifest::Manifests;
 use crate::memory::Budget;
 use crate::patch::Patching;
@@ -47,6 +49,8 @@ pub(crate) struct Shared {
     pub manifests: Manifests,
     pub growth: GrowthMeter,
     pub patching: Patching,
+    pub clutter: ClutterMeter,
+    pub lookups: LookupMeter,
     pub counters: Counters,
     unique_keys: AtomicU64,
 }
@@ -117,6 +121,8 @@ impl Database {
             manifests: Manifests::new(runs),
             growth: GrowthMeter::default(),
             patching: Patching::default(),
+            clutter: ClutterMeter::default(),
+            lookups: LookupMeter::default(),
             counters: Counters::default(),
             unique_keys: AtomicU64::new(0),
             settings,

@@ -118,9 +118,16 @@ impl Transaction {
             return;
         }
         for touch in access_set.touches().take(TOUCHES_MAX) {
+            if matches!(touch.extent, Extent::Row) && database.0.lookups.is_warm(touch.tree) {
+                continue;
+            }
             let settle = |it: &Manifest| settle_in_memory(it, touch, &mut self.findings);
             let is_settled = database.0.manifests.with_known(touch.tree, settle).unwrap_or(true);
-            unsettled.extend((!is_settled && !database.is_decided_here(touch)).then_some(touch));
+            // A row that is both checked as a parent and updated is read once.
+            let is_twin = |other: &&Touch| touch.is_same_row_as(other);
+            if !is_settled && !unsettled.iter().any(is_twin) && !database.is_decided_here(touch) {
+                unsettled.push(touch);
+            }
         }
         if unsettled.is_empty() {
             return;

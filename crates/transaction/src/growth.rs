@@ -44,15 +44,15 @@ impl std::ops::AddAssign for Growth {
 impl Growth {
     /// What `write` does to `leaf`, taken `weight` times. `is_in_runs` is asked if the leaf cannot tell.
     pub(crate) fn of(
-        write: &Pending,
-        leaf: &Leaf,
+        database: &Database,
+        (write, leaf): (&Pending, &Leaf),
         weight: u64,
         is_in_runs: impl FnOnce() -> bool,
     ) -> Self {
         let bytes = |value: &[u8]| weight * (ENTRY_OVERHEAD + write.key.len() + value.len()) as u64;
-        let (nothing, keeps_tombstones) = (Self::default(), leaf.marks().copied.0 > 0);
+        let nothing = Self::default();
         match (Entry::of(leaf, write.key), write.value) {
-            (_, None) if keeps_tombstones => {
+            (_, None) if database.needs_tombstone(write.tree, leaf, write.key) => {
                 Self { added: bytes(&[]), tombstones: bytes(&[]), ..nothing }
             }
             (Entry::Decided(Some(old)), None) => Self { removed: bytes(old), ..nothing },

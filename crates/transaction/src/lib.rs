@@ -16,6 +16,7 @@
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `growth` | the immutable runs beneath a tree, and reading them ahead |
+//! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `memory` | what transactions may hold |
@@ -39,8 +40,9 @@
 //! 5. **A leaf that lacks a key defers to the runs,** of any published generation from its last trim on.
 //!    A read of runs keeps their generation, and the commit checks that under the latch too: by value
 //!    alone, a key that was inserted and flushed meanwhile would still look absent. (`cold`, `reads`)
-//! 6. **Every change goes through a leaf,** or is a patch, which has its own argument (`patch`). From the time that a flush has copied it, a delete leaves a
-//!    tombstone there. Before-images hold what a row was, wherever it lay, so flushes and compactions are
+//! 6. **Every change goes through a leaf,** or is a patch, which has its own argument (`patch`). From the time
+//!    that a flush has copied it, a delete leaves a tombstone there, unless no run can hold the row.
+//!    Before-images hold what a row was, wherever it lay, so flushes and compactions are
 //!    invisible to snapshots, which pin no run. (`commit`, `scan`)
 //!
 //! Access sets, hooks, turns and row queues make things quick or fair. No invariant rests on them.
@@ -48,6 +50,7 @@
 mod access_set;
 mod batch;
 mod bulk;
+mod clutter;
 mod cold;
 mod commit;
 mod database;
@@ -58,6 +61,7 @@ mod fresh;
 mod growth;
 mod hooks;
 mod last_writes;
+mod lookups;
 mod manifest;
 mod memory;
 mod overflow;
@@ -78,6 +82,7 @@ mod writes;
 
 pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
+pub use clutter::Clutter;
 pub use cold::unless_tombstone;
 pub use commit::{Commit, Confirmation, Validated};
 pub use conclave_runs::{Prefixer, Purpose};
@@ -89,6 +94,7 @@ pub use error::{Error, Result};
 pub use fresh::FreshTree;
 pub use growth::Growth;
 pub use hooks::Hooks;
+pub use lookups::Lookups;
 pub use manifest::Manifest;
 pub use patch::{FlushRequest, Patch, PatchReader};
 pub use rows::{Cursor, Rows, prefix_end};
@@ -102,4 +108,4 @@ pub use writes::Savepoint;
 pub const KEY_LENGTH_MAX: usize = conclave_tree::KEY_SIZE_MAX - overflow::PIECE_KEY_OVERHEAD;
 
 /// Keys that begin with this byte belong to this crate. Callers neither write nor see them.
-const RESERVED: u8 = 0xFF;
+pub const RESERVED: u8 = 0xFF;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use conclave_mesh::Channel;
-use conclave_runs::{Edit, Levels, Listed, NewRun, Rank, RunId, Store};
+use conclave_runs::{Edit, Excision, Levels, Listed, NewRun, Rank, RunId, Store};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
 use conclave_types::{HashMap, codec, number_type};
@@ -157,6 +157,14 @@ impl Database {
         &self.0.manifests.store
     }
 
+    pub fn has_runs_of(&self, tree: TreeId) -> bool {
+        self.0.manifests.with_known(tree, |_| ()).is_some()
+    }
+
+    pub fn has_runs(&self) -> bool {
+        !self.0.manifests.is_empty()
+    }
+
     /// This member's copies of all manifests.
     pub fn known_manifests(&self) -> BTreeMap<TreeId, Arc<Manifest>> {
         self.0.manifests.known.load().iter().map(|(&tree, it)| (tree, it.clone())).collect()
@@ -255,6 +263,22 @@ impl Database {
         self.publish(tree, |it| is_first(it).then(|| (it.generation().next(), edit.clone()))).await
     }
 
+    /// Cuts a range out of the runs as generation `retrieval`. Its leaves must have been marked with that,
+    /// and then been given an entry for each of its rows. Returns false if a rival came first.
+    pub async fn publish_retrieval(
+        &self,
+        tree: TreeId,
+        retrieval: Generation,
+        excision: &Excision,
+    ) -> Result<bool> {
+        self.publish(tree, |manifest| {
+            let is_next = manifest.generation().next() == retrieval;
+            (is_next && manifest.levels.admits_excision(excision))
+                .then(|| (retrieval, excision.edit.clone()))
+        })
+        .await
+    }
+
     /// Commits the edit that `decide` makes of the current manifest, and tells the members.
     async fn publish(
         &self,
@@ -324,7 +348,7 @@ impl Database {
 }
 
 impl Transaction {
-    async fn manifest(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
+    pub(crate) async fn manifest(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
         let (key, known) = (header_key(tree), self.database.0.manifests.known_or_empty(tree));
         let header =
             self.get(TreeId::MANIFESTS, &key, Intent::Read).await?.map(decode).transpose()?;

@@ -171,6 +171,11 @@ impl ReadSet {
         self.segments.push(Segment { tree, range, rows, cold, source: Some(source) });
     }
 
+    /// The tree of each key that was looked up, and whether that needed its runs.
+    pub fn lookups(&self) -> impl Iterator<Item = (TreeId, bool)> {
+        self.points.iter().map(|point| (point.tree, point.agrees_with > Generation::NONE))
+    }
+
     pub fn pages(&self) -> impl Iterator<Item = PageId> {
         let points = self.points.iter().map(|point| point.source);
         let segments = self.segments.iter().filter_map(|segment| segment.source);

@@ -6,7 +6,8 @@ use conclave_tree::{Forest, Generation, Leaf, Marks, TreeId};
 use conclave_types::BLOCK_SIZE;
 use futures::future::BoxFuture;
 
-use crate::cold::{Beneath, Cold, Portion, unless_tombstone};
+use crate::clutter::TOMBSTONES_BEARABLE;
+use crate::cold::{Beneath, Cold, Portion, TOMBSTONE, unless_tombstone};
 use crate::findings::Findings;
 use crate::overflow::Header;
 use crate::reads::Source;
@@ -129,7 +130,11 @@ impl Transaction {
             (cold, range) = Box::pin(read).await?;
             self.attempt.leaves_scanned += cold.rows.memory_bytes() / BLOCK_SIZE;
         }
+        let (slice_marks, tombstones) = (slice.marks, slice.tombstones_in(&range));
         let rows = slice.over(cold.rows.clone(), &range, cursor);
+        if slice_marks.copied > Generation::NONE {
+            self.note_clutter(cursor, &range, tombstones, rows.is_empty());
+        }
         self.attempt.reads.add_segment((tree, range.clone()), (&rows, cold, direction), source);
         self.account_for_memory()?;
         Ok(self.with_writes(rows, &range, cursor))
@@ -140,6 +145,15 @@ impl Transaction {
         match cursor.direction {
             Direction::Forward => rows.overlaid(cursor.direction, written),
             Direction::Backward => rows.overlaid(cursor.direction, written.rev()),
+        }
+    }
+
+    /// One empty leaf, or a few, may be about to fill again.
+    fn note_clutter(&self, cursor: &Cursor, range: &KeyRange, tombstones: usize, is_empty: bool) {
+        if tombstones > TOMBSTONES_BEARABLE || (is_empty && tombstones > 0) {
+            self.database.note_clutter(cursor.tree, (range, cursor.direction), tombstones);
+        } else if is_empty && self.attempt.leaves_scanned > LEAVES_FETCHED_SINGLY {
+            self.database.0.forest.offer_if_small(cursor.tree, &range.low);
         }
     }
 
@@ -279,6 +293,15 @@ impl Slice {
     fn of(leaf: &Leaf, cursor: &Cursor, limit: usize) -> Self {
         let (entries, range) = cursor.copy_from(leaf, limit);
         Self { entries, range, marks: leaf.marks() }
+    }
+
+    fn tombstones_in(&self, range: &KeyRange) -> usize {
+        let is_one = |(key, stored): &(&[u8], &[u8])| *stored == TOMBSTONE && range.contains(key);
+        if self.marks.copied == Generation::NONE {
+            0
+        } else {
+            self.entries.iter().filter(is_one).count()
+        }
     }
 
     /// The first rows of the runs beneath it, and the part of its range that they are all of.

@@ -11,7 +11,7 @@ use crate::latches::{Changes, Latches};
 use crate::node::{Node, Shape, child_value};
 use crate::spares::{Allowance, Spares};
 use crate::split::{Edit, Split, edit_in_place};
-use crate::upkeep::UNDERFULL_SIZE;
+use crate::upkeep::{Cause, UNDERFULL_SIZE};
 use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, TreeId, Want, change};
 
 /// Roughly, beyond those that its page knows of. More are posted without the usual delay.
@@ -326,6 +326,8 @@ impl Effects {
         if is_large {
             forest.0.chores.hurry();
         }
-        self.underfull.into_iter().for_each(|boundary| forest.0.chores.merge(boundary));
+        self.underfull
+            .into_iter()
+            .for_each(|boundary| forest.0.chores.merge(boundary, Cause::Deletes));
     }
 }

@@ -11,7 +11,7 @@ use crate::announce::Boundary;
 use crate::borrow::Stretch;
 use crate::latches::Changes;
 use crate::node::{Node, Shape};
-use crate::upkeep::UNDERFULL_SIZE;
+use crate::upkeep::{Cause, UNDERFULL_SIZE};
 use crate::{Direction, Forest, Key, Latched, Leaf, Result, Side, Supplies, TreeId, Want, change};
 
 number_type! {
@@ -68,7 +68,9 @@ impl Forest {
                 Vec::from_iter(Boundary::around(leaf.node.shape()).filter(|_| is_idle));
             let logged_at =
                 latched.rewrite(&changes, supplies, |latched| copy(&latched.leaf(0)))?;
-            boundaries.into_iter().for_each(|boundary| self.0.chores.merge(boundary));
+            boundaries
+                .into_iter()
+                .for_each(|boundary| self.0.chores.merge(boundary, Cause::Idleness));
             Ok(Step { next, logged_at })
         };
         self.commit(&mut [Want::new(tree, key, Side::At, Mode::Exclusive)], mark).await
@@ -97,6 +99,17 @@ impl Forest {
             Ok((Step { next, logged_at: latched.rewrite(&changes, supplies, |_| ())? }, true))
         };
         self.commit(&mut [Want::new(tree, key, Side::At, Mode::Exclusive)], trim).await
+    }
+
+    /// Offers the leaf that holds `key` to its neighbours if it is here and small, refilling or not.
+    pub fn offer_if_small(&self, tree: TreeId, key: &[u8]) {
+        let offer = |leaf: &Leaf| {
+            if leaf.node.size() < UNDERFULL_SIZE {
+                let boundaries = Boundary::around(leaf.node.shape());
+                boundaries.for_each(|boundary| self.0.chores.merge(boundary, Cause::Deletes));
+            }
+        };
+        self.read(Want::new(tree, key, Side::At, Mode::Shared), offer);
     }
 
     /// Brings the next few leaves from `key` on here in one wave, so that a walk over leaves that are

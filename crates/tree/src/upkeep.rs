@@ -2,7 +2,7 @@
 //!
 //! None of it is needed for a right answer, so it is kept in memory and given up on any error.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_pages::{BODY_SIZE, Claim, Mode, PageId};
@@ -25,10 +25,19 @@ const MERGED_SIZE: usize = BODY_SIZE * 3 / 4;
 /// A boundary that its parent may lack, and the node that was seen to begin there.
 type Post = (Boundary, PageId);
 
+/// Why a boundary is offered for a merge.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cause {
+    /// A node beside it is small. That does not count for a leaf that is refilling.
+    Idleness,
+    /// Deletes have shrunk a node beside it, and scans would have to cross it for nothing.
+    Deletes,
+}
+
 pub(crate) struct Chores {
     limit: usize,
     posts: Mutex<BTreeMap<Boundary, PageId>>,
-    merges: Mutex<BTreeSet<Boundary>>,
+    merges: Mutex<BTreeMap<Boundary, Cause>>,
     added: Notify,
     urgent: Notify,
     is_bystander: AtomicBool,
@@ -53,10 +62,10 @@ impl Chores {
         }
     }
 
-    pub fn merge(&self, boundary: Boundary) {
+    pub fn merge(&self, boundary: Boundary, cause: Cause) {
         let mut merges = self.merges.lock();
         if merges.len() < self.limit {
-            merges.insert(boundary);
+            merges.entry(boundary).and_modify(|it| *it = cause.max(*it)).or_insert(cause);
             self.added.notify_one();
         }
     }
@@ -84,7 +93,7 @@ impl Forest {
         loop {
             let inner_nodes_split = self.post_splits().await;
             let merges = Vec::from_iter(std::mem::take(&mut *self.0.chores.merges.lock()));
-            for same_tree in merges.chunk_by(|a, b| a.tree == b.tree) {
+            for same_tree in merges.chunk_by(|a, b| a.0.tree == b.0.tree) {
                 for wave in same_tree.chunks(self.0.settings.batch_pages.div_ceil(4)) {
                     give_up_on(self.merge_all(wave).await);
                     self.0.runtime.yield_now().await;
@@ -133,29 +142,30 @@ impl Forest {
         self.commit(&mut wants, |latched, supplies| add_entries(latched, &fences, supplies)).await
     }
 
-    async fn merge_all(&self, boundaries: &[Boundary]) -> Result<()> {
+    async fn merge_all(&self, boundaries: &[(Boundary, Cause)]) -> Result<()> {
         let mut claim = self.claim();
-        let mut wants: Vec<Want> = boundaries.iter().flat_map(merge_wants).collect();
+        let mut wants: Vec<Want> = boundaries.iter().flat_map(|it| merge_wants(&it.0)).collect();
         self.acquire(&mut claim, &mut wants).await?;
-        for boundary in boundaries {
-            self.merge(&mut claim, boundary).await?;
+        for (boundary, cause) in boundaries {
+            self.merge(&mut claim, boundary, *cause).await?;
         }
         Ok(())
     }
 
     /// Joins the nodes on both sides of `boundary`, if that is worth it.
-    async fn merge(&self, claim: &mut Claim, boundary: &Boundary) -> Result<()> {
+    async fn merge(&self, claim: &mut Claim, boundary: &Boundary, cause: Cause) -> Result<()> {
         let mut wants = merge_wants(boundary);
         self.acquire(claim, &mut wants).await?;
         let pages = wants.map(|want| want.near.expect("acquire finds every want's page"));
         let [left, right, parent] = pages;
         // The space page is wanted by every instance, so it is fetched only for a real merge.
-        let is_due = |latches: &Latches, _: &mut Changes| Merge::plan(latches, &wants).is_some();
+        let is_due =
+            |latches: &Latches, _: &mut Changes| Merge::plan(latches, &wants, cause).is_some();
         if !self.rewrite(claim, &pages, is_due).await? {
             return Ok(());
         }
         let merge = |latches: &Latches, changes: &mut Changes| {
-            let underfull = Merge::plan(latches, &wants)?.write(pages, changes);
+            let underfull = Merge::plan(latches, &wants, cause)?.write(pages, changes);
             let mut space = Space::of(latches.body(SPACE_PAGE));
             space.free(right, self.0.settings.batch_pages, changes);
             space.write(SPACE_PAGE, changes);
@@ -164,7 +174,7 @@ impl Forest {
         if let Some(more) = self.rewrite(claim, &[SPACE_PAGE, left, right, parent], merge).await? {
             self.0.runtime.probe("tree: two nodes were merged");
             self.announce(News::Joined { boundary: boundary.clone(), left, right });
-            more.into_iter().for_each(|boundary| self.0.chores.merge(boundary));
+            more.into_iter().for_each(|boundary| self.0.chores.merge(boundary, Cause::Idleness));
         }
         Ok(())
     }
@@ -214,14 +224,15 @@ struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     /// The merge across a boundary, if the pages of its [`merge_wants`] allow a useful one.
-    fn plan(latches: &'a Latches, wants: &[Want; 3]) -> Option<Self> {
+    fn plan(latches: &'a Latches, wants: &[Want; 3], cause: Cause) -> Option<Self> {
         let [left, right, parent] = wants.map(|want| want.found_in(latches.body(want.near?)));
         let (left, right, parent, fence) = (left?, right?, parent?, wants[0].key);
         let marks = left.marks().merged(right.marks());
         let shape = Shape { next: right.next(), marks, ..left.shape() };
         let size = (right.low() == fence && parent.low() != fence)
             .then(|| shape.size(left.entries().chain(right.entries())))?;
-        let idle = || [left, right].into_iter().filter(|node| !node.marks().is_refilling());
+        let counts = |node: &Node| cause == Cause::Deletes || !node.marks().is_refilling();
+        let idle = || [left, right].into_iter().filter(counts);
         let has_empty = idle().any(|node| node.count() == 0);
         let has_underfull = idle().any(|node| node.size() < UNDERFULL_SIZE);
         let is_useful = (has_empty && size <= BODY_SIZE) || (has_underfull && size <= MERGED_SIZE);

@@ -146,6 +146,10 @@ impl Placement {
         if self.settings.always_spread { 1.0 } else { self.routes.read().spread }
     }
 
+    pub fn end_spreading(&self) {
+        self.judge.lock().spread = Spread::default();
+    }
+
     /// Counts a transaction that has arrived, and returns the hub if it had better go there.
     pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
         if !self.settings.forwarding {

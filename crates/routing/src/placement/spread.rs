@@ -28,7 +28,8 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 /// Fewer writes are chance.
 const LEAST_COUNT: u32 = 4;
 
-/// The hub's decision. It lasts while any tree is hot: full caches do not show that less would do.
+/// The hub's decision. It lasts until a large tree has been flushed, or none is hot: full caches do not
+/// show that less would do.
 #[derive(Default)]
 pub(super) struct Spread {
     strained_for: Duration,

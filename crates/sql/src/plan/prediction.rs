@@ -197,6 +197,11 @@ impl Walk<'_> {
 
     fn scan(&mut self, scan: &Scan, known: &mut Known) {
         let (access, tree) = (&scan.access, scan.table.tree_of(scan.access.path));
+        for choices in &access.equal {
+            if let Choices::One(value) | Choices::Subquery(value) = choices {
+                self.tasks(value, known);
+            }
+        }
         let mut keys = vec![Vec::new()];
         for (choices, column) in access.equal.iter().zip(scan.table.columns_of(access.path)) {
             let values = match choices {
@@ -223,8 +228,9 @@ impl Walk<'_> {
         };
         for mut key in keys {
             key.extend(start.as_ref().and_then(|(value, _)| resolve(value, known)));
-            // A scan of a whole table belongs on a snapshot, wherever its first page is.
-            if !key.is_empty() {
+            // A scan of a whole table belongs on a snapshot, wherever its first page is. But the head
+            // of a queue is a place like any other.
+            if !key.is_empty() || (scan.enough.is_some() && scan.intent == Intent::Write) {
                 self.note(tree, key, manner.clone(), scan.intent);
             }
         }

@@ -231,6 +231,38 @@ impl Transaction {
         Ok(Found::Copied)
     }
 
+    /// Writes `stored` if the leaf defers to the runs, of which `generation` has that for `key`.
+    pub(crate) async fn promote_row(
+        &mut self,
+        (tree, key): (TreeId, &[u8]),
+        generation: Generation,
+        stored: &[u8],
+    ) -> Result<()> {
+        let near = self.attempt.reads.page_of_run(tree);
+        let mut wants = [Want::new(tree, key, Side::At, Intent::Write.mode()).near(near)];
+        let look = |leaf: &Leaf| match Entry::of(leaf, key) {
+            Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Source::of(leaf)),
+            Entry::Decided(_) => Lead::Read,
+        };
+        let mut patience = self.database.patience();
+        loop {
+            match self.database.0.forest.read(wants[0], look) {
+                Some(Lead::Read) => return Ok(()),
+                Some(Lead::InRuns(trimmed, _)) if trimmed > generation => {
+                    return Err(Error::Conflict);
+                }
+                Some(Lead::InRuns(_, source)) => {
+                    self.attempt.reads.add_point((tree, key), (generation, Some(stored)), source);
+                    return self.write(tree, key, Some(stored));
+                }
+                None => {
+                    patience.check(&self.database.0.runtime)?;
+                    self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
+                }
+            }
+        }
+    }
+
     async fn look_up(
         &mut self,
         tree: TreeId,

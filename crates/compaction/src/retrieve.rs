@@ -1,0 +1,318 @@
+//! Taking a range of rows back from the runs, just ahead of those who delete them.
+//!
+//! Whoever consumes a table from one end leaves a tombstone for each row that is in a run, just where
+//! every scan begins. A row that no run holds needs none. So a *retrieval* is a flush in reverse:
+//!
+//! 1. **Mark** the range's leaves with the next generation. No entry can now leave them.
+//! 2. **Promote** the runs' rows, by ordinary transactions that write them again unchanged. Snapshots, and
+//!    whoever keeps writers out, therefore need know nothing of it.
+//! 3. **Publish** that generation, with the range cut out of all runs. No answer changes, since the
+//!    leaves hide every row that goes.
+//! 4. **Trim** the range's tombstones, which hide nothing any more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use conclave_runs::{Excision, Levels, Pace, Remnants};
+use conclave_runtime::Bug;
+use conclave_transaction::{
+    Clutter, Direction, Error, Growth, Intent, KeyBuffer, KeyRange, RESERVED, Result, Rows, TreeId,
+    unless_tombstone,
+};
+use conclave_tree::{Generation, Key, Leaf};
+use parking_lot::Mutex;
+
+use crate::flush::{LEAF_BYTES, Walk};
+use crate::report::Agenda;
+use crate::{Compactor, Settings};
+
+/// Of a transaction that promotes. A larger one would more often meet a consumer.
+const PROMOTED_BYTES: usize = 12 << 10;
+
+/// The first retrieval, which scans are waiting for, is so many times smaller than those that follow.
+const URGENCY: usize = 8;
+
+/// Bytes a second. It must outrun any consumer.
+const PACE: u64 = 128 << 20;
+
+/// After a retrieval, reports of the clutter that it has cleared may come for so many ticks.
+const TICKS_OF_ECHO: u32 = 3;
+
+/// Where each tree is to be retrieved next.
+#[derive(Default)]
+pub(crate) struct Retrievals {
+    /// It fades, so that only scans that keep meeting it count.
+    clutter: BTreeMap<TreeId, Clutter>,
+    frontiers: BTreeMap<TreeId, Frontier>,
+    heads: BTreeMap<TreeId, Head>,
+}
+
+/// Rows that have been retrieved, and not yet deleted.
+#[derive(Default)]
+struct Head {
+    bytes: u64,
+    /// Where they end, if they are the tree's first.
+    end: KeyBuffer,
+    /// Whether some have been deleted since the last flush.
+    is_shrinking: bool,
+}
+
+/// Where the last retrieval ended.
+struct Frontier {
+    next: Retrieval,
+    /// Once so many more bytes have been deleted, the consumers are near.
+    lead_bytes: u64,
+    /// For so many more ticks, clutter is taken to be what has just been cleared.
+    echo_ticks: u32,
+}
+
+pub(crate) struct Retrieval {
+    /// From where it starts to the end of the tree.
+    rest: KeyRange,
+    direction: Direction,
+    bytes: usize,
+    /// A row of the last retrieval, which will be gone if that is being consumed.
+    witness: Option<KeyBuffer>,
+}
+
+impl Retrievals {
+    /// Takes the deletes of retrieved rows out of `growth`. They do not make a tree a queue: a ledger
+    /// that is purged at one end still needs its flushes.
+    pub fn hear(&mut self, growth: &mut [(TreeId, Growth)], clutter: Vec<(TreeId, Clutter)>) {
+        for (tree, growth) in growth {
+            if let Some(frontier) = self.frontiers.get_mut(tree) {
+                frontier.lead_bytes = frontier.lead_bytes.saturating_sub(growth.removed);
+            }
+            if let Some(head) = self.heads.get_mut(tree) {
+                let deleted = head.bytes.min(growth.removed);
+                (head.bytes, growth.removed) = (head.bytes - deleted, growth.removed - deleted);
+                head.is_shrinking |= deleted > 0;
+            }
+        }
+        for (tree, more) in clutter {
+            self.clutter.entry(tree).and_modify(|it| it.add(more.clone())).or_insert(more);
+        }
+    }
+
+    /// Where a flush of `tree` is to begin, so that it leaves the consumers their rows.
+    pub fn start_of_flush(&mut self, tree: TreeId) -> Vec<u8> {
+        let Some(head) = self.heads.remove(&tree).filter(|it| it.is_shrinking) else {
+            self.frontiers.remove(&tree);
+            return Vec::new();
+        };
+        let start = head.end.to_vec();
+        self.heads.insert(tree, Head { is_shrinking: false, ..head });
+        start
+    }
+
+    fn advance(&mut self, tree: TreeId, frontier: Frontier, bytes: u64) {
+        let (head, Retrieval { rest, .. }) = (self.heads.entry(tree).or_default(), &frontier.next);
+        // Once the runs have no more, it is a queue like any other.
+        let end = if rest.is_empty() { KeyBuffer::new() } else { rest.low.clone() };
+        *head = Head { bytes: head.bytes + bytes, end, is_shrinking: true };
+        self.frontiers.insert(tree, frontier);
+    }
+
+    /// The next retrieval among the trees that `may` have one. To be asked once for each tick.
+    pub fn take_due(
+        &mut self,
+        settings: &Settings,
+        may: impl Fn(TreeId) -> bool,
+    ) -> Option<(TreeId, Retrieval)> {
+        for (tree, frontier) in self.frontiers.iter_mut().filter(|it| it.1.echo_ticks > 0) {
+            frontier.echo_ticks -= 1;
+            self.clutter.remove(tree);
+        }
+        let is_near = |tree: &TreeId, it: &mut Frontier| it.lead_bytes == 0 && may(*tree);
+        if let Some((tree, frontier)) = self.frontiers.extract_if(.., is_near).next() {
+            return Some((tree, frontier.next));
+        }
+        let is_due =
+            |tree: &TreeId, it: &mut Clutter| it.tombstones >= settings.clutter_max && may(*tree);
+        let due = self.clutter.extract_if(.., is_due).next();
+        self.clutter.retain(|_, it| {
+            it.tombstones -= it.tombstones.div_ceil(16);
+            it.tombstones > 0
+        });
+        let (tree, Clutter { start, direction, .. }) = due?;
+        let mut rest = KeyRange::new(&[], &[RESERVED]);
+        rest.advance_to(&start, direction);
+        // If the last did not keep ahead of the scans, a small one would not catch up.
+        let is_first = self.frontiers.remove(&tree).is_none();
+        let bytes = settings.retrieval_bytes().div_ceil(if is_first { URGENCY } else { 1 });
+        Some((tree, Retrieval { rest, direction, bytes, witness: None }))
+    }
+}
+
+impl Settings {
+    fn retrieval_bytes(&self) -> usize {
+        self.slice_bytes.min(self.delta_bytes as usize)
+    }
+}
+
+impl Compactor {
+    pub(crate) async fn retrieve_or_rest(
+        self,
+        tree: TreeId,
+        retrieval: Retrieval,
+        agenda: Arc<Mutex<Agenda>>,
+    ) {
+        let (began, is_urgent) = (self.runtime().now(), retrieval.witness.is_none());
+        match self.retrieve(tree, retrieval).await {
+            Ok(None) => {}
+            Ok(Some((frontier, bytes))) => {
+                let elapsed = self.runtime().now() - began;
+                tracing::info!(%tree, is_urgent, bytes, ?elapsed, "retrieved rows");
+                agenda.lock().retrievals.advance(tree, frontier, bytes);
+            }
+            Err(error) => self.rest_after(&error, "a retrieval", tree).await,
+        }
+    }
+
+    /// Returns where it ended, and how much it brought back.
+    async fn retrieve(
+        &self,
+        tree: TreeId,
+        retrieval: Retrieval,
+    ) -> Result<Option<(Frontier, u64)>> {
+        if retrieval.rest.is_empty() || self.is_there(tree, retrieval.witness.as_deref()).await? {
+            return Ok(None);
+        }
+        let manifest = self.database().read_manifest(tree).await?;
+        let (generation, levels) = (manifest.generation(), &manifest.levels);
+        let (rows, mut range) = self.first_rows(levels, &retrieval).await?;
+        self.mark((tree, generation.next()), &mut range, &retrieval).await?;
+        let rows = Rows::from_iter(rows.iter().filter(|(key, _)| range.contains(key)));
+        let (prefixer, pace) = ((self.prefixers)(tree).await, Pace::new(PACE));
+        let first_bytes = self.settings.retrieval_bytes() as u64;
+        let remnants = Remnants { prefixer, pace, first_bytes };
+        let excise = async { Ok(levels.excise(&range, &remnants).await?) };
+        let ((), excision) =
+            tokio::try_join!(biased; self.promote(tree, generation, &rows), excise)?;
+        self.runtime().probe("retrieval: promoted");
+        self.publish_excision(tree, generation.next(), excision).await?;
+        self.trim_tombstones(tree, generation.next(), &range).await?;
+        Ok(Some((self.frontier_after(retrieval, &range, &rows), rows.memory_bytes() as u64)))
+    }
+
+    async fn is_there(&self, tree: TreeId, key: Option<&[u8]>) -> Result<bool> {
+        let Some(key) = key else { return Ok(false) };
+        Ok(self.database().begin().get(tree, key, Intent::Read).await?.is_some())
+    }
+
+    /// The runs' next rows, and the range that they are all of.
+    async fn first_rows(&self, levels: &Levels, retrieval: &Retrieval) -> Result<(Rows, KeyRange)> {
+        let (mut rows, mut scan) =
+            (Rows::default(), levels.scan(retrieval.rest.clone(), retrieval.direction));
+        while !scan.rest().is_empty() && rows.memory_bytes() < retrieval.bytes {
+            scan.read().await?;
+            scan.advance(|key, value| {
+                value.into_iter().for_each(|value| rows.push_parts(&[], key, value));
+                rows.memory_bytes() < retrieval.bytes
+            });
+            self.runtime().yield_now().await;
+        }
+        Ok((rows, retrieval.rest.before(scan.rest(), retrieval.direction)))
+    }
+
+    /// Shortens a forward `range` that has far more leaves than its rows would fill.
+    async fn mark(
+        &self,
+        (tree, generation): (TreeId, Generation),
+        range: &mut KeyRange,
+        retrieval: &Retrieval,
+    ) -> Result<()> {
+        let mut walk = Walk::from(tree, &range.low, &Pace::new(PACE));
+        let mut leaves = 0;
+        while let Some(key) = walk.next(self).await?.filter(|key| range.contains(key)) {
+            if retrieval.direction == Direction::Forward
+                && leaves > URGENCY * self.settings.retrieval_bytes().div_ceil(LEAF_BYTES)
+            {
+                range.high = key[..].into();
+                break;
+            }
+            walk.step =
+                self.database().forest().mark_copied((tree, &key), generation, |_| ()).await?;
+            leaves += 1;
+        }
+        self.runtime().probe("retrieval: marked");
+        Ok(())
+    }
+
+    async fn promote(&self, tree: TreeId, generation: Generation, rows: &Rows) -> Result<()> {
+        let bytes = PROMOTED_BYTES.min(self.settings.retrieval_bytes() / URGENCY);
+        let count = (rows.len() * bytes / rows.memory_bytes().max(1)).max(1);
+        let skips_some = self.runtime().planted(Bug::RetrievalSkipsRows);
+        for first in (0..rows.len()).step_by(count) {
+            let indexes = first + usize::from(skips_some)..rows.len().min(first + count);
+            let mut transaction = self.database().begin();
+            transaction.expect_writes();
+            loop {
+                let attempt = async {
+                    let rows = indexes.clone().map(|index| rows.row(index));
+                    let is_welcome = (self.gate)(&mut transaction, tree).await?
+                        && transaction.promote(tree, generation, rows).await?;
+                    transaction.commit().await.map(|()| is_welcome)
+                };
+                match attempt.await {
+                    Err(Error::Conflict) => transaction.restart().await?,
+                    Ok(true) => break,
+                    outcome => return outcome.and(Err(Error::Conflict)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The marks, and the entries that were seen, precede this commit in the log or were durable.
+    async fn publish_excision(
+        &self,
+        tree: TreeId,
+        generation: Generation,
+        excision: Excision,
+    ) -> Result<()> {
+        let is_published = self.database().publish_retrieval(tree, generation, &excision).await?;
+        let unlisted = match is_published {
+            true => excision.edit.removed.iter().map(|&(_, run)| run).collect(),
+            false => excision.remnants.iter().map(|run| run.meta.id).collect(),
+        };
+        self.runtime().spawn(self.clone().delete(unlisted));
+        if !is_published {
+            self.runtime().probe("retrieval: a rival came first");
+            return Err(Error::Conflict);
+        }
+        self.runtime().probe("retrieval: published");
+        self.counters.retrievals.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    async fn trim_tombstones(
+        &self,
+        tree: TreeId,
+        generation: Generation,
+        range: &KeyRange,
+    ) -> Result<()> {
+        let forest = self.database().forest();
+        let mut walk = Walk::from(tree, &range.low, &Pace::new(PACE));
+        let goes = |key: Key, stored: &[u8]| {
+            unless_tombstone(stored).is_none() && range.contains(&key.to_vec())
+        };
+        while let Some(key) = walk.next(self).await?.filter(|key| range.contains(key)) {
+            walk.step = forest.trim((tree, &key), generation, |_: &Leaf| goes).await?;
+            forest.offer_if_small(tree, &key);
+        }
+        self.runtime().probe("retrieval: trimmed");
+        Ok(())
+    }
+
+    /// The next retrieval is due when a third of these `rows` has been deleted.
+    fn frontier_after(&self, last: Retrieval, range: &KeyRange, rows: &Rows) -> Frontier {
+        let Retrieval { mut rest, direction, .. } = last;
+        rest.advance_to(range.end(direction), direction);
+        let witness = rows.get(0).map(|(key, _)| key.into());
+        let next = Retrieval { rest, direction, bytes: self.settings.retrieval_bytes(), witness };
+        let lead_bytes = if rows.is_empty() { u64::MAX } else { rows.memory_bytes() as u64 / 3 };
+        Frontier { next, lead_bytes, echo_ticks: TICKS_OF_ECHO }
+    }
+}

@@ -1,0 +1,125 @@
+//! What the look-ups in each tree say of where its rows should be.
+//!
+//! A tree with runs is *warm* if its leaves have nearly all the rows that are asked for. An origin cannot
+//! see the hub's leaves, and would read the runs for those for ever. So it is told, and the hub reads the few others.
+//!
+//! A tree is *oversized* if its leaves do not fit the cache, although it may not grow at all. Each update then
+//! costs a page's read and its writes on the hub, where a run would cost one read anywhere.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_transaction::{Lookups, Result, TreeId};
+use parking_lot::Mutex;
+
+use crate::Compactor;
+use crate::report::Agenda;
+
+/// A read costs the hub about as much as so many findings do.
+const LOOKUPS_PER_COLD_ONE: f64 = 16.0;
+
+/// A flush takes leaves in long waves, so that about so many cost what one miss does.
+const LEAVES_PER_MISS: f64 = 4.0;
+
+/// How much of the counts is left after each tick.
+const FADING: f64 = 0.95;
+
+/// Trees that are looked into less often than this part of the most are not measured.
+const LEAST_SHARE: f64 = 1.0 / 16.0;
+const MEASURED_MAX: usize = 8;
+const LEAVES_SAMPLED: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Usage {
+    /// All look-ups, and the cold ones, fading.
+    trees: BTreeMap<TreeId, (f64, f64)>,
+    /// Pages that have been read into full caches for look-ups.
+    misses: f64,
+    /// What `misses` must reach before the trees are measured again.
+    misses_due: f64,
+    oversized: Option<TreeId>,
+}
+
+impl Usage {
+    pub fn hear(&mut self, lookups: Vec<(TreeId, Lookups)>, misses: u64) {
+        self.misses += misses as f64;
+        for (tree, more) in lookups {
+            let (all, cold) = self.trees.entry(tree).or_default();
+            (*all, *cold) = (*all + more.all as f64, *cold + more.cold as f64);
+        }
+    }
+
+    /// The warm trees, in order. To be asked once for each tick.
+    pub fn close_tick(&mut self) -> Vec<TreeId> {
+        self.trees.retain(|_, (all, cold)| {
+            (*all, *cold) = (*all * FADING, *cold * FADING);
+            *all > 1.0 - FADING
+        });
+        let is_warm = |&(all, cold): &(f64, f64)| all > (cold + 1.0) * LOOKUPS_PER_COLD_ONE;
+        self.trees.iter().filter(|it| is_warm(it.1)).map(|it| *it.0).collect()
+    }
+
+    /// The trees that are much looked into, once a quarter of the cache has been read anew, and then
+    /// with each quarter more of that.
+    fn take_suspects(&mut self, cache_pages: u64) -> Option<Vec<(TreeId, f64)>> {
+        (self.misses >= self.misses_due.max(cache_pages as f64 / 4.0)).then_some(())?;
+        self.misses_due = self.misses * 1.25;
+        let mut trees = Vec::from_iter(self.trees.iter().map(|(&tree, &(all, _))| (tree, all)));
+        trees.sort_by(|one, other| other.1.total_cmp(&one.1));
+        let least = trees.first()?.1 * LEAST_SHARE;
+        trees.retain(|it| it.1 >= least);
+        trees.truncate(MEASURED_MAX);
+        Some(trees)
+    }
+
+    /// A tree is flushed once the misses have cost about as much as that will.
+    fn judge(&mut self, worst: Option<(TreeId, f64)>) {
+        match worst {
+            Some((_, leaves)) if self.misses < leaves / LEAVES_PER_MISS => {}
+            Some((tree, _)) => self.oversized = Some(tree),
+            None => self.forget_misses(),
+        }
+    }
+
+    pub fn take_oversized(&mut self, may: impl Fn(TreeId) -> bool) -> Option<TreeId> {
+        self.oversized.take_if(|tree| may(*tree))
+    }
+
+    pub fn forget_misses(&mut self) {
+        self.oversized = None;
+        (self.misses, self.misses_due) = (0.0, 0.0);
+    }
+}
+
+impl Compactor {
+    /// Only the hub hears of misses.
+    pub(crate) async fn keep_measuring(self, agenda: Arc<Mutex<Agenda>>) {
+        loop {
+            self.runtime().sleep(self.settings.tick).await;
+            let cache_pages = self.database().forest().pages().statistics().cache_capacity;
+            let Some(suspects) = agenda.lock().usage.take_suspects(cache_pages) else { continue };
+            // A tree may have been dropped. There will be another look.
+            let Ok(worst) = self.most_to_blame(suspects, cache_pages).await else { continue };
+            agenda.lock().usage.judge(worst);
+        }
+    }
+
+    /// The suspect that is likely to miss most, if any takes much of the cache, and its number of leaves.
+    /// One that has runs already gives up its leaves sooner.
+    async fn most_to_blame(
+        &self,
+        suspects: Vec<(TreeId, f64)>,
+        cache_pages: u64,
+    ) -> Result<Option<(TreeId, f64)>> {
+        let (mut worst, mut most) = (None, 0.0);
+        for (tree, lookups) in suspects {
+            let (_, leaves) = self.database().forest().sample_leaves(tree, LEAVES_SAMPLED).await?;
+            let share = if self.database().has_runs_of(tree) { 0.25 } else { 0.5 };
+            let blame = lookups * (1.0 - cache_pages as f64 * share / leaves);
+            if blame > most {
+                (worst, most) = (Some((tree, leaves)), blame);
+            }
+        }
+        Ok(worst)
+    }
+}
