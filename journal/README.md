@@ -163,3 +163,4 @@ Entries stay as they were written, and many use words that the code has since gi
 - [157. Checking runs, old disks, and two failing seeds](157-checking-runs-and-two-failures.md)
 - [158. Secrets that change, and encrypted backups](158-secrets-that-change.md)
 - [159. Moves that queued behind runs](159-moves-behind-runs.md)
+- [177. A backlog is taken back from the runs](177-retrieving-a-backlog.md)
