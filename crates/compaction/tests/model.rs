@@ -1,4 +1,4 @@
-//! Every interleaving of rival flushes with writes, splits and merges, for a tree of two keys.
+//! Every interleaving of rival flushes and a retrieval with writes, splits and merges, for a tree of two keys.
 //!
 //! It checks the rule that reads and commits rest on, in every state: a leaf that lacks a key defers
 //! to the runs of any published generation from its last trim on. A flush that dies takes no more steps,
@@ -21,10 +21,12 @@ enum Mistake {
     NoTombstoneUntilTrim,
     MergeForgetsMarks,
     PublishOverRival,
+    RetrieveUnmarked,
 }
 
 struct Tree {
     flushes: usize,
+    retrieves: bool,
     writes: u8,
     mistake: Option<Mistake>,
 }
@@ -40,6 +42,8 @@ struct State {
     /// What the runs of each published generation say.
     generations: Vec<[Value; 2]>,
     flushes: Vec<Flush>,
+    /// How many steps the retrieval of the first key has taken, and its generation.
+    retrieval: (u8, Generation),
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -64,6 +68,7 @@ type Slice = (Generation, [Option<Value>; 2]);
 enum Step {
     Write { key: usize, value: Value },
     SplitOrMerge,
+    Retrieve,
     CopyOrBegin { flush: usize },
     Publish { flush: usize },
     Trim { flush: usize, slice: usize, key: usize },
@@ -110,10 +115,12 @@ impl Tree {
 
     fn write(&self, state: &mut State, key: usize, value: Value) -> Option<()> {
         let Marks { copied, trimmed } = state.marks[key];
-        let mark = if self.makes(Mistake::NoTombstoneUntilTrim) { trimmed } else { copied };
+        let is_copied = copied > trimmed && !self.makes(Mistake::NoTombstoneUntilTrim);
+        // The member may know any of these.
+        let is_in_runs = state.generations[trimmed..].iter().all(|runs| runs[key] != ABSENT);
         state.writes_left = state.writes_left.checked_sub(1)?;
         state.written[key] = value;
-        state.entries[key] = (value != ABSENT || mark > 0).then_some(value);
+        state.entries[key] = (value != ABSENT || is_copied || is_in_runs).then_some(value);
         Some(())
     }
 
@@ -134,6 +141,27 @@ impl Tree {
         let below = *state.generations.last()?;
         state.generations.push(KEYS.map(|key| copies[key].unwrap_or(below[key])));
         flush.published.push(flush.unpublished.remove(0));
+        Some(())
+    }
+
+    /// Reads the manifest, marks, promotes, publishes, and trims.
+    fn retrieve(&self, state: &mut State) -> Option<()> {
+        let (steps, generation) = state.retrieval;
+        let (is_next, newest) = (generation == state.generations.len(), *state.generations.last()?);
+        match steps {
+            0 => state.retrieval.1 = state.generations.len(),
+            1 if self.makes(Mistake::RetrieveUnmarked) => {}
+            1 => state.leaf_of(0).for_each(|key| {
+                state.marks[key].copied = state.marks[key].copied.max(generation);
+            }),
+            2 if is_next => {
+                state.entries[0] = state.entries[0].or(Some(newest[0]).filter(|&it| it != ABSENT));
+            }
+            3 if is_next => state.generations.push([ABSENT, newest[1]]),
+            4 => self.trim(state, (generation, [Some(ABSENT), None]), 0),
+            _ => return None,
+        }
+        state.retrieval.0 += 1;
         Some(())
     }
 
@@ -162,11 +190,13 @@ impl Model for Tree {
             is_one_leaf: false,
             generations: vec![[ABSENT; 2]],
             flushes: vec![Flush::default(); self.flushes],
+            retrieval: (0, 0),
         }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.push(Step::SplitOrMerge);
+        steps.extend(self.retrieves.then_some(Step::Retrieve));
         for key in KEYS {
             steps.extend([ABSENT, 1, 2].map(|value| Step::Write { key, value }));
         }
@@ -183,6 +213,7 @@ impl Model for Tree {
         match step {
             Step::Write { key, value } => self.write(&mut next, key, value)?,
             Step::SplitOrMerge => self.split_or_merge(&mut next),
+            Step::Retrieve => self.retrieve(&mut next)?,
             Step::CopyOrBegin { flush } => next.copy_or_begin(flush)?,
             Step::Publish { flush } => self.publish(&mut next, flush)?,
             Step::Trim { flush, slice, key } => {
@@ -197,29 +228,42 @@ impl Model for Tree {
     }
 }
 
-fn assert_holds(flushes: usize, writes: u8) {
-    let checker = Tree { flushes, writes, mistake: None }.checker().spawn_bfs().join();
+fn assert_holds(flushes: usize, retrieves: bool, writes: u8) {
+    let checker = Tree { flushes, retrieves, writes, mistake: None }.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn the_rule_holds_for_two_flushes_and_three_writes() {
-    assert_holds(2, 3);
+    assert_holds(2, false, 3);
+}
+
+#[test]
+fn the_rule_holds_with_a_retrieval() {
+    assert_holds(2, true, 2);
 }
 
 #[test]
 #[ignore = "`make model` runs it"]
 fn the_rule_holds_for_more_flushes_or_more_writes() {
-    assert_holds(3, 2);
-    assert_holds(2, 5);
+    assert_holds(3, false, 2);
+    assert_holds(2, false, 5);
+    assert_holds(2, true, 3);
 }
 
 #[test]
 fn each_safeguard_is_needed() {
     use Mistake::*;
     for mistake in [TrimAfterLaterCopy, NoTombstoneUntilTrim, MergeForgetsMarks, PublishOverRival] {
-        let tree = Tree { flushes: 2, writes: 3, mistake: Some(mistake) };
+        let tree = Tree { flushes: 2, retrieves: false, writes: 3, mistake: Some(mistake) };
         println!("{}", tree.checker().spawn_bfs().join().assert_any_discovery(RULE));
     }
+}
+
+#[test]
+fn a_retrieval_needs_its_marks() {
+    let mistake = Some(Mistake::RetrieveUnmarked);
+    let tree = Tree { flushes: 1, retrieves: true, writes: 1, mistake };
+    tree.checker().spawn_bfs().join().assert_any_discovery(RULE);
 }
