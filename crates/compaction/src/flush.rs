@@ -226,11 +226,7 @@ impl Compactor {
                 .await?
             {
                 slice if slice.entries.is_empty() => (slice, None),
-                slice => self
-                    .clone()
-                    .write(slice, Take::All)
-                    .await
-                    .map(|(slice, run)| (slice, Some(run)))?,
+                slice => self.clone().write(slice).await.map(|(slice, run)| (slice, Some(run)))?,
             };
             match self.publish(&slice, run.as_slice()).await {
                 Ok(()) if self.trim(&slice).await? => (next, defeats) = (slice.high, 0),

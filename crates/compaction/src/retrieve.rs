@@ -10,7 +10,7 @@
 //!    leaves hide every row that goes.
 //! 4. **Trim** the range's tombstones, which hide nothing any more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -287,20 +287,37 @@ impl Compactor {
         Ok(())
     }
 
+    /// A patch marks no leaf, so a tombstone that is newer than a later generation may hide its row. The
+    /// first pass therefore only ends the need for tombstones, and notes those that are there.
     async fn trim_tombstones(
         &self,
         tree: TreeId,
         generation: Generation,
         range: &KeyRange,
     ) -> Result<()> {
-        let forest = self.database().forest();
-        let mut walk = Walk::from(tree, &range.low, &Pace::new(PACE));
-        let goes = |key: Key, stored: &[u8]| {
-            unless_tombstone(stored).is_none() && range.contains(&key.to_vec())
+        let (forest, seen) = (self.database().forest(), Mutex::new(BTreeSet::new()));
+        let note = |key: Key, stored: &[u8]| {
+            let key = unless_tombstone(stored).is_none().then(|| key.to_vec());
+            seen.lock().extend(key.filter(|key| range.contains(key)));
+            false
         };
+        let mut walk = Walk::from(tree, &range.low, &Pace::new(PACE));
         while let Some(key) = walk.next(self).await?.filter(|key| range.contains(key)) {
-            walk.step = forest.trim((tree, &key), generation, |_: &Leaf| goes).await?;
-            forest.offer_if_small(tree, &key);
+            (walk.step, _) = forest.trim((tree, &key), generation, |_: &Leaf| note).await?;
+        }
+        if self.database().read_manifest(tree).await?.generation() > generation {
+            return Ok(());
+        }
+        let seen = seen.into_inner();
+        let goes = |key: Key, stored: &[u8]| {
+            unless_tombstone(stored).is_none() && seen.contains(&key.to_vec())
+        };
+        let mut next = seen.first();
+        while let Some(key) = next {
+            let (step, _) = forest.trim((tree, key), generation, |_: &Leaf| goes).await?;
+            forest.offer_if_small(tree, key);
+            next = step.next.and_then(|edge| seen.range(edge..).next());
+            self.runtime().yield_now().await;
         }
         self.runtime().probe("retrieval: trimmed");
         Ok(())

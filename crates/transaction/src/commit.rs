@@ -358,8 +358,11 @@ impl Transaction {
         let growth = self.measure_growth(&latched, stamp);
         let writes: SmallVec<[Write; 8]> = indexed()
             .map(|(want, write)| {
-                let is_needed =
-                    || self.database.needs_tombstone(write.tree, &latched.leaf(want), write.key);
+                // The manifest does not have the runs that this very commit lists.
+                let is_needed = || {
+                    self.attempt.patched.iter().any(|(tree, _)| *tree == write.tree)
+                        || self.database.needs_tombstone(write.tree, &latched.leaf(want), write.key)
+                };
                 let tombstone = || is_needed().then_some(TOMBSTONE);
                 Write { want, key: write.key, value: write.value.or_else(tombstone) }
             })

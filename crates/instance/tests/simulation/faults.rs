@@ -81,7 +81,6 @@ const MOMENTS_OF_RUNS: &[&str] = &[
     "transaction: an edit of a manifest was committed",
     "flush: published",
     "flush: a leaf was trimmed",
-    "retrieval: ",
     "compaction: merged",
     "compaction: published",
     "compaction: a run was deleted",
