@@ -27,6 +27,10 @@ keeps a slice ahead of the deletes. What remains of a run is cut into pieces of 
 had copied a leaf before that, and read the runs afterwards, would find the row in neither. And a large change that commits as a run could be hidden by
 a stale row. As transactions they leave before-images, and honour holds.
 
+**Patches came in the same hour** (journal 162), and a review of the two together found two ways to bring a deleted row back. A commit that lists a patch
+must keep its tombstones, as the manifest does not show those runs yet. And a patch marks no leaf, so a late trim may not remove just any tombstone: it
+notes those that are there, makes sure that its generation is still the last, and removes only them. Neither has a test that fails without it.
+
 **Wrong guesses.**
 - Empty leaves were counted as clutter too. Merges wait 100 ms, so a quick queue always has a few, and retrievals never stopped: 26 KB for each job
   instead of 5. A scan now offers such leaves for merging instead.
