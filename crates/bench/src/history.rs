@@ -1,10 +1,9 @@
-//! Loads past transfers in order of key, through many connections at once.
+//! Loads past transfers in order of key, through every instance at once.
 //!
 //! Rows that come in order are written once, into full pages. But the history is made up in no
 //! order, and may be far larger than memory. So each row is stood for by eight bytes, and a table is
 //! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, and
-//! sends it in ordinary transactions. Every other slice is a small *seed*, which goes some way ahead:
-//! otherwise each connection would begin on the page that its neighbour is just splitting.
+//! sends it as one `COPY`, which is large enough to be written straight into runs.
 //!
 //! The history comes in *ages*, each an eighth as long as the one before and each over all keys. So a
 //! server that keeps recent rows apart from old ones ends up much as real traffic would leave it.
@@ -25,11 +24,7 @@ use crate::workload::{BANKS, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, W
 const PASS_ROWS: u64 = 1 << 28;
 /// The last age is not divided further.
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
-const SLICE_ROWS: usize = 1 << 16;
-/// Enough to fill a few pages.
-const SEED_ROWS: usize = 512;
-const TRANSACTION_ROWS: usize = 4096;
-const CONNECTIONS_PER_INSTANCE: usize = 12;
+const SLICE_ROWS: usize = 1 << 22;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.
 const REFERENCE_RANK_BITS: u32 = RANK_BITS - BANKS.ilog2() - 1;
@@ -172,34 +167,27 @@ impl Bench {
             })
         };
         let runs = try_join_all((0..threads).map(sort_run)).await?;
-        let (step, seed) = (SLICE_ROWS.div_ceil(threads), SEED_ROWS.div_ceil(threads));
-        let pairs = runs[0].chunks(step).flat_map(|it| [it[0], it[seed.min(it.len() - 1)]]);
-        let cuts = [Item(0)].into_iter().chain(pairs.skip(1)).chain([Item(u64::MAX)]).collect();
+        let starts = runs[0].iter().copied().step_by(SLICE_ROWS.div_ceil(threads)).skip(1);
+        let cuts = [Item(0)].into_iter().chain(starts).chain([Item(u64::MAX)]).collect();
         Ok(Pass { table, runs, cuts })
     }
 
     async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
         let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
         let openings = Arc::new(self.openings(&pass).await?);
-        let connections = CONNECTIONS_PER_INSTANCE * self.dialer.target.hosts.len();
-        let lead = 2 * connections + 2;
-        let seeds = (0..openings.len().min(lead)).step_by(2);
-        self.send_slices(0, &pass, seeds, &openings, books).await?;
-        let next = Arc::new(AtomicUsize::new(1));
-        let send_others = |number| {
+        let next = Arc::new(AtomicUsize::new(0));
+        let send_some = |instance| {
             let (pass, books, openings, next) =
                 (pass.clone(), books.clone(), openings.clone(), next.clone());
             self.on_thread(move |bench| async move {
                 let count = openings.len();
-                let take = move || Some(next.fetch_add(2, Relaxed)).filter(|&slice| slice < count);
-                let with_seed = move |slice| {
-                    [slice - 1 + lead, slice].into_iter().filter(move |&it| it < count)
-                };
-                let slices = std::iter::from_fn(take).flat_map(with_seed);
-                bench.send_slices(number, &pass, slices, &openings, &books).await
+                let take = move || Some(next.fetch_add(1, Relaxed)).filter(|&slice| slice < count);
+                let slices = std::iter::from_fn(take);
+                bench.send_slices(instance, &pass, slices, &openings, &books).await
             })
         };
-        try_join_all((0..connections.min(openings.len() / 2)).map(send_others)).await.map(drop)
+        let connections = self.dialer.target.hosts.len().min(openings.len());
+        try_join_all((0..connections).map(send_some)).await.map(drop)
     }
 
     async fn send_slices(
@@ -214,22 +202,17 @@ impl Bench {
             Table::Transfers => ("transfers (bank, reference, payer, payee, amount)", 5),
             Table::Entries => ("entries", 6),
         };
-        let (mut connection, mut waiting) = (self.connect(instance).await?, Vec::new());
-        let mut send = async |rows: &mut Vec<Row>| {
-            let write = |row: Row, text: &mut Vec<u8>| put(text, &row[..columns]);
-            copy(&mut connection, table, rows.drain(..), &books.rows, write).await
-        };
+        let mut connection = self.connect(instance).await?;
         for slice in slices {
-            let (items, mut account) =
-                (pass.slice(slice), (pass.cuts[slice].rank(), openings[slice]));
-            for some in items.chunks(TRANSACTION_ROWS) {
-                waiting.extend(some.iter().map(|&item| match pass.table {
-                    Table::Transfers => item.transfer_row(self.workload),
-                    Table::Entries => books.enter(item, self.workload, &mut account),
+            let mut account = (pass.cuts[slice].rank(), openings[slice]);
+            let mut rows =
+                Vec::from_iter(pass.slice(slice).into_iter().map(|it| match pass.table {
+                    Table::Transfers => it.transfer_row(self.workload),
+                    Table::Entries => books.enter(it, self.workload, &mut account),
                 }));
-                waiting.sort_unstable();
-                send(&mut waiting).await?;
-            }
+            rows.sort_unstable();
+            let write = |row: Row, text: &mut Vec<u8>| put(text, &row[..columns]);
+            copy(&mut connection, table, rows.into_iter(), &books.rows, write).await?;
         }
         Ok(())
     }
