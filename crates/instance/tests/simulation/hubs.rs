@@ -3,12 +3,14 @@
 
 use std::time::Duration;
 
+use conclave_instance::Settings;
+use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::StandbyPolicy;
 use conclave_runtime::Bug;
-use conclave_simulator::{World, catch_bug, simulate};
+use conclave_simulator::{Process, World, catch_bug, simulate};
 
 use crate::faults::Faults;
-use crate::run::scenario_with;
+use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario_with};
 use crate::shape::Shape;
 
 async fn hubs_are_struck(world: World) {
@@ -33,4 +35,28 @@ fn a_hub_may_die_and_its_partners_after_it() {
 fn trusting_a_standby_copy_past_a_cut_is_caught() {
     let failure = catch_bug(Bug::TrustOldStandbyCopies, 0..400, hubs_are_struck);
     assert!(failure.contains("stale"), "{failure}");
+}
+
+/// Each guesses the hub from the view that it has when it is done listening.
+#[test]
+fn members_that_start_one_after_another_come_to_agree_on_the_hub() {
+    simulate(0..40, |world| async move {
+        let mut settings = Settings::varied(&world, 128);
+        settings.routing = conclave_routing::Settings::default();
+        let cluster = SimulatedCluster::start(&world, 5, 3, settings).await;
+        cluster.nodes().iter().for_each(Process::kill);
+        for node in cluster.nodes() {
+            drop(node.restart());
+            world.sleep(Duration::from_millis(world.random_in(0..1200))).await;
+        }
+        world.within(PATIENCE, cluster.whole()).await;
+        let hub_of = |id| cluster.stack(id).and_then(|it| it.router.statistics().hub);
+        let agreement = async {
+            while hub_of(1).is_none() || (2..=5).any(|id| hub_of(id) != hub_of(1)) {
+                world.sleep(100 * MILLISECOND).await;
+            }
+        };
+        world.within(3 * SECOND, agreement).await;
+    })
+    .assert_reached(&["placement: a member was referred to the hub"]);
 }

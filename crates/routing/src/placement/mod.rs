@@ -44,7 +44,12 @@ const INTERVALS_OF_LISTENING: u64 = 3;
 #[derive(Serialize, Deserialize)]
 enum Message {
     Report(Report),
-    Announcement { durable: Lsn, routes: Routes },
+    Announcement {
+        durable: Lsn,
+        routes: Routes,
+    },
+    /// The answer to a report from a member that is not the hub: whom it takes for that.
+    Referral(Hub),
 }
 
 /// What one instance saw in one interval.
@@ -231,7 +236,20 @@ impl Placement {
             Message::Report(report) if self.hub() == Some(self.membership.me()) => {
                 self.judge.lock().hear(from, report);
             }
-            Message::Report(_) => {}
+            // Members that start together guess from different views. An early guess outranks the
+            // real hub's announcements, so only the one who was guessed can put it right.
+            Message::Report(_) => {
+                let hub = self.routes.read().hub;
+                hub.inspect(|&hub| self.send(from, &codec::encode(&Message::Referral(hub))));
+            }
+            Message::Referral(referred) => {
+                let mut routes = self.routes.write();
+                let is_misled = routes.hub.is_some_and(|hub| hub.member == from);
+                if is_misled && self.membership.view().is_on_duty(referred.member) {
+                    self.runtime.probe("placement: a member was referred to the hub");
+                    routes.hub = Some(referred);
+                }
+            }
             Message::Announcement { durable, routes: announced } => {
                 self.forwarder.note_log_position(from, durable);
                 let mut routes = self.routes.write();
