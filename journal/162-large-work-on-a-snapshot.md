@@ -81,7 +81,8 @@ One run each at about af6045d, on a 32-core machine that others kept at a load o
 | `DELETE` of 800,000, by a scan of the whole table | 2.0 s | 10 | 17 |
 | `CREATE TABLE AS` of 80,000 sums, twice | 7.1 and 1.0 s | **51 and 153** | 84 and 212 |
 
-The last wrote its rows in the commit that changes the schema version, which every payment waits for. A draft now loads them in bulk first.
+The last wrote its rows in the commit that changes the schema version, which every payment waits for. A draft now loads them in bulk first:
+0.7 and 0.5 s, with a p99 of 20 and 12 ms and a longest payment of 44 and 25 (26b5956).
 Six `COPY`s of a million sorted rows each, at once into one table, took 4.2 s. A role that stored the sum of 5 million accounts and then slept for 10 s cost a payment at most 82 ms.
 Nothing here was measured at 40,000 a second, or beside PostgreSQL.
 
@@ -90,3 +91,5 @@ Nothing here was measured at 40,000 a second, or beside PostgreSQL.
 - Each patch ends the older snapshots' reading of its table, those of other drafts included. Concurrent large `COPY`s keep their patches, but check their keys again.
 - The flush before a patch runs at the draft's instance, and takes the delta's leaves from the hub for a moment.
 - A large `DELETE` from a table that is referred to reads its children whole, even where an index would do.
+- A transaction that is *not* a draft, and fills a new table with up to 24 MiB of rows, still writes them in that commit. For 80,000 rows payments waited up to 186 ms.
+- The audit has no large work of these kinds; only the simulator judges it under faults.
