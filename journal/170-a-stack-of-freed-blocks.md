@@ -37,6 +37,12 @@ and shorter than our rule asks, and the books were not checked.
   It is kept on the reasoning that a packet costs more between machines and with TLS. If that is not borne out, it should go.
 - 830d6af copies plain arguments without evaluating them and saves two allocations. It was not measured alone.
 
+**Held for 60 s, 200,000 was missed** (5afb651, 10 million accounts, default caches, one run, on a host that kept the machine
+waiting for 2.6 of its processors on average). *customers* settled 140,000 a second, and fell behind from the first second. Offered
+600,000 straight afterwards it settled 114,000, which is 82% of that, and the largest instance peaked at 1.4 GB. An earlier run of 25 s at
+180,000 kept up, with p99 183 ms. The other cases were not held. *banks* at 170,000 for 6 s had p99 65 and 103 ms and cost the hub
+64 µs; on 16 threads with 12 workers, 109 and 255 ms and 74 to 77 µs. So twelve stays.
+
 **Not built.**
 
 | | why not |

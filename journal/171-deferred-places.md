@@ -27,6 +27,10 @@ A whole transaction overtakes a holder that is idle for 0.2 s, since one forgott
 | 64 | 3,428, about 28% | 2,379, 0.04% |
 | 1,000 | 3,478, about 27% | 2,150, 0.17% |
 
+Overtaking only the idle (5afb651), on a quiet machine with 8 instances and 1,000 connections: 2,753 a second, of which 0.1% failed
+(52 in 20 s, one run). That is at the limit of one in a thousand, not under it. What causes those is not known; the limit of 3 s on
+a commit's wait is the first suspect.
+
 The rate falls, because the contended transactions now wait where they used to fail and be dropped.
 
 ## The rate is still under half of PostgreSQL's
