@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use conclave_runs::{Compaction, Edit, Levels, NewRun, Pace, RunId};
 use conclave_runtime::Bug;
@@ -119,16 +120,19 @@ impl Compactor {
         let outputs = self.merge(tree, compaction, debt).await?;
         self.runtime().probe("compaction: merged");
         if self.runtime().planted(Bug::DeleteRunsBeforePublishing) {
-            self.clone().delete(compaction.input_ids().collect()).await;
+            self.clone().delete(compaction.input_ids().collect(), self.settings.delete_delay).await;
         }
         let published = self.publish_edit(tree, compaction, &compaction.edit(&outputs)).await;
-        let unlisted = match published {
-            Ok(()) => compaction.input_ids().collect(),
-            Err(Error::Conflict) => outputs.iter().map(|run| run.meta.id).collect(),
+        let (unlisted, delay) = match published {
+            Ok(()) => (compaction.input_ids().collect(), self.settings.delete_delay),
+            // Nobody can be reading what was never listed.
+            Err(Error::Conflict) => {
+                (outputs.iter().map(|run| run.meta.id).collect(), Duration::ZERO)
+            }
             // Either may be listed, which a sweep will find out.
-            Err(_) => Vec::new(),
+            Err(_) => (Vec::new(), Duration::ZERO),
         };
-        self.runtime().spawn(self.clone().delete(unlisted));
+        self.runtime().spawn(self.clone().delete(unlisted, delay));
         self.counters
             .compacted_bytes
             .fetch_add(outputs.iter().map(|it| it.meta.bytes()).sum(), Relaxed);
@@ -153,8 +157,8 @@ impl Compactor {
         Ok(())
     }
 
-    pub(crate) async fn delete(self, runs: Vec<RunId>) {
-        self.runtime().sleep(self.settings.delete_delay).await;
+    pub(crate) async fn delete(self, runs: Vec<RunId>, delay: Duration) {
+        self.runtime().sleep(delay).await;
         for run in runs {
             if let Err(error) = self.database().runs().delete(run).await {
                 tracing::debug!(%run, %error, "a run was left for a sweep");

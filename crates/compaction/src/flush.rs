@@ -155,6 +155,7 @@ impl Compactor {
     }
 
     /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
+    /// It stops early if the disks cannot afford more runs.
     pub async fn flush(&self, tree: TreeId) -> Result<()> {
         self.flush_at((tree, Vec::new()), Take::All, Pace::new(Pace::UNLIMITED)).await
     }
@@ -194,6 +195,10 @@ impl Compactor {
         let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
         while let Some(low) = next.filter(|_| is_in_place()) {
             let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
+            if take == Take::All && self.is_crowded_by_waste().await {
+                self.runtime().probe("flush: put off, as runs are mostly padding");
+                break;
+            }
             let slice = self.copy((tree, flush), (low, KeyRange::END), take, pace.clone()).await?;
             next = slice.high.clone();
             if !slice.entries.is_empty() {

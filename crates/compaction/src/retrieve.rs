@@ -277,7 +277,7 @@ impl Compactor {
             true => excision.edit.removed.iter().map(|&(_, run)| run).collect(),
             false => excision.remnants.iter().map(|run| run.meta.id).collect(),
         };
-        self.runtime().spawn(self.clone().delete(unlisted));
+        self.runtime().spawn(self.clone().delete(unlisted, self.settings.delete_delay));
         if !is_published {
             self.runtime().probe("retrieval: a rival came first");
             return Err(Error::Conflict);

@@ -8,6 +8,7 @@ use conclave_compaction::{Compactor, Gate, Prefixers, Settings};
 use conclave_routing::Router;
 use conclave_runtime::{Bug, Runtime};
 use conclave_simulator::{World, catch_bug, simulate};
+use conclave_storage::Options;
 use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
 use conclave_transaction::{
     AccessSet, Cursor, Database, Direction, Error, Intent, Prefixer, Transaction, TreeId, committed,
@@ -303,4 +304,50 @@ async fn a_flushed_backlog_is_consumed(world: World) {
 #[test]
 fn a_backlog_is_retrieved_ahead_of_its_consumers() {
     simulate(0..8, a_flushed_backlog_is_consumed);
+}
+
+/// As when it follows an index, whose few leaves would never make it long.
+#[test]
+fn a_reader_that_waits_for_many_rows_of_runs_goes_on_with_a_snapshot() {
+    simulate(0..2, |world| async move {
+        let (_cluster, nodes, tree) = start(&world, Settings::off()).await;
+        let mut writer = nodes[0].database.begin();
+        committed!(writer, { (0..40).try_for_each(|key| writer.put(tree, &[key], &[key; 200]))? })
+            .unwrap();
+        nodes[0].compactor.flush(tree).await.unwrap();
+        let (index, mut reader) =
+            (create_tree(&nodes[1].database).await, nodes[1].database.begin());
+        committed!(reader, {
+            for key in 0..40 {
+                assert_eq!(reader.get(tree, &[key], Intent::Read).await?, Some(&[key; 200][..]));
+            }
+            let cursor = Cursor::prefix(index, &[], Direction::Forward, Intent::Read);
+            drain(&mut reader, cursor, 1).await?;
+            assert!(reader.is_on_snapshot());
+        })
+        .unwrap();
+    });
+}
+
+#[test]
+fn tiny_runs_leave_room_for_other_files() {
+    simulate(0..2, |world| async move {
+        let (_cluster, nodes, _) = start(&world, Settings::small()).await;
+        let (database, group) = (&nodes[0].database, nodes[0].database.forest().pages().group());
+        let free = async || group.status().await.unwrap().free_bytes();
+        let (extent, mut size) = (group.extent_size(), 0);
+        group.create("filler", 0, Options::plain()).await.unwrap();
+        while free().await > 80 * extent {
+            size += (free().await - 80 * extent) / extent / 4 * extent + extent;
+            group.extend("filler", size).await.unwrap();
+        }
+        for _ in 0..50 {
+            let (tree, mut writer) = (create_tree(database).await, database.begin());
+            committed!(writer, { (0..12).try_for_each(|it| writer.put(tree, &[it], &[0; 200]))? })
+                .unwrap();
+            world.sleep(Duration::from_millis(300)).await;
+        }
+        group.create("other", 3 * extent, Options::plain()).await.unwrap();
+    })
+    .assert_reached(&["flush: put off, as runs are mostly padding"]);
 }

@@ -50,8 +50,7 @@ impl Control {
         // A file in quarantine waits, but without keeping other files waiting.
         let (_changing, file) = loop {
             let next = self.next_change.lock().await;
-            let changing = self.changing.lock().await;
-            drop(next);
+            let changing = (self.changing.lock().await, next);
             let file = self.catalog.read(|catalog| catalog.named(name).cloned());
             match &file {
                 Some(file) if self.catalog.read(|catalog| catalog.is_shrinking(file.id)) => {
@@ -159,7 +158,7 @@ impl Control {
         Ok(file)
     }
 
-    async fn after_quarantine(&self, file: FileId) {
+    pub(super) async fn after_quarantine(&self, file: FileId) {
         let ended = |catalog: &Catalog| (!catalog.is_shrinking(file)).then_some(());
         self.catalog.wait_for(ended).await;
     }

@@ -40,7 +40,7 @@ pub(crate) struct Control {
     contents_limit: usize,
     /// Held by a change to a file from its first look at the catalog until it is in the catalog.
     changing: Mutex<()>,
-    /// Members' changes wait here for `changing`, so that a move or a resync is behind two at most.
+    /// Members' changes wait here for `changing`, so that a move or a resync is behind one at most.
     next_change: Mutex<()>,
     /// Held, before `changing`, by whoever changes the goal or makes an epoch for it.
     reshaping: Mutex<()>,

@@ -13,7 +13,7 @@ use conclave_cluster::{Change, ProposeError, View};
 use conclave_types::{DiskId, codec};
 
 use super::Control;
-use crate::metadata::catalog::{Catalog, Record};
+use crate::metadata::catalog::Record;
 use crate::metadata::layout::{Geometry, METADATA_FILE};
 use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::disks_of;
@@ -155,10 +155,13 @@ impl Control {
             && let Some(change) = conclusion(&view, &goal, &geometry)
         {
             // No more strays can arise, but members may still be doing I/O to truncated ones.
+            // What is truncated later has none, and waiting for that too might never end.
+            let shrinking =
+                self.catalog.read(|it| Vec::from_iter(it.contents().quarantine.keys().copied()));
             drop(changing);
-            let is_empty =
-                |catalog: &Catalog| catalog.contents().quarantine.is_empty().then_some(());
-            self.catalog.wait_for(is_empty).await;
+            for file in shrinking {
+                self.after_quarantine(file).await;
+            }
             return Ok(self.propose(change).await?);
         }
         let next = distribution.next(|disk| view.is_online(disk));

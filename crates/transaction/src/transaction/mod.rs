@@ -12,6 +12,7 @@ use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::HashMap;
+use futures::FutureExt;
 use smallvec::SmallVec;
 
 use self::queueing::Courtesy;
@@ -282,7 +283,15 @@ impl Transaction {
         }
         if let Some(Lead::InRuns(trimmed, source)) = lead {
             let _waiting = self.stopwatch.wait(Wait::DiskRead);
-            let (generation, value) = self.database.cold_value(tree, key, trimmed).await?;
+            let mut read = std::pin::pin!(self.database.cold_value(tree, key, trimmed));
+            let (generation, value) = match read.as_mut().now_or_never() {
+                Some(found) => found?,
+                // Many such waits in a row make a reader long. A snapshot would read them together.
+                None => {
+                    self.attempt.leaves_scanned += usize::from(intent == Intent::Read);
+                    read.await?
+                }
+            };
             self.attempt.reads.add_point((tree, key), (generation, value.as_deref()), source);
         }
         Ok(Found::Read)
