@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use conclave_instance::testing::SimulatedCluster;
-use conclave_simulator::{LinkQuality, Process, simulate};
+use conclave_simulator::{LinkQuality, Process, World, simulate};
 use futures::future::select_all;
 
 use crate::drains::{Clients, ask, code, connect, increment, start};
@@ -71,41 +71,60 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
 
 #[test]
 fn the_work_leaves_a_slow_hub_within_three_seconds() {
-    simulate(0..12, |world| async move {
-        let cluster = start(&world, 3).await;
-        let _load = Clients::start(&cluster);
-        world.sleep(2 * SECOND).await;
-        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
-        let (victim, other) = (cluster.node(hub), hub % 3 + 1);
-        let limp = async {
-            match world.seed() % 4 {
-                0 => victim.starve(20 * MILLISECOND),
-                1 => victim.hang(),
-                2 => {
-                    let late = LinkQuality { delay: 30 * MILLISECOND..31 * MILLISECOND, loss: 0.0 };
-                    let others = [cluster.nodes(), cluster.disks()].concat();
-                    others.iter().for_each(|to| world.set_link_quality(&victim, to, late.clone()));
-                }
-                _ => {
-                    for _ in 0..10 {
-                        victim.pause();
-                        world.sleep(900 * MILLISECOND).await;
-                        victim.resume();
-                        world.sleep(20 * MILLISECOND).await;
-                    }
+    simulate(0..12, |world| slow_down_the_hub(world, false));
+}
+
+#[test]
+fn the_work_leaves_a_slow_hub_however_unlucky_the_others_are() {
+    simulate(0..12, |world| slow_down_the_hub(world, true));
+}
+
+/// Where the simulator puts a sound instance to sleep, for up to 2 s, while others wait for pages.
+const STALLS: [&str; 2] =
+    ["pages: dawdle with coalesced pages", "pages: hear of a generation late"];
+
+/// After 3 s no payment may take over 250 ms. Only the time of those sleeps is excused, and once.
+async fn slow_down_the_hub(world: World, may_stall: bool) {
+    let cluster = start(&world, 3).await;
+    let _load = Clients::start(&cluster);
+    world.sleep(2 * SECOND).await;
+    let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+    let (victim, other) = (cluster.node(hub), hub % 3 + 1);
+    world.configure(|settings| settings.buggify = may_stall);
+    let stalls = || STALLS.iter().map(|site| world.probe_count(site) as u32).sum::<u32>();
+    let (earlier, stall_max) = (stalls(), cluster.stack(other).unwrap().pages.dawdle() * 5 / 4);
+    let limp = async {
+        match world.seed() % 4 {
+            0 => victim.starve(20 * MILLISECOND),
+            1 => victim.hang(),
+            2 => {
+                let late = LinkQuality { delay: 30 * MILLISECOND..31 * MILLISECOND, loss: 0.0 };
+                let others = [cluster.nodes(), cluster.disks()].concat();
+                others.iter().for_each(|to| world.set_link_quality(&victim, to, late.clone()));
+            }
+            _ => {
+                for _ in 0..10 {
+                    victim.pause();
+                    world.sleep(900 * MILLISECOND).await;
+                    victim.resume();
+                    world.sleep(20 * MILLISECOND).await;
                 }
             }
-        };
-        let watch = async {
-            world.sleep(3 * SECOND).await;
-            let mut connection = connect(&cluster, other).await.unwrap();
-            assert_eq!(cluster.stack(other).unwrap().membership.view().members.len(), 2);
-            for row in 1..=20 {
-                let paid = world.within(SECOND / 4, ask(&mut connection, &increment(row))).await;
-                assert_eq!(code(&paid), None);
-            }
-            assert!(cluster.status().await.instances[usize::from(hub) - 1].slow.is_some());
-        };
-        tokio::join!(biased; limp, watch);
-    });
+        }
+    };
+    let watch = async {
+        world.sleep(3 * SECOND).await;
+        let mut connection = connect(&cluster, other).await.unwrap();
+        assert_eq!(cluster.stack(other).unwrap().membership.view().members.len(), 2);
+        let mut late = Duration::ZERO;
+        for row in 1..=20 {
+            let asked = world.elapsed();
+            let paid = world.within(BOUND, ask(&mut connection, &increment(row))).await;
+            assert_eq!(code(&paid), None);
+            late += (world.elapsed() - asked).saturating_sub(SECOND / 4);
+            assert!(late <= stall_max * (stalls() - earlier), "payments were {late:?} late");
+        }
+        assert!(cluster.status().await.instances[usize::from(hub) - 1].slow.is_some());
+    };
+    tokio::join!(biased; limp, watch);
 }
