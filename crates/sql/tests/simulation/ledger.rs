@@ -158,7 +158,7 @@ fn the_books_verify_while_the_schema_changes() {
             connection.run(change).await;
         }
         // The simulator may itself hold every page for as long as all of the above takes.
-        let holds = world.probe_count("pages: dawdle with gathered pages") as u32;
+        let holds = world.probe_count("pages: dawdle with coalesced pages") as u32;
         world.sleep(holds * Duration::from_millis(1600)).await;
         verify_books(&world, &cluster, &record).await;
     });

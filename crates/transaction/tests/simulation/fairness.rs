@@ -63,7 +63,7 @@ async fn sleep_unstalled(world: &World, stall: Duration, mut left: Duration) {
     let (mut stalls, mut stalled_until) = (0, Duration::ZERO);
     while !left.is_zero() {
         world.sleep(step).await;
-        let count = world.probe_count("pages: dawdle with gathered pages");
+        let count = world.probe_count("pages: dawdle with coalesced pages");
         if std::mem::replace(&mut stalls, count) < count {
             stalled_until = world.elapsed() + stall;
         } else if world.elapsed() > stalled_until {
