@@ -22,7 +22,7 @@ Rates were inside the machine's spread. With runs the busiest instance does more
 than the cache. The hub now tells them of trees whose leaves decide 15 of 16 look-ups, and reads the rest itself. That needs the rows to have come back first: the figure before it is after 12 s, and this one after 30.
 
 **Oversized trees are flushed.** `inserted` costs half the I/Os of `loaded`, so a tree that takes half the cache is flushed, and its leaves merged, once its misses have cost about
-what that will. While it lasted, an update cost 5 I/Os and 57 KB. It had not ended after 20 s, so the state after it is inferred from `inserted`, and not measured.
+what that will, and if the disks have ample room: the freed pages stay in their file. While it lasted, an update cost 5 I/Os and 57 KB. It had not ended after 20 s, so the state after it is inferred from `inserted`, and not measured.
 
 **Spreading stays.** With 96 MiB caches, which together hold the table, spread work read nothing, and no flush was called for. It now ends when an oversized tree has been flushed.
 

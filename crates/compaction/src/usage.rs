@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_transaction::{Lookups, Result, TreeId};
+use conclave_types::BLOCK_SIZE;
 use parking_lot::Mutex;
 
 use crate::Compactor;
@@ -20,6 +21,9 @@ const LOOKUPS_PER_COLD_ONE: f64 = 16.0;
 
 /// A flush takes leaves in long waves, so that about so many cost what one miss does.
 const LEAVES_PER_MISS: f64 = 4.0;
+
+/// The pages that a flush frees stay in their file, so its runs need new space, twice, and with room to spare.
+const FREE_PAGES_PER_LEAF: f64 = 8.0;
 
 /// How much of the counts is left after each tick.
 const FADING: f64 = 0.95;
@@ -112,11 +116,13 @@ impl Compactor {
         cache_pages: u64,
     ) -> Result<Option<(TreeId, f64)>> {
         let (mut worst, mut most) = (None, 0.0);
+        let status = self.database().forest().pages().group().status().await;
+        let free_pages = status.map_or(0, |it| it.free_bytes()) / BLOCK_SIZE as u64;
         for (tree, lookups) in suspects {
             let (_, leaves) = self.database().forest().sample_leaves(tree, LEAVES_SAMPLED).await?;
             let share = if self.database().has_runs_of(tree) { 0.25 } else { 0.5 };
             let blame = lookups * (1.0 - cache_pages as f64 * share / leaves);
-            if blame > most {
+            if blame > most && leaves * FREE_PAGES_PER_LEAF <= free_pages as f64 {
                 (worst, most) = (Some((tree, leaves)), blame);
             }
         }
