@@ -367,7 +367,10 @@ impl Transaction {
                 Write { want, key: write.key, value: write.value.or_else(tombstone) }
             })
             .collect();
-        if self.attempt.writes.iter().all(|write| write.value.is_none()) {
+        // A draft's deletes come with the end of its hold, in a fixed tree.
+        let mut of_tables =
+            self.attempt.writes.iter().filter(|it| !TreeId::FIXED.contains(&it.tree));
+        if of_tables.all(|write| write.value.is_none()) {
             supplies.note_only_deletes();
         }
         let rows = self.attempt.writes.iter().map(|write| (write.tree, write.key));
