@@ -34,7 +34,7 @@ and shorter than our rule asks, and the books were not checked.
   would have spared us the `unsafe`, but was no faster than mimalloc alone.
 - **Company.** With eight or more requests under way, an origin holds a request until half as many again have come, or for a
   tick of the timer. I expected a fifth, and got 3% in both pairs, which is inside the spread between runs; the median wait rose by 0.5 ms.
-  It is kept on the reasoning that a packet costs more between machines and with TLS. If that is not borne out, it should go.
+  So it was removed, though a packet costs more between machines and with TLS, where it was not compared.
 - 830d6af copies plain arguments without evaluating them and saves two allocations. It was not measured alone.
 
 **Held for 60 s, 200,000 was missed** (5afb651, 10 million accounts, default caches, one run, on a host that kept the machine

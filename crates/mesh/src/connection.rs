@@ -244,10 +244,8 @@ impl Driver {
         let fragile = self.mesh.0.runtime.buggify("mesh: a connection that soon fails");
         while !(fragile && self.mesh.0.runtime.random_in(0..8) == 0) {
             self.link.wait_for_work(true).await;
-            let (runtime, link) = (&self.mesh.0.runtime, &self.link);
-            let _ = runtime.timeout(link.settings.linger, link.wait_until_due()).await;
             // Tasks that are ready now may add to the batch, which under load halves the CPU used.
-            runtime.yield_now().await;
+            self.mesh.0.runtime.yield_now().await;
             self.link.take_batch(&mut buffer);
             if self.finish(&mut buffer) {
                 writer.write_frames(&buffer).await?;

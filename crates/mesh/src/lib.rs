@@ -82,8 +82,6 @@ pub struct Settings {
     /// A link is full from this much unsent until half of it has left. A receiver keeps at most as much
     /// back from its handlers.
     pub queue_limit_bytes: usize,
-    /// How long a message may wait for company. Real timers round it up to a millisecond or two.
-    pub linger: Duration,
     /// How long an acknowledgement waits for a message to ride on. Stalls are timed in these ticks,
     /// so that a pause of this process does not count against its peers.
     pub tick: Duration,
@@ -99,7 +97,6 @@ impl Default for Settings {
             batch_bytes: 128 << 10,
             window_bytes: 1 << 20,
             queue_limit_bytes: 32 << 20,
-            linger: Duration::from_micros(200),
             tick: Duration::from_millis(50),
             reconnect_after: Duration::from_secs(1),
             broken_after: Duration::from_secs(10),
@@ -178,18 +175,6 @@ impl Mesh {
     /// if `to` is gone.
     pub fn send(&self, to: Member, channel: Channel, fill: impl FnOnce(&mut Vec<u8>)) {
         self.with_link(to, channel, |link| link.push(Kind::Message, fill));
-    }
-
-    /// Like [`Mesh::send`], but the message lingers until `company` are waiting, or one that does
-    /// not linger, or for [`Settings::linger`]. A batch costs both ends as much as several messages.
-    pub fn send_in_company(
-        &self,
-        to: Member,
-        channel: Channel,
-        company: usize,
-        fill: impl FnOnce(&mut Vec<u8>),
-    ) {
-        self.with_link(to, channel, |link| link.push_in_company(Kind::Message, company, fill));
     }
 
     /// Queues a request at once, in order with the link's messages, and waits for the reply.

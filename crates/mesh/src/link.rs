@@ -85,15 +85,9 @@ struct Outbox {
     open: Vec<u8>,
     /// The writer should run even if there is no batch.
     nudged: bool,
-    /// How many entries have been queued since the last batch left.
-    entries: usize,
-    /// The batch should not wait for more.
-    is_due: bool,
     is_closed: bool,
     /// Set only while the writer is idle, so that a burst costs one wake-up.
     idle_writer: Option<Waker>,
-    /// The same, while it waits for the batch to become due.
-    lingering_writer: Option<Waker>,
 }
 
 impl Outbox {
@@ -128,15 +122,6 @@ impl Link {
     }
 
     pub(crate) fn push(&self, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.push_in_company(kind, 1, fill);
-    }
-
-    pub(crate) fn push_in_company(
-        &self,
-        kind: Kind,
-        company: usize,
-        fill: impl FnOnce(&mut Vec<u8>),
-    ) {
         self.change_outbox(|outbox| {
             if outbox.is_closed {
                 return;
@@ -146,8 +131,6 @@ impl Link {
                 outbox.full.push_back(mem::take(&mut outbox.open));
             }
             batch::append(&mut outbox.open, kind, fill);
-            outbox.entries += 1;
-            outbox.is_due |= outbox.entries >= company || !outbox.full.is_empty();
             self.review_fullness(outbox);
         });
     }
@@ -212,19 +195,6 @@ impl Link {
         .await;
     }
 
-    /// Waits until what is queued, if anything, has company enough. For the writer alone.
-    pub(crate) async fn wait_until_due(&self) {
-        poll_fn(|context| {
-            let mut outbox = self.outbox.lock();
-            if outbox.is_due || outbox.entries == 0 {
-                return Poll::Ready(());
-            }
-            outbox.lingering_writer = Some(context.waker().clone());
-            Poll::Pending
-        })
-        .await;
-    }
-
     /// Exchanges the writer's spent buffer for the oldest batch, or for an empty one.
     pub(crate) fn take_batch(&self, buffer: &mut Vec<u8>) {
         buffer.clear();
@@ -237,7 +207,6 @@ impl Link {
             *buffer = batch;
         } else {
             mem::swap(buffer, &mut outbox.open);
-            (outbox.entries, outbox.is_due, outbox.lingering_writer) = (0, false, None);
         }
         self.review_fullness(&outbox);
         drop(outbox);
@@ -271,8 +240,7 @@ impl Link {
     fn change_outbox(&self, change: impl FnOnce(&mut Outbox)) {
         let mut outbox = self.outbox.lock();
         change(&mut outbox);
-        let is_due = outbox.is_due;
-        let writer = outbox.idle_writer.take().or(outbox.lingering_writer.take_if(|_| is_due));
+        let writer = outbox.idle_writer.take();
         drop(outbox);
         if let Some(writer) = writer {
             writer.wake();

@@ -94,25 +94,6 @@ async fn chatter(runtime: Runtime, mesh: Mesh, to: Member, count: u64, longest_r
 }
 
 #[test]
-fn a_message_lingers_until_it_has_company_or_its_time_is_up() {
-    simulate(0..4, |world| async move {
-        world.configure(|settings| settings.buggify = false);
-        let settings = Settings { linger: SECOND / 2, ..Settings::default() };
-        let cluster = Cluster::new(&world, 2, &settings);
-        let counts = expect_in_order(&cluster.meshes[1]);
-        let mut arrived = Vec::new();
-        for (number, company) in (0..).zip([1, 3, 3, 3, 3, 1, 3]) {
-            let fill = |buffer: &mut Vec<u8>| buffer.extend(numbered(number, 0));
-            cluster.meshes[0].send_in_company(member(1, 1), Channel::Pages, company, fill);
-            world.sleep(SECOND / 10).await;
-            arrived.push(counts[0].load(Relaxed));
-        }
-        assert_eq!(arrived, [1, 1, 1, 4, 4, 6, 6]);
-        world.until(SECOND, || counts[0].load(Relaxed) == 7).await;
-    });
-}
-
-#[test]
 fn everything_arrives_once_and_in_order_whatever_the_network_does() {
     const COUNT: u64 = 300;
     let coverage = simulate(0..200, |world| async move {

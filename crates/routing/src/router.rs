@@ -126,8 +126,7 @@ impl Router {
     ) -> Result<Bytes> {
         let weight = transaction.stopwatch().weight();
         let waiting = transaction.stopwatch().wait(Wait::Forwarding);
-        // One that has a number may hold rows for which others wait.
-        let answer = self.forwarder.send(hub, request, weight, transaction.has_number());
+        let answer = self.forwarder.send(hub, request, weight);
         transaction.abandon_prefetch();
         let reply = answer?.await.unwrap_or(Err(Error::Unknown));
         if weight > 0 && self.database.has_evicted(hub) {

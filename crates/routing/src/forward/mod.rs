@@ -28,11 +28,6 @@ use tokio::sync::oneshot;
 
 use self::inbox::Inbox;
 
-/// With fewer requests under way, waiting for company would only delay them.
-const UNANSWERED_WORTH_BATCHING: usize = 8;
-/// A larger batch saves no more.
-const COMPANY_MAX: usize = 32;
-
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestId {
@@ -125,18 +120,16 @@ impl Forwarder {
         forwarder
     }
 
-    /// Sends `request` to the hub. The answer is dropped if it is unknown. Under load it waits for
-    /// others to travel with, unless it `is_urgent`.
+    /// Sends `request` to the hub. The answer is dropped if it is unknown.
     pub fn send(
         &self,
         hub: Member,
         request: &[u8],
         weight: u32,
-        is_urgent: bool,
     ) -> Result<oneshot::Receiver<Result<Bytes>>> {
         let (outcome, answered) = oneshot::channel();
         let sent_at = self.runtime.now();
-        let (number, unanswered) = {
+        let number = {
             let mut state = self.state.lock();
             // Under the lock, so that `watch_hubs` sees every request to a hub that it saw die.
             if self.membership.is_evicted() {
@@ -149,11 +142,9 @@ impl Forwarder {
             let logged_after = state.log_reached.get(&hub).copied().unwrap_or_default();
             let entry = Unanswered { hub, logged_after, sent_at, being_looked_up: false, outcome };
             state.unanswered.insert(number, entry);
-            (number, state.unanswered.len())
+            number
         };
-        let is_alone = is_urgent || unanswered < UNANSWERED_WORTH_BATCHING;
-        let company = if is_alone { 1 } else { COMPANY_MAX.min(unanswered / 2) };
-        self.membership.mesh().send_in_company(hub, Channel::Forward, company, |buffer| {
+        self.membership.mesh().send(hub, Channel::Forward, |buffer| {
             let header = Header::Request { number, weight };
             codec::encode_into(&header, buffer);
             buffer.extend_from_slice(request);
