@@ -76,6 +76,7 @@ struct Sum {
 /// The rows of one table in a range of ranks.
 struct Pass {
     table: Table,
+    is_first_age: bool,
     /// Each is in order, and is an even sample of the whole.
     runs: Vec<Vec<Item>>,
     /// Where each slice begins, and where the last ends.
@@ -169,7 +170,7 @@ impl Bench {
         let runs = try_join_all((0..threads).map(sort_run)).await?;
         let starts = runs[0].iter().copied().step_by(SLICE_ROWS.div_ceil(threads)).skip(1);
         let cuts = [Item(0)].into_iter().chain(starts).chain([Item(u64::MAX)]).collect();
-        Ok(Pass { table, runs, cuts })
+        Ok(Pass { table, is_first_age: age.start == 0, runs, cuts })
     }
 
     async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
@@ -186,7 +187,9 @@ impl Bench {
                 bench.send_slices(instance, &pass, slices, &openings, &books).await
             })
         };
-        let connections = self.dialer.target.hosts.len().min(openings.len());
+        // A later age is checked against the rows before it, and again whenever a rival commits first.
+        let rivals = if pass.is_first_age { self.dialer.target.hosts.len() } else { 1 };
+        let connections = rivals.min(openings.len());
         try_join_all((0..connections).map(send_some)).await.map(drop)
     }
 
