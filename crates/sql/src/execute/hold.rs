@@ -155,11 +155,10 @@ impl Executor<'_> {
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
-        // Of two holders that wait for each other, the one with the greater token gives way.
-        let may_deadlock =
-            self.work.tape.holds.as_ref().is_some_and(|holds| holds.token > hold.token);
         let (started, deadline) = (runtime.now(), self.lock_deadline());
         let mut catalog = engine.current_catalog().await?;
+        // Of two holders that wait for each other, the one with the greater token gives way.
+        let may_deadlock = catalog.holds().any(|&own| self.is_mine(own) && own.token > hold.token);
         while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use conclave_simulator::simulate;
+use conclave_sql::Settings;
 use futures::future::{join, join_all};
 
 use crate::connection::Connection;
-use crate::{assert_sound, connect, pair, start};
+use crate::{Engine, Router, assert_sound, connect, pair, small_settings, start, testing};
 
 async fn copy(connection: &mut Connection, table: &str, ids: Range<i32>) -> Result<String, String> {
     connection.supply(ids.map(|id| format!("{id}\tname {id}")), true);
@@ -296,4 +297,23 @@ fn a_few_rows_can_be_changed_by_a_scan_of_more_than_the_cache_holds() {
         assert_sound(&cluster, 1).await;
     })
     .assert_reached(&["sql: a draft caught up"]);
+}
+
+#[test]
+fn loads_that_queue_for_one_table_are_no_deadlock_however_long_they_wait() {
+    simulate(0..6, |world| async move {
+        let open = async |runtime, database| {
+            let settings = Settings { deadlock_timeout: Duration::ZERO, ..small_settings() };
+            Engine::start(runtime, Router::small(&database), settings)
+        };
+        let settings = conclave_transaction::Settings::small();
+        let cluster = testing::start(&world, 3, settings, open).await;
+        cluster.whole().await;
+        connect(&cluster, 1).await.run(&table("a")).await;
+        let loads = [1, 2, 3, 4, 5, 6].map(async |number| {
+            let mut connection = connect(&cluster, number as u16 % 3 + 1).await;
+            copy(&mut connection, "a", number * 1000..(number + 1) * 1000).await.unwrap();
+        });
+        join_all(loads).await;
+    });
 }
