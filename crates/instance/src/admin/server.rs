@@ -115,7 +115,7 @@ impl Service {
                 let serving = membership.in_contact() && !draining;
                 let scrub = scrubber.order(Order::Look);
                 let (member, epoch) = (Some(me), Some(membership.view().epoch));
-                let progress = Some(self.vitals.progress.get());
+                let progress = Some(self.vitals.progress());
                 Report { member, epoch, progress, serving, draining, activity, storage, scrub }
             }
         }

@@ -68,7 +68,7 @@ fn clients(page: &mut Exposition, vitals: &Vitals) {
     page.one("conclave_instance_ready", "Whether it takes new work.", u8::from(vitals.is_ready().is_ok()));
     page.one("conclave_connections", "Clients that are logged in.", clients.connections());
     page.one("conclave_connections_limit", "The most that may be.", clients.connections_max());
-    page.one("conclave_requests_blocked", "Requests that have waited for over a second, and are not long by nature.", vitals.progress.get().blocked);
+    page.one("conclave_requests_blocked", "Requests that have waited for over a second, and are not long by nature.", vitals.progress().blocked);
     page.each("conclave_errors_total", "Errors sent to clients.", errors);
 }
 

@@ -106,7 +106,7 @@ pub(crate) struct Vitals {
     pub phase: Watched<Phase>,
     pub clients: Gauges,
     pub credentials: Credentials,
-    pub progress: Watched<Progress>,
+    sample: Watched<progress::Sample>,
 }
 
 impl Vitals {
@@ -123,7 +123,7 @@ impl Vitals {
             phase,
             clients,
             credentials: credentials.clone(),
-            progress: Watched::default(),
+            sample: Watched::default(),
         };
         runtime.spawn(progress::track(vitals.clone()));
         vitals

@@ -36,6 +36,17 @@ impl Progress {
     pub fn ios_per_commit(&self) -> Option<f64> {
         (self.commits > 0).then(|| self.disk_ios as f64 / self.commits as f64)
     }
+
+    fn since(self, earlier: Self) -> Self {
+        // A new incarnation counts from nothing.
+        let growth = |total: u64, earlier| total.checked_sub(earlier).unwrap_or(total);
+        Self {
+            commits: growth(self.commits, earlier.commits),
+            blocked: self.blocked,
+            refused: growth(self.refused, earlier.refused),
+            disk_ios: growth(self.disk_ios, earlier.disk_ios),
+        }
+    }
 }
 
 impl std::iter::Sum for Progress {
@@ -49,21 +60,38 @@ impl std::iter::Sum for Progress {
     }
 }
 
+/// The last whole second, and the totals at its end.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sample {
+    second: Progress,
+    totals: Progress,
+}
+
+impl Vitals {
+    /// The last whole second, unless the present one has done more already: a stall that has
+    /// ended is not reported.
+    pub fn progress(&self) -> Progress {
+        let sample = self.sample.get();
+        let present = self.totals().since(sample.totals);
+        let best = if present.commits > sample.second.commits { present } else { sample.second };
+        Progress { blocked: present.blocked, ..best }
+    }
+
+    fn totals(&self) -> Progress {
+        let stack = self.stack();
+        Progress {
+            commits: stack.as_ref().map_or(0, |stack| stack.database.counts().commits),
+            blocked: stack.as_ref().map_or(0, |stack| stack.engine.blocked_requests()),
+            refused: REFUSALS.into_iter().map(|kind| self.clients.errors(kind)).sum(),
+            disk_ios: stack.map_or(0, |stack| stack.group.ios()),
+        }
+    }
+}
+
 pub(crate) async fn track(vitals: Vitals) {
-    let (mut commits_before, mut refused_before, mut ios_before) = (0, 0, 0);
     loop {
         vitals.runtime.sleep(PERIOD).await;
-        let stack = vitals.stack();
-        let commits = stack.as_ref().map_or(0, |stack| stack.database.counts().commits);
-        let ios = stack.as_ref().map_or(0, |stack| stack.group.ios());
-        let refused = REFUSALS.into_iter().map(|kind| vitals.clients.errors(kind)).sum();
-        vitals.progress.set(Progress {
-            // A new incarnation counts from nothing.
-            commits: commits.checked_sub(commits_before).unwrap_or(commits),
-            blocked: stack.map_or(0, |stack| stack.engine.blocked_requests()),
-            refused: refused - refused_before,
-            disk_ios: ios.checked_sub(ios_before).unwrap_or(ios),
-        });
-        (commits_before, refused_before, ios_before) = (commits, refused, ios);
+        let totals = vitals.totals();
+        vitals.sample.set(Sample { second: totals.since(vitals.sample.get().totals), totals });
     }
 }

@@ -35,6 +35,26 @@ fn a_lock_that_blocks_everybody_is_a_stall_and_a_long_request_is_none() {
 }
 
 #[test]
+fn a_stall_that_has_ended_is_not_reported() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let [mut holder, mut payer] =
+            [connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap()];
+        let lock = "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE";
+        ask(&mut holder, lock).await;
+        let release = async {
+            // Each seed ends it in another part of a second.
+            world.sleep(3 * SECOND + world.seed() as u32 * SECOND / 4).await;
+            assert!(cluster.status().await.stalled);
+            ask(&mut holder, "COMMIT").await;
+        };
+        tokio::join!(biased; ask(&mut payer, lock), release);
+        ask(&mut payer, &format!("{}; COMMIT", increment(1))).await;
+        assert!(!cluster.status().await.stalled);
+    });
+}
+
+#[test]
 fn nothing_is_served_without_a_pair_of_mirrors() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 2).await;
