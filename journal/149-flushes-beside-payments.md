@@ -32,4 +32,10 @@ before large commits were slowed at all. Since 85458ea the members report their 
 ## The price: loading
 
 A load of sorted batches used to run on all instances, through eight logs: 4.4 million rows a second. Now it goes through the hub (journal 161), and alternates between filling the delta and waiting
-for its flush: **about 1 million rows a second.** A load that wrote runs itself would need no redo at all.
+for its flush: **about 1 million rows a second.**
+
+After five minutes of that, 96 connections outran flushes that took 10 to 19 s each, and one `COPY` ended in 08007 with no fault. Two instances may have been following the wrong hub ([190](190-two-hubs.md)). It was not looked into further.
+
+Since 11d0da8 the bench sends `COPY`s of 4 million rows, which are written straight into runs (journal 162): **525 million rows in 3.5 minutes, or 2.5 million a second,** through eight connections.
+That holds only for vacant ranges of keys. A slice among older rows is checked key by key, its false positives are read nearly one at a time, and it begins again whenever a rival
+commits first: six such slices took over two minutes, and the last was given 40P01 for waiting 30 s while it held nothing. That is mended (47675e3), and later ages go through one connection. The check is still slow.
