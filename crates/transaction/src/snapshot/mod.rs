@@ -58,6 +58,7 @@ const ROUNDS_MAX: usize = 3;
 const KEYS_PER_REQUEST: usize = 1024;
 
 const OPENING_PAUSE: Duration = Duration::from_millis(10);
+const OPENING_PATIENCE_MAX: Duration = Duration::from_secs(1);
 
 number_type! {
     /// A transaction's reading of the logical clock.
@@ -246,7 +247,7 @@ impl Opener {
             drop(snapshot);
             self.runtime.probe("snapshot: an opening was given up");
             // On a slow network the rounds must get through in the end.
-            patience = (patience * 2).min(self.settings.turn_limit);
+            patience = (patience * 2).min(OPENING_PATIENCE_MAX);
             self.runtime.sleep(OPENING_PAUSE).await;
         }
         Err(Error::Unavailable)
