@@ -196,16 +196,20 @@ impl Placement {
         if is_spread && !self.has_hot_leaf(access_set) {
             return None;
         }
-        let (Routes { hub, trees, .. }, me) = (&*self.routes.read(), self.membership.me());
+        let (Routes { hub, trees, standbys, .. }, me) =
+            (&*self.routes.read(), self.membership.me());
         let is_presumed_hot =
             |&tree| !trees.is_private(tree, me.node) && self.traffic.is_urgent(tree);
         let is_hot = access_set.wants().any(|want| trees.is_hot(want.tree))
             || missed.iter().any(is_presumed_hot);
-        // After a start of the whole cluster, a new member's guess is who will be the hub.
-        let hub = || {
-            hub.unwrap_or_else(|| successor(&self.membership.view(), Standbys::default())).member
-        };
-        is_hot.then(hub).filter(|&hub| hub != me)
+        if !is_hot || hub.is_some_and(|hub| hub.member == me) {
+            return None;
+        }
+        // A new member has heard of no hub yet, and a death is in the view before it is in the
+        // routes. A caller that was sent to the dead hub would be refused at once, and spin.
+        let view = self.membership.view();
+        let hub = hub.filter(|hub| view.contains(hub.member));
+        Some(hub.unwrap_or_else(|| successor(&view, *standbys)).member).filter(|&hub| hub != me)
     }
 
     fn has_hot_leaf(&self, access_set: &AccessSet) -> bool {
