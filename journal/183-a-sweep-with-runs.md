@@ -29,3 +29,18 @@ The stacks came from the deterministic replay: run it under `gdb` with `prlimit 
 cargo test -p conclave-compaction --test layered -- tiny_runs a_reader_that_waits
 cargo test -p conclave-storage --test simulated a_move_does_not_queue
 ```
+
+## The sweep repeated: 87 of 20,100 fail
+
+`every_promise_is_kept`, seeds 300000..320100, at about 38b7b25. No answer was wrong and nothing was lost.
+
+| seeds | symptom | cause |
+|---|---|---|
+| 38 | setting up, or a large insert, does not end | In the four that were traced, no snapshot ever opened: its patience was capped by `turn_limit`, there 20 ms. Since 5503eaf 36 of them pass, and two (310008, 315035) fail as the next do. |
+| 33 | a statement hangs (303286, 302882, 319959) | **Open.** In those three, snapshots are given up for lack of memory hundreds of times. A draft then runs again, up to 256 times, holding its table. From its fourth run its snapshot covers every tree, which can only make that worse. |
+| 13 | no space, or 53100 (310579, 313951) | **Open.** The rule above made it rarer, and is no guarantee. |
+| 3 | `check` finds a run with one damaged copy (301992, 312606, 317068) | **Open.** The simulator had damaged the disks, and the other copy is sound. Why the repair before it missed these is not known. |
+
+```sh
+make simulate SEEDS=300000..320100
+```
