@@ -93,3 +93,10 @@ No test was weakened to hide a wrong answer. Six had become looser than they nee
 
 That review changed two tests itself, and another read both changes: the error that a stopped statement expects (ad265a0), and a
 new check of the audit that took an earlier drain's 57P01 for a new one (4824e57). [Journal 94](94-the-second-audit.md) has both.
+
+## Not changed: the audit sometimes misses a planted stale read (open)
+
+`answering_reads_without_being_a_member_is_caught` (crates/conclave/tests/audit.rs) passed at 26b5956 and f21fba0, and at 0928c45 missed the bug in all six rounds. In twelve rounds
+run at once, its own fault showed the bug in none of four, cutting off the hub in one of four, and cutting off a hub that has all the pages in two of four. The last was proposed in its place, and an
+independent review **rejected** it: that only makes the bug easier to see, and nobody has shown whether the victim served no stale read or the audit overlooked one. So the test stands, and may fail.
+Next: see in a missed round whether the victim answered any read after its eviction.
