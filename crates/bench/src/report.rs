@@ -62,6 +62,9 @@ pub struct Point {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
+    /// How many of them waited longer than the limit for the p99.
+    #[serde(default)]
+    pub late: u64,
 }
 
 pub(crate) fn milliseconds(latencies: &Latencies, quantile: f64) -> f64 {
@@ -95,7 +98,12 @@ impl Latency {
 }
 
 impl Point {
-    pub(crate) fn new(second: f64, interval: Duration, latencies: &Latencies) -> Self {
+    pub(crate) fn new(
+        second: f64,
+        interval: Duration,
+        latencies: &Latencies,
+        limit: Duration,
+    ) -> Self {
         let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|share| milliseconds(latencies, share));
         let settled_per_second = (latencies.len() as f64 / interval.as_secs_f64()).round();
         Self {
@@ -104,6 +112,7 @@ impl Point {
             p50_ms,
             p99_ms,
             max_ms,
+            late: latencies.len() - latencies.count_between(0, limit.as_micros() as u64),
         }
     }
 }
@@ -156,6 +165,7 @@ impl Run {
             point.p50_ms = point.p50_ms.max(theirs.p50_ms);
             point.p99_ms = point.p99_ms.max(theirs.p99_ms);
             point.max_ms = point.max_ms.max(theirs.max_ms);
+            point.late += theirs.late;
         }
         self.judge();
     }

@@ -212,7 +212,7 @@ impl Bench {
             // After a hiccup here, a sliver of time would give a meaningless rate.
             if now - last >= interval / 2 {
                 let at = (now - window.start).as_secs_f64() - self.options.warmup.as_secs_f64();
-                timeline.push(Point::new(at, now - last, &recent));
+                timeline.push(Point::new(at, now - last, &recent, window.limit));
             }
             last = now;
             second += recent;

@@ -256,6 +256,8 @@ impl Parser<'_> {
     fn create_index(&mut self) -> Result<Statement> {
         let unique = self.eat("unique");
         self.expect("index")?;
+        // Every index is built beside the table's writers.
+        self.eat("concurrently");
         let if_not_exists = self.eat("if not exists");
         let name = if self.at("on") && !if_not_exists { None } else { Some(self.name()?) };
         self.expect("on")?;
@@ -462,6 +464,7 @@ impl Parser<'_> {
     /// What follows the word `DROP`.
     pub(super) fn drop(&mut self) -> Result<Statement> {
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;
+        _ = kind == ObjectKind::Index && self.eat("concurrently");
         let if_exists = self.eat("if exists");
         let objects = self.list(|parser| parser.object_of_kind(kind))?;
         Ok(Statement::Drop(DropStatement { kind, objects, if_exists, cascade: self.cascade() }))
