@@ -25,6 +25,7 @@ const PASS_ROWS: u64 = 1 << 28;
 /// The last age is not divided further.
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
 const SLICE_ROWS: usize = 1 << 22;
+const CONNECTIONS_PER_HOST: usize = 2;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.
 const REFERENCE_RANK_BITS: u32 = RANK_BITS - BANKS.ilog2() - 1;
@@ -76,7 +77,6 @@ struct Sum {
 /// The rows of one table in a range of ranks.
 struct Pass {
     table: Table,
-    is_first_age: bool,
     /// Each is in order, and is an even sample of the whole.
     runs: Vec<Vec<Item>>,
     /// Where each slice begins, and where the last ends.
@@ -169,8 +169,11 @@ impl Bench {
         };
         let runs = try_join_all((0..threads).map(sort_run)).await?;
         let starts = runs[0].iter().copied().step_by(SLICE_ROWS.div_ceil(threads)).skip(1);
+        // Transfers of one rank are in no order of key, and slices that overlap have to be merged.
+        let starts =
+            starts.map(|it| if table == Table::Entries { it } else { Item::new(it.rank(), 0) });
         let cuts = [Item(0)].into_iter().chain(starts).chain([Item(u64::MAX)]).collect();
-        Ok(Pass { table, is_first_age: age.start == 0, runs, cuts })
+        Ok(Pass { table, runs, cuts })
     }
 
     async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
@@ -187,9 +190,8 @@ impl Bench {
                 bench.send_slices(instance, &pass, slices, &openings, &books).await
             })
         };
-        // A later age is checked against the rows before it, and again whenever a rival commits first.
-        let rivals = if pass.is_first_age { self.dialer.target.hosts.len() } else { 1 };
-        let connections = rivals.min(openings.len());
+        let connections =
+            (self.dialer.target.hosts.len() * CONNECTIONS_PER_HOST).min(openings.len());
         try_join_all((0..connections).map(send_some)).await.map(drop)
     }
 

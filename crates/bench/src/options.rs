@@ -63,6 +63,9 @@ pub struct Options {
     /// For every 100 transfers add 100 reads, 5 overdrafts and 2 duplicates, and keep a report running
     #[arg(long, help_heading = "Workload")]
     pub full_mix: bool,
+    /// Leave the full mix's report to another machine
+    #[arg(long, requires = "full_mix", help_heading = "Workload")]
+    pub no_report: bool,
     /// What to do
     #[arg(
         long,

@@ -167,7 +167,7 @@ impl Bench {
     ) -> Arc<Worker> {
         let Crew { runtime, hosts, seats } = crew;
         let share = seats.len() as f64 / f64::from(self.options.connections);
-        let has_report = self.options.full_mix && journal.worker == 0;
+        let has_report = self.options.full_mix && !self.options.no_report && journal.worker == 0;
         let brief = Brief {
             workload: self.workload,
             history: self.history,

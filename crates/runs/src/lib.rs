@@ -9,7 +9,7 @@
 //! | `file`, `list`, `layout` | the bytes of a run |
 //! | `filter`, `ends` | proving without I/O that a key, or a range of keys, is absent |
 //! | `writer`, `run` | making one run, and looking into one |
-//! | `levels`, `scan` | looking into all the runs of a tree |
+//! | `levels`, `many`, `scan` | looking into all the runs of a tree |
 //! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `excise` | cutting a range of keys out of all runs |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
@@ -39,6 +39,7 @@ mod filter;
 mod layout;
 mod levels;
 mod list;
+mod many;
 mod merge;
 mod pace;
 mod pins;

@@ -15,6 +15,9 @@ use crate::{Levels, NewRun, Run};
 /// A tree's runs grow with it, so that it has about so many at most.
 const RUNS_PER_TREE: u64 = 2048;
 
+/// One compaction takes flushed runs of at most so many times the size of a run.
+const FLUSHED_RUNS_AT_ONCE: u64 = 16;
+
 /// A run in which one entry of so many is a tombstone moves down before its level is full.
 const ENTRIES_PER_TOMBSTONE: u64 = 4;
 
@@ -133,7 +136,11 @@ impl Levels {
     fn merge_flushed(self: &Arc<Self>) -> Compaction {
         let worth_having = (1..Rank::FIRST_FLUSHED.0).map(Rank).filter(|&it| self.capacity(it) > 0);
         let target = worth_having.chain(self.upper_levels()).max().unwrap_or(Rank::BOTTOM);
-        self.compaction(self.flushed().map(|(rank, run)| (rank, run.clone())).collect(), target)
+        // A bulk load lists runs by the hundred. They go down a few at a time, the oldest first.
+        let mut inputs = Vec::from_iter(self.flushed().map(|(rank, run)| (rank, run.clone())));
+        let fitting =
+            oldest_within(&inputs, self.store.settings().run_bytes * FLUSHED_RUNS_AT_ONCE);
+        self.compaction(inputs.split_off(inputs.len() - fitting), target)
     }
 
     /// Adds the runs of `target` that lie among the keys of `inputs`.
@@ -145,6 +152,15 @@ impl Levels {
         inputs.extend_from_slice(below);
         Compaction { levels: self.clone(), inputs, target, cuts: Vec::new() }
     }
+}
+
+/// How many of the last of `runs` have no more than `bytes` together, but at least one.
+fn oldest_within(runs: &[(Rank, Arc<Run>)], bytes: u64) -> usize {
+    let mut sums = runs.iter().rev().scan(0, |sum, (_, run)| {
+        *sum += run.meta().bytes();
+        Some(*sum)
+    });
+    sums.position(|sum| sum > bytes).unwrap_or(runs.len()).max(1)
 }
 
 fn is_tomb(run: &Run) -> bool {
@@ -185,11 +201,7 @@ impl Compaction {
             taken += meta.bytes();
         }
         // Of many flushed runs, the oldest may go without the others.
-        let mut sums = self.inputs[..newer].iter().rev().scan(0, |sum, (_, run)| {
-            *sum += run.meta().bytes();
-            Some(*sum)
-        });
-        let fitting = sums.position(|sum| sum > bytes / 2).unwrap_or(newer).max(1);
+        let fitting = oldest_within(&self.inputs[..newer], bytes / 2);
         let inputs = self.inputs.drain(newer - fitting..newer).collect();
         match cuts.is_empty() || self.target.next().is_flushed() {
             true => self.levels.compaction(inputs, self.target),

@@ -103,16 +103,20 @@ impl Run {
         let Some(segment) = directory.segment_of(key) else { return Ok(None) };
         let segment = &directory.segments[segment];
         let index = self.index(directory, segment, Priority::Read).await?;
-        let rank = List::of_keys(&index).and_then(|index| index.rank(key));
-        let (below, is_equal) = rank.map_err(|it| self.malformed(it))?;
-        let place = segment.blocks.start + below as u64 + u64::from(is_equal);
-        let block = self.block(directory, place).await?;
+        let block = self.block(directory, self.block_of(segment, &index, key)?).await?;
         let row = List::of_rows(&block).and_then(|rows| rows.row(key));
         let row = row.map_err(|it| self.malformed(it))?;
         if row.is_none() {
             self.store.counters().false_positives.fetch_add(1, Relaxed);
         }
         Ok(row.map(|value| value.map(<[u8]>::to_vec)))
+    }
+
+    /// The place of the only block of `segment` that may hold `key`.
+    pub(crate) fn block_of(&self, segment: &Segment, index: &[u8], key: &[u8]) -> Result<u64> {
+        let rank = List::of_keys(index).and_then(|index| index.rank(key));
+        let (below, is_equal) = rank.map_err(|it| self.malformed(it))?;
+        Ok(segment.blocks.start + below as u64 + u64::from(is_equal))
     }
 
     /// Moves the start of `rest`, which must overlap the run, as far as memory shows no key.

@@ -96,6 +96,10 @@ impl Tree {
             self.scan(KeyRange::all(), Direction::Forward, usize::MAX).await,
             rows(&KeyRange::all())
         );
+        let keys = BTreeSet::from_iter((0..world.random_in(1..400)).map(|_| random_key(world)));
+        let values = self.levels.get_all(&Vec::from_iter(keys.iter().map(|key| &key[..]))).await;
+        let expected = keys.iter().map(|key| self.model.get(key).cloned().flatten());
+        assert_eq!(values.unwrap(), Vec::from_iter(expected));
         for _ in 0..30 {
             let (key, other) = (random_key(world), random_key(world));
             assert_eq!(

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use conclave_runs::Scan;
+use conclave_runs::{Levels, Scan};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, Leaf, TreeId};
 use conclave_types::{Direction, KeyBuffer, KeyRange, key_after};
@@ -97,11 +97,33 @@ impl Database {
         key: &[u8],
         trimmed: Generation,
     ) -> Result<(Generation, Option<Vec<u8>>)> {
-        let read = async {
+        let get = |levels: Arc<Levels>| async move { levels.get(key).await };
+        self.read_runs(tree, trimmed, get).await
+    }
+
+    /// The same for many ascending keys.
+    pub(crate) async fn cold_values(
+        &self,
+        tree: TreeId,
+        keys: &[&[u8]],
+        trimmed: Generation,
+    ) -> Result<Vec<Option<Vec<u8>>>> {
+        let get_all = |levels: Arc<Levels>| async move { levels.get_all(keys).await };
+        Ok(self.read_runs(tree, trimmed, get_all).await?.1)
+    }
+
+    /// Reads again, in the tree's newer runs, whenever one is deleted meanwhile.
+    async fn read_runs<T, F: Future<Output = conclave_runs::Result<T>>>(
+        &self,
+        tree: TreeId,
+        trimmed: Generation,
+        read: impl Fn(Arc<Levels>) -> F,
+    ) -> Result<(Generation, T)> {
+        let read = async move {
             let mut deleted = None;
             loop {
                 let manifest = self.manifest_for(tree, trimmed, deleted).await?;
-                match manifest.levels.get(key).await {
+                match read(manifest.levels.clone()).await {
                     Err(conclave_runs::Error::Deleted(run)) => deleted = self.note_deleted(run),
                     value => return Ok::<_, Error>((manifest.generation(), value?)),
                 }

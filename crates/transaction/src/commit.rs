@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::cold::{Entry, TOMBSTONE};
 use crate::growth::Growth;
-use crate::patch::{PATCHED_KEY, Patch};
+use crate::patch::{Mark, Patch};
 use crate::proof::MembershipProof;
 use crate::reads::Verdict;
 use crate::snapshot::Stamp;
@@ -405,10 +405,9 @@ impl Transaction {
         if !unread.is_empty() {
             return Err(Obstacle::Unread(unread));
         }
-        self.attempt
-            .patched
-            .iter()
-            .for_each(|(tree, _)| before_images.keep(*tree, PATCHED_KEY, None));
+        for (tree, patch) in &self.attempt.patched {
+            patch.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
+        }
         drop(before_images);
         let is_in_time = Stamp(shared.pages.clock().now()).era() == stamp.era();
         if is_in_time { Ok(()) } else { Err(Obstacle::Late) }

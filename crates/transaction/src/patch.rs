@@ -8,8 +8,8 @@
 //! 2. **Transactions under way must notice.** The layer above changes a row that they have all read.
 //! 3. **No older manifest may be used afterwards.** Before that layer acts on the row's new value, it
 //!    calls [`Database::heed_patches`]. Findings from below a manifest's floor are ignored.
-//! 4. **Older snapshots must not see it.** The commit leaves a before-image under [`PATCHED_KEY`], and
-//!    a snapshot that would need it is given up.
+//! 4. **Older snapshots must not see it.** The commit leaves a before-image under a [`Mark`] of the
+//!    patch's range, and a snapshot that asks about any of that range is given up.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -25,8 +25,11 @@ use tokio::sync::{mpsc, oneshot};
 use crate::cold::TOMBSTONE;
 use crate::{Database, Error, Intent, RESERVED, Result, Rows, Transaction};
 
-/// In the root tree, it counts the commits with patches. In another, it is only ever a before-image.
+/// In the root tree, it counts the commits with patches. In another, it begins each [`Mark`].
 pub(crate) const PATCHED_KEY: &[u8] = &[RESERVED, b'p'];
+
+/// So much of each edge of a patch's range goes into its mark.
+const EDGE_BYTES_MAX: usize = 128;
 
 const READ_BYTES: usize = 128 << 10;
 const READS_AT_ONCE: usize = 32;
@@ -36,6 +39,31 @@ const READS_AT_ONCE: usize = 32;
 pub struct Patch {
     runs: Arc<[NewRun]>,
     pub(crate) levels: Arc<Levels>,
+}
+
+/// The key of a before-image that stands for all the rows that a patch has replaced. No row has it.
+pub(crate) struct Mark;
+
+impl Mark {
+    pub fn of(patched: &KeyRange) -> Vec<u8> {
+        [PATCHED_KEY, &codec::encode(&Self::edges(patched))].concat()
+    }
+
+    pub fn all() -> KeyRange {
+        KeyRange::new(PATCHED_KEY, &[RESERVED, b'p' + 1])
+    }
+
+    /// Shortening keys keeps their order, so this can only err towards true.
+    pub fn may_overlap(mark: &[u8], range: &KeyRange) -> bool {
+        let edges = codec::decode::<(&[u8], &[u8])>(&mark[PATCHED_KEY.len()..]);
+        let ((first, last), (low, high)) = (edges.expect("it is a mark"), Self::edges(range));
+        first <= high && low <= last
+    }
+
+    fn edges(range: &KeyRange) -> (&[u8], &[u8]) {
+        let [low, high] = [&range.low, &range.high].map(|it| &it[..it.len().min(EDGE_BYTES_MAX)]);
+        (low, high)
+    }
 }
 
 /// Goes through the entries of a patch, tombstones included.

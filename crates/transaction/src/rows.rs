@@ -115,7 +115,7 @@ impl Rows {
         }
     }
 
-    pub(crate) fn append(&mut self, more: Self) {
+    pub fn append(&mut self, more: Self) {
         if self.is_empty() {
             *self = more;
         } else {

@@ -60,6 +60,11 @@ impl KeyRange {
         self.low < other.high && other.low < self.high
     }
 
+    /// The least range that holds both.
+    pub fn joined_with(&self, other: &Self) -> Self {
+        Self::new((&self.low).min(&other.low), (&self.high).max(&other.high))
+    }
+
     pub fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
         (Bound::Included(&self.low), Bound::Excluded(&self.high))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::{Cursor, Direction, Intent, Patch, Purpose, TreeId};
+use conclave_transaction::{Cursor, Direction, Intent, Patch, Purpose, Rows, TreeId};
 
 use super::Changer;
 use super::load::Loader;
@@ -15,6 +15,9 @@ use crate::catalog::{ForeignKey, Path, Table};
 use crate::execute::{Frame, RowStore};
 use crate::plan::{Action, Modify, Plan};
 use crate::stop::Flow;
+
+/// A look-up costs a few round trips, however many keys it has.
+const BATCHES_PER_LOOK_UP: usize = 4;
 
 /// What is left to check of a patched table, at the end of its statement.
 pub(super) enum Unchecked {
@@ -145,7 +148,10 @@ impl Changer<'_, '_> {
         let (tree, mut reader) = (table.tree_of(path), patch.reader());
         loop {
             let transaction = &mut self.executor.work.transaction;
-            let entries = transaction.scan_patch(tree, &mut reader, false).await?;
+            let mut entries = Rows::default();
+            for _ in 0..BATCHES_PER_LOOK_UP {
+                entries.append(transaction.scan_patch(tree, &mut reader, false).await?);
+            }
             if entries.is_empty() {
                 return Ok(());
             }

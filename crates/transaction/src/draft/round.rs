@@ -97,9 +97,10 @@ impl Transaction {
         let is_claim = |it: &&Applied| it.tree == tree && (it.claims_keys || !it.is_undone);
         let claims = Vec::from_iter(self.draft().patches.iter().filter(is_claim));
         let mut changes = round.changes(tree);
-        if claims.is_empty() && !reads.relies_on_rows {
-            // Even an empty range has to be asked for, in case the tree has been patched.
-            changes.rest = reads.span().unwrap_or_else(|| KeyRange::only(&[]));
+        if !reads.relies_on_rows {
+            let spans = claims.iter().filter_map(|it| it.patch.keys()).chain(reads.span());
+            let Some(span) = spans.reduce(|a, b| a.joined_with(&b)) else { return Ok(true) };
+            changes.rest = span;
         }
         while let Some(Changed { keys, before, .. }) = changes.next_keys().await? {
             if keys.iter().any(|key| reads.contains(key)) {

@@ -3,7 +3,7 @@
 //! Each costs a copy of a leaf and a question to every member. One after another, a few hundred a
 //! second would be all, and a table can grow faster than that.
 
-use conclave_tree::{Side, TreeId};
+use conclave_tree::{Generation, Side, TreeId};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
 
@@ -49,31 +49,68 @@ impl Transaction {
 impl Database {
     /// The rows that exist of these ascending keys, each as it was at some instant during the call.
     pub(crate) async fn copy_rows(&self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
-        let lanes = keys.chunks(keys.len().div_ceil(READS_AT_ONCE).max(KEYS_PER_LANE_MIN));
-        let mut rows = Rows::default();
+        let (mut copied, mut rest) = (Copied::default(), keys);
+        if keys.len() > READS_AT_ONCE * KEYS_PER_LANE_MIN {
+            // Over runs, one leaf often has the range of them all.
+            self.copy_from_next_leaf(tree, &mut rest, &mut copied).await?;
+        }
+        let lanes = rest.chunks(rest.len().div_ceil(READS_AT_ONCE).max(KEYS_PER_LANE_MIN));
         let copies = try_join_all(Vec::from_iter(lanes.map(|keys| self.copy_in_turn(tree, keys))));
-        copies.await?.into_iter().for_each(|more| rows.append(more));
-        Ok(rows)
+        copies.await?.into_iter().for_each(|more| copied.append(more));
+        if copied.in_runs.is_empty() {
+            return Ok(copied.rows);
+        }
+        let values = self.cold_values(tree, &copied.in_runs, copied.trimmed).await?;
+        let found = copied.in_runs.iter().zip(&values).filter(|(_, value)| value.is_some());
+        Ok(copied.rows.overlaid(Direction::Forward, found.map(|(key, it)| (*key, it.as_deref()))))
     }
 
-    async fn copy_in_turn(&self, tree: TreeId, mut keys: &[&[u8]]) -> Result<Rows> {
-        let mut rows = Rows::default();
-        while let Some(first) = keys.first() {
-            let copies =
-                self.0.forest.borrow_leaves(tree, first, None, Direction::Forward, 1).await?;
-            let count = keys.partition_point(|key| copies[0].leaf().covers(key, Side::At));
-            assert!(count > 0, "the first leaf borrowed holds the first key asked for");
-            for key in keys.split_off(..count).expect("there are so many") {
-                match Entry::of(&copies[0].leaf(), key) {
-                    Entry::Decided(value) => value.into_iter().for_each(|it| rows.push(key, it)),
-                    Entry::InRuns(trimmed) => {
-                        let (_, value) = self.cold_value(tree, key, trimmed).await?;
-                        value.into_iter().for_each(|it| rows.push(key, &it));
-                    }
+    async fn copy_in_turn<'a>(&self, tree: TreeId, mut keys: &[&'a [u8]]) -> Result<Copied<'a>> {
+        let mut copied = Copied::default();
+        while !keys.is_empty() {
+            self.copy_from_next_leaf(tree, &mut keys, &mut copied).await?;
+        }
+        Ok(copied)
+    }
+
+    async fn copy_from_next_leaf<'a>(
+        &self,
+        tree: TreeId,
+        keys: &mut &[&'a [u8]],
+        copied: &mut Copied<'a>,
+    ) -> Result<()> {
+        let copies =
+            self.0.forest.borrow_leaves(tree, keys[0], None, Direction::Forward, 1).await?;
+        let leaf = copies[0].leaf();
+        let count = keys.partition_point(|key| leaf.covers(key, Side::At));
+        assert!(count > 0, "the first leaf borrowed holds the first key asked for");
+        for key in keys.split_off(..count).expect("there are so many") {
+            match Entry::of(&leaf, key) {
+                Entry::Decided(value) => value.into_iter().for_each(|it| copied.rows.push(key, it)),
+                Entry::InRuns(trimmed) => {
+                    copied.in_runs.push(key);
+                    copied.trimmed = copied.trimmed.max(trimmed);
                 }
             }
         }
-        Ok(rows)
+        Ok(())
+    }
+}
+
+/// What leaves have said of some ascending keys.
+#[derive(Default)]
+struct Copied<'a> {
+    rows: Rows,
+    in_runs: Vec<&'a [u8]>,
+    /// The runs of this generation or a later one decide all of those.
+    trimmed: Generation,
+}
+
+impl Copied<'_> {
+    fn append(&mut self, later: Self) {
+        self.rows.append(later.rows);
+        self.in_runs.extend(later.in_runs);
+        self.trimmed = self.trimmed.max(later.trimmed);
     }
 }
 

@@ -21,11 +21,11 @@ use tokio::sync::Notify;
 
 pub use self::succession::Bequest;
 pub(super) use self::succession::{Listing, Will};
-use super::before_images::{Arrival, BeforeImages, Page};
+use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
 use super::spill::Spill;
 use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
-use crate::patch::PATCHED_KEY;
-use crate::{Database, KeyRange, Settings};
+use crate::patch::Mark;
+use crate::{Database, Settings};
 
 const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
 
@@ -248,11 +248,13 @@ impl Keeping {
                     return ready(Reply::GivenUp).boxed();
                 };
                 let ignores_patches = self.runtime.planted(Bug::SnapshotsIgnorePatches);
-                let patched =
-                    state.before_images.since(cut, tree, KeyRange::only(PATCHED_KEY), Vec::new());
-                let page = state.before_images.since(cut, tree, range, keys);
+                let patched = state.before_images.since(cut, tree, Mark::all(), Vec::new());
+                let page = state.before_images.since(cut, tree, range.clone(), keys);
                 return Box::pin(async move {
-                    let is_unpatched = |it: Page| it.rows.is_empty() || tree == TreeId::ROOT;
+                    let is_unpatched = |marks: Page| {
+                        let is_apart = |it: &BeforeImage| !Mark::may_overlap(&it.key, &range);
+                        tree == TreeId::ROOT || (!marks.more && marks.rows.iter().all(is_apart))
+                    };
                     if !patched.await.is_ok_and(is_unpatched) && !ignores_patches {
                         return Reply::GivenUp;
                     }

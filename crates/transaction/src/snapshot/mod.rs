@@ -326,6 +326,13 @@ impl Snapshot {
         // at different times, so it may show a later change to a row and miss the one before. The
         // second shows all that came before whatever the first did.
         let question = Question { tree, range, keys, is_paged: false };
+        if keys.len() > KEYS_PER_REQUEST {
+            // Naming so many takes several requests, and often nothing among them has changed.
+            let of_range = Question { keys: &[], is_paged: true, ..question };
+            if self.earliest_before_images(of_range).await?.0.is_empty() {
+                return Ok((rows, false));
+            }
+        }
         let (changed, _) = self.earliest_before_images(question).await?;
         if changed.is_empty() {
             return Ok((rows, false));

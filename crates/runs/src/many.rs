@@ -1,0 +1,136 @@
+//! Looking up many keys at once, as a bulk insert does to prove that its own are free.
+//!
+//! For one key a filter is never worth reading. For a hundred in the same segment it is: its missing
+//! planes cost less than the false positives that they prevent.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use conclave_storage::Priority;
+use conclave_types::BLOCK_SIZE;
+use futures::future::{try_join, try_join_all};
+
+use crate::filter::{self, KeyHash, PLANES};
+use crate::layout::Segment;
+use crate::list::List;
+use crate::run::{Directory, Probe};
+use crate::{Levels, Result, Run};
+
+const SEGMENTS_AT_ONCE: usize = 32;
+const BLOCKS_AT_ONCE: usize = 256;
+
+/// A key, and its place among those that were asked for.
+#[derive(Clone, Copy)]
+struct Sought<'a> {
+    place: usize,
+    key: &'a [u8],
+    hash: KeyHash,
+}
+
+/// The keys that one segment may hold.
+struct InSegment<'a> {
+    run: &'a Run,
+    directory: &'a Directory,
+    segment: &'a Segment,
+    keys: Vec<Sought<'a>>,
+}
+
+/// The keys that one block of rows may hold.
+struct InBlock<'a> {
+    run: &'a Run,
+    directory: &'a Directory,
+    block: u64,
+    keys: Vec<Sought<'a>>,
+}
+
+/// The place of a key, and its value unless it has a tombstone.
+type Found = (usize, Option<Vec<u8>>);
+
+impl Levels {
+    /// What [`Self::get`] gives for each of these ascending keys.
+    pub async fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Vec<u8>>>> {
+        let sought = |(place, &key)| Sought { place, key, hash: KeyHash::of(key) };
+        let sought = Vec::from_iter(keys.iter().enumerate().map(sought));
+        let (mut segments, mut blocks) = (Vec::new(), Vec::new());
+        sought.iter().for_each(|_| self.demand.count(true));
+        // The oldest come first, so that the newest entry of a key has the last word.
+        for run in self.layers.iter().rev().flat_map(|layer| layer.iter()) {
+            let keys = &sought[within(&sought, &run.meta().keys)];
+            if !keys.is_empty() {
+                segments.extend(run.sift(keys).await?);
+            }
+        }
+        for wave in segments.chunks(SEGMENTS_AT_ONCE) {
+            let found = try_join_all(Vec::from_iter(wave.iter().map(InSegment::blocks))).await?;
+            blocks.extend(found.into_iter().flatten());
+        }
+        let mut values = vec![None; keys.len()];
+        for wave in blocks.chunks(BLOCKS_AT_ONCE) {
+            let found = try_join_all(Vec::from_iter(wave.iter().map(InBlock::entries))).await?;
+            found.into_iter().flatten().for_each(|(place, value)| values[place] = value);
+        }
+        Ok(values)
+    }
+}
+
+fn within(sought: &[Sought], range: &conclave_types::KeyRange) -> Range<usize> {
+    let place_of = |edge: &[u8]| sought.partition_point(|it| it.key < edge);
+    place_of(&range.low)..place_of(&range.high)
+}
+
+impl Run {
+    /// Leaves out the keys that memory shows to be absent.
+    async fn sift<'a>(&'a self, keys: &[Sought<'a>]) -> Result<Vec<InSegment<'a>>> {
+        let directory = self.directory().await?;
+        let in_segment = |segment: &'a Segment| {
+            let mut keys = keys[within(keys, &segment.keys)].to_vec();
+            keys.retain(|it| self.probe(it.key, it.hash) == Probe::Maybe);
+            (!keys.is_empty()).then_some(InSegment { run: self, directory, segment, keys })
+        };
+        Ok(directory.segments.iter().filter_map(in_segment).collect())
+    }
+}
+
+impl<'a> InSegment<'a> {
+    async fn blocks(&self) -> Result<Vec<InBlock<'a>>> {
+        let Self { run, directory, segment, .. } = *self;
+        let (keys, index) =
+            try_join(self.filtered(), run.index(directory, segment, Priority::Read)).await?;
+        let mut blocks = Vec::<InBlock>::new();
+        for sought in keys {
+            let block = run.block_of(segment, &index, sought.key)?;
+            match blocks.last_mut().filter(|last| last.block == block) {
+                Some(last) => last.keys.push(sought),
+                None => blocks.push(InBlock { run, directory, block, keys: vec![sought] }),
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// The keys that pass the planes that are not in memory too, if those are worth reading.
+    async fn filtered(&self) -> Result<Vec<Sought<'a>>> {
+        let missing = self.segment.planes(self.run.resident.load().planes.len()..PLANES);
+        let mut keys = self.keys.clone();
+        if missing.length > 0 && keys.len() > 1 + missing.length as usize / BLOCK_SIZE {
+            let planes =
+                self.run.read_section(&self.directory.file, missing, Priority::Read).await?;
+            let planes = planes.chunks(self.segment.plane_bytes());
+            keys.retain(|it| planes.clone().all(|plane| filter::may_contain(plane, it.hash)));
+        }
+        Ok(keys)
+    }
+}
+
+impl InBlock<'_> {
+    async fn entries(&self) -> Result<Vec<Found>> {
+        let (run, mut found) = (self.run, Vec::new());
+        let block = run.block(self.directory, self.block).await?;
+        let rows = List::of_rows(&block).map_err(|it| run.malformed(it))?;
+        for sought in &self.keys {
+            let row = rows.row(sought.key).map_err(|it| run.malformed(it))?;
+            found.extend(row.map(|value| (sought.place, value.map(<[u8]>::to_vec))));
+        }
+        run.store.counters().false_positives.fetch_add(found.is_empty().into(), Relaxed);
+        Ok(found)
+    }
+}
