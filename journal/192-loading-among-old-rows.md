@@ -19,5 +19,3 @@ load would only flood.
 **Wrong guess.** The bench's slices of transfers were taken to be disjoint. They overlapped by a few keys at each cut, which made every
 one a rival of its neighbours, and forced a merge where a move would do.
 
-**Measured** with `conclave bench --case customers --history N --steps load`:
-

@@ -167,3 +167,4 @@ Entries stay as they were written, and many use words that the code has since gi
 - [178. Runs under other tables, and on one machine](178-runs-under-other-tables.md)
 - [183. What 9,000 seeds found once there were runs](183-a-sweep-with-runs.md)
 - [190. Two instances that followed the wrong hub](190-two-hubs.md)
+- [192. Files are loaded among old rows, and beside each other](192-loading-among-old-rows.md)
