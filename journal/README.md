@@ -158,6 +158,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [122. An instance that is slow rather than dead](122-slow-rather-than-dead.md)
 - [123. A disk that was away while an instance died](123-a-disk-that-missed-a-death.md)
 - [124. The next hub, and instances that join together](124-a-second-standby.md)
+- [240. The scenarios on separate machines](240-scenarios-by-timetable.md)
 - [155. Backups that share their files](155-backups-that-share-their-files.md)
 - [156. Headroom for deletes](156-headroom-for-deletes.md)
 - [157. Checking runs, old disks, and two failing seeds](157-checking-runs-and-two-failures.md)

@@ -2,7 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::report::{Point, Run, grouped};
+use crate::report::{Run, grouped};
+use crate::timeline::Point;
 
 const WIDTH: f64 = 900.0;
 const HEIGHT: f64 = 560.0;

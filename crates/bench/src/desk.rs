@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 
 use crate::client::Failure;
+use crate::journal::{Fate, Journal};
 use crate::statements::Read;
 use crate::tally::{Tally, Window};
 use crate::workload::{OVERDRAFT, Serial, Transfer, Workload, mix};
@@ -22,28 +23,6 @@ const ALL_REQUESTS: u32 = TRANSFERS + READS + OVERDRAFTS + DUPLICATES;
 
 /// Arrivals beyond this many wait in the schedule, which takes no memory.
 const LONGEST_QUEUE: usize = 1 << 16;
-
-/// What the books must say of a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
-    Unknown,
-    Settled,
-    Refused,
-}
-
-/// The fate of every transfer that one thread made up in one run, by sequence number.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Journal {
-    pub series: u64,
-    pub worker: u8,
-    pub fates: Vec<Fate>,
-}
-
-impl Journal {
-    pub fn serial(&self, sequence: usize) -> Serial {
-        Serial { series: self.series, worker: self.worker, sequence: sequence as u64 }
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Request {
@@ -62,6 +41,7 @@ pub(crate) struct Job {
     scheduled: Instant,
     /// Whether some attempt's outcome is unknown.
     may_have_happened: bool,
+    first_host: usize,
 }
 
 /// What came of one attempt.
@@ -166,7 +146,7 @@ impl Desk {
             latest: vec![None; brief.hosts],
             in_flight: vec![None; brief.connections],
             journal,
-            tally: Tally::new(window),
+            tally: Tally::new(window, brief.hosts),
         }
     }
 
@@ -220,7 +200,8 @@ impl Desk {
                 Some(schedule) => schedule.due.pop_front()?,
                 None => (now < self.window.end).then_some(now)?,
             };
-            Some(Job { request: self.make_up(host), scheduled, may_have_happened: false })
+            let request = self.make_up(host);
+            Some(Job { request, scheduled, may_have_happened: false, first_host: host })
         })?;
         self.in_flight[connection] = Some(job);
         Some(job.request)
@@ -233,9 +214,11 @@ impl Desk {
         let counts = &mut self.tally.counts;
         match (job.request, answer) {
             (_, answer @ (Answer::Conflict | Answer::Unavailable | Answer::Unknown)) => {
+                let has_failed = !matches!(answer, Answer::Conflict);
                 let is_unknown = matches!(answer, Answer::Unknown);
                 job.may_have_happened |= is_unknown;
                 *if is_unknown { &mut counts.resent } else { &mut counts.retried } += 1;
+                self.tally.recent.failing.extend(has_failed.then_some(host));
                 self.retries.push_back(job);
                 return true;
             }
@@ -266,7 +249,7 @@ impl Desk {
 
     fn settled(&mut self, sequence: usize, job: Job, now: Instant) {
         self.journal.fates[sequence] = Fate::Settled;
-        self.tally.settled(job.scheduled, now);
+        self.tally.settled(job.scheduled, job.first_host, now);
     }
 
     fn next_due(&mut self, now: Instant) -> Option<Instant> {

@@ -16,6 +16,7 @@ mod client;
 mod desk;
 mod history;
 mod hosts;
+mod journal;
 mod load;
 mod options;
 mod report;
@@ -23,11 +24,12 @@ mod run;
 mod statements;
 mod tally;
 mod target;
+mod timeline;
 mod verify;
 mod worker;
 mod workload;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -37,12 +39,14 @@ use conclave_runtime::Runtime;
 
 use chart::Chart;
 pub use client::{Connection, Failure};
-use desk::Journal;
+pub use journal::Journal;
 pub use options::{Case, Form, Options, Step};
 use report::grouped;
-pub use report::{Latency, Point, Report, Run};
+pub use report::{Latency, Report, Run};
 pub use tally::Counts;
 pub use target::{Dialer, Target};
+use timeline::Phase;
+pub use timeline::Point;
 pub use verify::Books;
 use workload::Workload;
 
@@ -61,6 +65,9 @@ pub fn run(options: Options, cluster: impl FnOnce() -> Result<Target>) -> Result
         sum
     };
     print!("{report}");
+    if let Some(run) = report.run.as_ref().filter(|_| !options.phases.is_empty()) {
+        Phase::all(&run.timeline, &options.phases).iter().for_each(|phase| println!("{phase}"));
+    }
     report.save(&options)?;
     ensure!(report.problems().next().is_none(), "the figures are void: see the problems above");
     Ok(())
@@ -94,6 +101,17 @@ fn read_report(path: &Path) -> Result<Report> {
     read().with_context(|| format!("cannot read results from {}", path.display()))
 }
 
+/// A thread's journal counts once, in however many of the files it is.
+fn read_journals(paths: &[PathBuf]) -> Result<Vec<Journal>> {
+    let mut journals = Vec::new();
+    for path in paths {
+        journals.extend(read_report(path)?.acknowledgements);
+    }
+    journals.sort_by_key(|it| (it.series, it.worker));
+    journals.dedup_by_key(|it| (it.series, it.worker));
+    Ok(journals)
+}
+
 fn write_file(path: &Path, text: &str) -> Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
@@ -120,7 +138,7 @@ impl Bench {
         let Options { case, form, full_mix, connections, history, .. } = options;
         let workload = Workload::new(case, options.accounts.unwrap_or(case.accounts()));
         let (instances, dialer) = (target.hosts.len(), Arc::new(Dialer::new(target)?));
-        let journals = Arc::default();
+        let journals = Arc::new(read_journals(&options.acknowledged)?);
         let mut bench = Self { runtime, options, dialer, workload, history, journals, on_start };
         let (mut load_seconds, mut run, mut search, mut books) = (None, None, Vec::new(), None);
         if bench.options.steps.contains(&Step::Load) {
@@ -130,7 +148,6 @@ impl Bench {
         } else {
             bench.adopt_ledger().await?;
         }
-        bench.workload = bench.workload.varied(bench.options.popular_sets, bench.options.drift);
         if bench.options.steps.contains(&Step::Run) && bench.options.search {
             search = bench.search().await?;
             run = search.iter().rfind(|run| run.kept_limit).cloned();
@@ -153,6 +170,7 @@ impl Bench {
             run,
             search,
             books,
+            acknowledgements: Arc::unwrap_or_clone(bench.journals),
         })
     }
 

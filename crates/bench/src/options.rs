@@ -8,6 +8,7 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Target;
+use crate::journal::Traffic;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -75,6 +76,9 @@ pub struct Options {
         help_heading = "Workload"
     )]
     pub steps: Vec<Step>,
+    /// Also check the books against all that these --json files' runs were told. They must have ended
+    #[arg(long, value_name = "FILE", num_args = 1.., help_heading = "Workload")]
+    pub acknowledged: Vec<PathBuf>,
 
     /// Offer this many transfers a second, at random times (open loop). Without it, each connection
     /// sends as fast as it is answered
@@ -128,6 +132,9 @@ pub struct Options {
     /// Run nothing, but add up the --json files of machines that ran together
     #[arg(long, value_name = "FILE", num_args = 1.., help_heading = "Output")]
     pub merge: Vec<PathBuf>,
+    /// Cut the run at these seconds, at which faults were made, and tell what each phase cost
+    #[arg(long, value_name = "SECONDS", value_delimiter = ',', help_heading = "Output")]
+    pub phases: Vec<f64>,
     /// Show no progress
     #[arg(long, help_heading = "Output")]
     pub quiet: bool,
@@ -140,6 +147,10 @@ fn parse_positive(text: &str) -> anyhow::Result<Duration> {
 }
 
 impl Options {
+    pub(crate) fn traffic(&self) -> Traffic {
+        Traffic { popular_sets: self.popular_sets, drift: self.drift }
+    }
+
     /// Prints a line of progress.
     pub(crate) fn say(&self, line: std::fmt::Arguments) {
         if !self.quiet {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::journal::Journal;
 use crate::tally::{Counts, Latencies, Tally, no_latencies};
+use crate::timeline::{self, Point};
 use crate::verify::Books;
 use crate::{Case, Form};
 
@@ -24,6 +26,8 @@ pub struct Report {
     /// Every run of a search, in order.
     pub search: Vec<Run>,
     pub books: Option<Books>,
+    /// What each thread was told of its transfers.
+    pub acknowledgements: Vec<Journal>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,19 +58,6 @@ pub struct Latency {
     histogram: Vec<(u64, u64)>,
 }
 
-/// The transfers that were acknowledged in the interval up to `second`. The warm-up is negative.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Point {
-    pub second: f64,
-    pub settled_per_second: f64,
-    pub p50_ms: f64,
-    pub p99_ms: f64,
-    pub max_ms: f64,
-    /// How many of them waited longer than the limit for the p99.
-    #[serde(default)]
-    pub late: u64,
-}
-
 pub(crate) fn milliseconds(latencies: &Latencies, quantile: f64) -> f64 {
     latencies.value_at_quantile(quantile) as f64 / 1000.0
 }
@@ -94,26 +85,6 @@ impl Latency {
             sum.record_n(micros, count).expect("the histogram grows as needed");
         }
         *self = Self::new(&sum);
-    }
-}
-
-impl Point {
-    pub(crate) fn new(
-        second: f64,
-        interval: Duration,
-        latencies: &Latencies,
-        limit: Duration,
-    ) -> Self {
-        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|share| milliseconds(latencies, share));
-        let settled_per_second = (latencies.len() as f64 / interval.as_secs_f64()).round();
-        Self {
-            second: (second * 100.0).round() / 100.0,
-            settled_per_second,
-            p50_ms,
-            p99_ms,
-            max_ms,
-            late: latencies.len() - latencies.count_between(0, limit.as_micros() as u64),
-        }
     }
 }
 
@@ -158,15 +129,7 @@ impl Run {
         self.latency.add(&other.latency);
         self.read_latency.add(&other.read_latency);
         self.problems.extend(other.problems);
-        for point in &mut self.timeline {
-            let index = other.timeline.partition_point(|theirs| theirs.second < point.second - 0.1);
-            let Some(theirs) = other.timeline.get(index) else { continue };
-            point.settled_per_second += theirs.settled_per_second;
-            point.p50_ms = point.p50_ms.max(theirs.p50_ms);
-            point.p99_ms = point.p99_ms.max(theirs.p99_ms);
-            point.max_ms = point.max_ms.max(theirs.max_ms);
-            point.late += theirs.late;
-        }
+        timeline::merge(&mut self.timeline, &other.timeline);
         self.judge();
     }
 
@@ -187,6 +150,7 @@ impl Report {
         anyhow::ensure!(workload(self) == workload(&other), "the runs are of different workloads");
         self.connections += other.connections;
         self.search.clear();
+        self.acknowledgements.extend(other.acknowledgements);
         if let (Some(run), Some(other)) = (&mut self.run, other.run) {
             run.add(other);
         }

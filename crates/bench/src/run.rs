@@ -10,15 +10,14 @@ use futures::{StreamExt, stream};
 
 use crate::Bench;
 use crate::client::{Connection, Failure};
-use crate::desk::{Brief, Desk, Journal};
+use crate::desk::{Brief, Desk};
 use crate::hosts::{Hosts, watch};
-use crate::report::{Point, Run, grouped, milliseconds};
-use crate::tally::{Latencies, Tally, Window, no_latencies};
+use crate::journal::Journal;
+use crate::report::{Run, grouped, milliseconds};
+use crate::tally::{Latencies, Recent, Tally, Window, no_latencies};
+use crate::timeline::{POINTS_PER_SECOND, Point};
 use crate::worker::{Seat, Worker, open};
 use crate::workload::SERIES_COUNT;
-
-/// The timeline has a point for each of these, and progress a line for each second.
-const POINTS_PER_SECOND: u32 = 4;
 
 /// After the end, what was due may still be sent for this long,
 const SENDING_GRACE: Duration = Duration::from_secs(1);
@@ -81,9 +80,15 @@ impl Bench {
         let window = Window { start, measure_from, end, limit: self.options.p99 };
         self.watch_hosts(&scope.runtime(), &crews);
         let series = self.runtime.random_in(1..SERIES_COUNT);
+        let traffic = self.options.traffic();
         let workers: Vec<_> = (crews.into_iter().zip(0..))
             .map(|(crew, worker)| {
-                self.start(crew, Journal { series, worker, fates: Vec::new() }, rate, window)
+                self.start(
+                    crew,
+                    Journal { series, worker, traffic, fates: Vec::new() },
+                    rate,
+                    window,
+                )
             })
             .collect();
 
@@ -91,7 +96,7 @@ impl Bench {
         let measured = self.runtime.now().min(end) - measure_from;
         self.wind_down(&workers, end).await;
         drop(scope);
-        let mut tally = Tally::new(window);
+        let mut tally = Tally::new(window, self.dialer.target.hosts.len());
         for worker in workers {
             let mut desk = worker.desk.lock();
             desk.abandon(self.runtime.now());
@@ -169,7 +174,7 @@ impl Bench {
         let share = seats.len() as f64 / f64::from(self.options.connections);
         let has_report = self.options.full_mix && !self.options.no_report && journal.worker == 0;
         let brief = Brief {
-            workload: self.workload,
+            workload: journal.traffic.on(self.workload),
             history: self.history,
             full_mix: self.options.full_mix,
             rate: rate.map(|rate| f64::from(rate) * share),
@@ -200,22 +205,23 @@ impl Bench {
         let interval = Duration::from_secs(1) / POINTS_PER_SECOND;
         let planned = f64::from(rate.unwrap_or(0)) * self.options.duration.as_secs_f64();
         let (mut timeline, mut second, mut last) = (Vec::new(), no_latencies(), window.start);
+        let hosts = self.dialer.target.hosts.len();
+        let mut recent = Recent::new(hosts);
         for tick in 1.. {
             self.runtime.sleep_until(window.end.min(window.start + interval * tick)).await;
-            let (now, mut recent, mut late) = (self.runtime.now(), no_latencies(), 0);
+            let (now, mut late) = (self.runtime.now(), 0);
             for worker in workers {
                 let tally = &mut worker.desk.lock().tally;
-                recent += &tally.recent;
-                tally.recent.reset();
+                recent.take_from(&mut tally.recent);
                 late += tally.counts.late;
             }
             // After a hiccup here, a sliver of time would give a meaningless rate.
             if now - last >= interval / 2 {
                 let at = (now - window.start).as_secs_f64() - self.options.warmup.as_secs_f64();
-                timeline.push(Point::new(at, now - last, &recent, window.limit));
+                timeline.push(Point::new(at, now - last, &recent));
+                second += &recent.latencies;
+                (last, recent) = (now, Recent::new(hosts));
             }
-            last = now;
-            second += recent;
             if tick % POINTS_PER_SECOND == 0 && !self.options.search {
                 self.show_second(
                     tick / POINTS_PER_SECOND,

@@ -1,5 +1,6 @@
 //! What a run counts and times.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use conclave_runtime::Instant;
@@ -70,34 +71,63 @@ fn record(latencies: &mut Latencies, waited: Duration) {
     latencies.record(waited.as_micros() as u64).expect("the histogram grows as needed");
 }
 
+/// The transfers that were acknowledged lately.
+pub(crate) struct Recent {
+    pub latencies: Latencies,
+    pub late: u64,
+    /// By the instance to which each was first sent.
+    pub longest: Vec<Duration>,
+    /// The instances that dropped or refused a request, or fell silent.
+    pub failing: BTreeSet<usize>,
+}
+
+impl Recent {
+    pub fn new(hosts: usize) -> Self {
+        let longest = vec![Duration::ZERO; hosts];
+        Self { latencies: no_latencies(), late: 0, longest, failing: BTreeSet::new() }
+    }
+
+    /// Leaves `other` empty.
+    pub fn take_from(&mut self, other: &mut Self) {
+        self.latencies += &other.latencies;
+        other.latencies.reset();
+        self.late += std::mem::take(&mut other.late);
+        let longest = self.longest.iter_mut().zip(&mut other.longest);
+        longest.for_each(|(own, other)| *own = std::mem::take(other).max(*own));
+        self.failing.append(&mut other.failing);
+    }
+}
+
 pub(crate) struct Tally {
     window: Window,
     pub counts: Counts,
     /// Of the transfers that were due in the measured time, whenever they ended.
     pub latency: Latencies,
     pub read_latency: Latencies,
-    /// Of the transfers that were acknowledged since this was last taken.
-    pub recent: Latencies,
+    pub recent: Recent,
     /// For each millisecond of the measured time, whether a transfer was acknowledged in it.
     alive: Vec<bool>,
     pub problems: Vec<String>,
 }
 
 impl Tally {
-    pub fn new(window: Window) -> Self {
+    pub fn new(window: Window, hosts: usize) -> Self {
         Self {
             window,
             counts: Counts::default(),
             latency: no_latencies(),
             read_latency: no_latencies(),
-            recent: no_latencies(),
+            recent: Recent::new(hosts),
             alive: vec![false; (window.end - window.measure_from).as_millis() as usize + 1],
             problems: Vec::new(),
         }
     }
 
-    pub fn settled(&mut self, scheduled: Instant, now: Instant) {
-        record(&mut self.recent, now - scheduled);
+    pub fn settled(&mut self, scheduled: Instant, first_host: usize, now: Instant) {
+        let (waited, recent) = (now - scheduled, &mut self.recent);
+        record(&mut recent.latencies, waited);
+        recent.late += u64::from(waited > self.window.limit);
+        recent.longest[first_host] = recent.longest[first_host].max(waited);
         self.waited(scheduled, now);
         // Counting by when it was due would credit an overloaded server with its backlog.
         if (self.window.measure_from..self.window.end).contains(&now) {

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Bench;
 use crate::client::{Connection, Failure, Statement};
-use crate::desk::{Answer, Fate, Journal};
+use crate::desk::Answer;
+use crate::journal::{Fate, Journal};
 use crate::workload::{BANKS, OPENING_BALANCE, Serial, Workload, mix};
 
 const PROBLEMS_MAX: usize = 10;
@@ -70,7 +71,10 @@ impl Part {
 impl Bench {
     pub(crate) async fn verify(&self) -> Result<Books> {
         let hosts = self.dialer.target.hosts.len() as u64;
-        let count = (self.history / PART_HISTORY).clamp(1, PARTS_PER_INSTANCE * hosts) as i64;
+        // Another machine may still be writing, unless the runs are said to have ended.
+        let ended = self.journals.iter().filter(|_| !self.options.acknowledged.is_empty());
+        let history = self.history + ended.map(Journal::settled).sum::<u64>();
+        let count = (history / PART_HISTORY).clamp(1, PARTS_PER_INSTANCE * hosts) as i64;
         let rows = Arc::new(AtomicU64::new(0));
         let read = |number| {
             let (part, rows) = (Part { number, count }, rows.clone());
@@ -255,8 +259,8 @@ impl<'a> Audit<'a> {
         }
 
         let serial = Serial::of_reference(reference);
-        let Some(fate) = self.fate_of(serial) else { return };
-        let sent = self.workload.transfer(serial);
+        let Some((fate, workload)) = self.fate_of(serial) else { return };
+        let sent = workload.transfer(serial);
         if (sent.bank, sent.reference) == (bank, reference) {
             self.found.acknowledged_found += u64::from(fate == Fate::Settled);
             self.require(fate != Fate::Refused, || format!("refused {sent:?} is there"));
@@ -264,12 +268,12 @@ impl<'a> Audit<'a> {
         }
     }
 
-    fn fate_of(&self, serial: Serial) -> Option<Fate> {
+    fn fate_of(&self, serial: Serial) -> Option<(Fate, Workload)> {
         if serial == Serial::of_history(serial.sequence) {
-            return (serial.sequence < self.history).then_some(Fate::Settled);
+            return (serial.sequence < self.history).then_some((Fate::Settled, self.workload));
         }
         let journal = self.journals.get(&(serial.series, serial.worker))?;
-        journal.fates.get(serial.sequence as usize).copied()
+        Some((*journal.fates.get(serial.sequence as usize)?, journal.traffic.on(self.workload)))
     }
 
     fn finish(mut self) -> Findings {
@@ -288,8 +292,7 @@ impl<'a> Audit<'a> {
 /// Checks what only all parts together can show.
 fn conclude(parts: Vec<Findings>, workload: Workload, history: u64, journals: &[Journal]) -> Books {
     let sum = |of: fn(&Findings) -> u64| parts.iter().map(of).fold(0, u64::wrapping_add);
-    let fates = journals.iter().flat_map(|journal| &journal.fates);
-    let acknowledged = history + fates.filter(|&&fate| fate == Fate::Settled).count() as u64;
+    let acknowledged = history + journals.iter().map(Journal::settled).sum::<u64>();
     let (accounts, expected) = (sum(|part| part.books.accounts), workload.accounts);
     let (transfers, entries) = (sum(|part| part.books.transfers), sum(|part| part.books.entries));
     let mut books = Books { accounts, transfers, entries, acknowledged, ..Books::default() };
@@ -336,7 +339,7 @@ mod tests {
     /// A right ledger of twenty transfers, out of twenty-one that were sent.
     fn ledger() -> Ledger {
         let fates = [vec![Fate::Settled; 19], vec![Fate::Unknown; 2]].concat();
-        let journal = Journal { series: 9, worker: 1, fates };
+        let journal = Journal { series: 9, worker: 1, fates, ..Journal::default() };
         let mut accounts: Vec<_> = (1..=5).map(|id| [id, OPENING_BALANCE, 0]).collect();
         let (mut entries, mut transfers) = (Vec::new(), Vec::new());
         for sent in (0..20).map(|sequence| workload().transfer(journal.serial(sequence))) {

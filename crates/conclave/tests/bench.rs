@@ -56,6 +56,26 @@ fn the_books_verify_on_other_ledgers_and_with_other_traffic() {
 }
 
 #[test]
+fn the_books_are_checked_against_what_other_machines_were_told() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let line = |text: &str| Vec::from_iter(text.split(' ').map(String::from));
+    let load = line("bench --case banks --steps load");
+    testbed.succeed(&load);
+    let files = [("a", "--drift 50"), ("b", "--full-mix")].map(|(name, traffic)| {
+        let file = testbed.scratch_path(name).display().to_string();
+        let flags = format!("--connections 6 --warmup 0s --duration 1s {traffic} --json {file}");
+        testbed.succeed(line(&format!("bench --case banks --steps run {flags}")));
+        file
+    });
+    let verify =
+        line(&format!("bench --case banks --steps verify --acknowledged {}", files.join(" ")));
+    testbed.succeed(&verify);
+    testbed.succeed(&load);
+    let told = String::from_utf8(testbed.run(&verify, &[]).stdout).unwrap();
+    assert!(told.contains("acknowledged transfers are not there"), "{told}");
+}
+
+#[test]
 fn the_books_verify_after_an_instance_is_killed_under_load() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     let results = bench(&testbed, "--case banks --duration 6s", || {

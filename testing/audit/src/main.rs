@@ -118,7 +118,7 @@ fn main() -> Result<ExitCode> {
                 &record,
             )?)
         }
-        Command::Scenario(scenario) => announce(&scenario.run(&program)),
+        Command::Scenario(scenario) => scenario.run(&program, announce)?,
     };
     println!("{}", if passed { "Every promise held." } else { "A PROMISE WAS BROKEN." });
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

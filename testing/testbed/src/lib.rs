@@ -32,13 +32,13 @@ use std::ffi::OsStr;
 use std::fmt;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use conclave_instance::config::{Address, ByteSize, Config, Layout, Tuning};
+use conclave_instance::config::{Address, ByteSize, Config, DiskConfig, Layout, Tuning};
 use conclave_instance::status::{InstanceState, Status};
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::{Bug, Runtime};
@@ -134,6 +134,8 @@ pub struct Testbed {
     keeps_logs: AtomicBool,
     /// Absent if the cluster is someone else's.
     claim: Option<TcpListener>,
+    /// The one process of someone else's cluster that runs here.
+    guest: Option<Process>,
 }
 
 impl Testbed {
@@ -182,6 +184,7 @@ impl Testbed {
             root,
             keeps_logs: AtomicBool::new(false),
             claim: Some(claim),
+            guest: None,
         }
     }
 
@@ -201,7 +204,32 @@ impl Testbed {
             root: tempfile::Builder::new().prefix("conclave-").tempdir().expect("a directory"),
             keeps_logs: AtomicBool::new(false),
             claim: None,
+            guest: None,
         }
+    }
+
+    /// The same, but one of its processes is this testbed's to start and to harm, and logs to this
+    /// program's standard error. If it is a `cuttable` instance, its links to the disks can be cut.
+    pub fn host(
+        program: impl Into<PathBuf>,
+        directory: Directory,
+        guest: Process,
+        cuttable: bool,
+    ) -> Self {
+        let mut testbed = Self::attach(program, directory);
+        testbed.guest = Some(guest);
+        if cuttable {
+            let (subnet, mut config) = (claim_subnet().0, testbed.config());
+            let relay_host = format!("{subnet}.1");
+            let divert = |disk: &mut DiskConfig| {
+                divert(guest, Process::Disk(disk.id.0), &mut disk.address, &relay_host)
+            };
+            let network = Network::new(config.disks.iter_mut().map(divert).collect());
+            write_rerouted(testbed.root.path(), guest, &config, testbed.directory());
+            testbed.disks().into_iter().for_each(|disk| network.set_alive(disk, true));
+            testbed.network = Some(network);
+        }
+        testbed
     }
 
     pub fn is_attached(&self) -> bool {
@@ -280,7 +308,8 @@ impl Testbed {
 impl Testbed {
     /// Starts a process that is not running, and waits until it listens.
     pub fn launch(&self, process: Process) {
-        assert!(!self.is_attached(), "{process} is someone else's to start");
+        let is_guest = self.guest == Some(process);
+        assert!(is_guest || !self.is_attached(), "{process} is someone else's to start");
         assert!(self.pid(process).is_none(), "{process} is already running");
         let log = OpenOptions::new().create(true).append(true).open(self.log_path(process));
         let mut command = self.command(process.arguments());
@@ -294,7 +323,10 @@ impl Testbed {
         if self.options.false_clocks {
             self.preload_false_clock(process, &mut command);
         }
-        command.arg("--exit-with-stdin").stdin(Stdio::piped()).stderr(log.expect("a log file"));
+        command.arg("--exit-with-stdin").stdin(Stdio::piped());
+        if !is_guest {
+            command.stderr(log.expect("a log file"));
+        }
         self.children.lock().insert(process, command.spawn().expect("the program can be run"));
         let config = self.config();
         let address = match process {
@@ -614,12 +646,9 @@ fn reroute(root: &Path, config: &Config, subnet: &str) -> Network {
     let mut routes = Vec::new();
     for id in config.instances.iter().map(|instance| instance.id) {
         let (caller, mut config) = (Process::Instance(id.0), config.clone());
-        let mut divert = |callee, address: &mut Address| {
-            let target = address.to_string().parse().expect("a loopback address");
-            address.host = format!("{subnet}.{}", 100 + id.0);
-            let relay = address.to_string().parse().expect("a loopback address");
-            routes.push(Route { caller, callee, relay, target });
-        };
+        let relay_host = format!("{subnet}.{}", 100 + id.0);
+        let mut divert =
+            |callee, address: &mut _| routes.push(divert(caller, callee, address, &relay_host));
         for peer in config.instances.iter_mut().filter(|peer| peer.id != id) {
             divert(Process::Instance(peer.id.0), &mut peer.mesh);
             divert(Process::Instance(peer.id.0), &mut peer.heartbeat);
@@ -627,11 +656,25 @@ fn reroute(root: &Path, config: &Config, subnet: &str) -> Network {
         for disk in &mut config.disks {
             divert(Process::Disk(disk.id.0), &mut disk.address);
         }
-        let directory = Directory::new(root.join(caller.to_string()));
-        fs::create_dir(directory.path()).expect("a directory");
-        std::os::unix::fs::symlink("../cluster/secrets", directory.path().join("secrets"))
-            .expect("a link");
-        directory.write_config(&config).expect("a configuration can be written");
+        write_rerouted(root, caller, &config, &root.join("cluster"));
     }
     Network::new(routes)
+}
+
+/// Makes `address` that of a relay to what it was.
+fn divert(caller: Process, callee: Process, address: &mut Address, relay_host: &str) -> Route {
+    let resolve = |address: &Address| {
+        address.to_string().to_socket_addrs().ok().and_then(|mut it| it.next()).expect("a host")
+    };
+    let target = resolve(address);
+    address.host = relay_host.into();
+    Route { caller, callee, relay: resolve(address), target }
+}
+
+fn write_rerouted(root: &Path, caller: Process, config: &Config, original: &Path) {
+    let directory = Directory::new(root.join(caller.to_string()));
+    fs::create_dir(directory.path()).expect("a directory");
+    let secrets = std::path::absolute(original.join("secrets")).expect("a path");
+    std::os::unix::fs::symlink(secrets, directory.path().join("secrets")).expect("a link");
+    directory.write_config(config).expect("a configuration can be written");
 }

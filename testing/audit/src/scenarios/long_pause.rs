@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use conclave_instance::config::{ByteSize, Tuning};
 use conclave_instance::status::Status;
-use conclave_testbed::{Options, Process};
+use conclave_testbed::{Options, Process, Testbed};
 
 use super::Scenario;
+use super::apart::{self, Timetable, hub_of};
 use crate::record::Outcome;
 use crate::stage::{BALLAST_ROWS_AT_ONCE, Stage};
 use crate::{Claim, MIB};
@@ -17,6 +18,14 @@ use crate::{Claim, MIB};
 const PAUSE: Duration = Duration::from_secs(20);
 const REDO_BYTES_MIN: u64 = 2_000_000_000;
 const LOCK_SHARE_MIN: f64 = 0.3;
+
+pub const LOAD: Duration = Duration::from_secs(70);
+
+/// On separate machines: when the hub pauses, when everything is killed, and when all is over.
+const PAUSE_AT: Duration = Duration::from_secs(15);
+const KILL_AT: Duration = Duration::from_secs(110);
+const OUTAGE: Duration = Duration::from_secs(2);
+pub const OVER: Duration = Duration::from_secs(135);
 
 /// About 130,000 pages.
 const BATCHES: u64 = 800;
@@ -36,43 +45,85 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
         assert!(version < 20, "the hub's log does not grow");
         rewrite(stage, hub, version, 1);
     }
-    scenario.under_load(stage, Duration::from_secs(70), |stage| {
-        stage.episode("pause-hub-for-20-s", |stage| pause(stage, hub, version));
+    let timetable = scenario.timetable();
+    scenario.under_load(stage, LOAD, |stage| {
+        stage.episode("pause-hub-for-20-s", |stage| pause(stage, hub, version, timetable));
     });
 
     // Every cache is emptied, so that the rows come from the disks and the logs.
-    stage.episode("kill-everything", |stage| {
-        stage.strike(&Vec::from_iter(stage.instances()), None);
-        stage.repair();
-        stage.cluster.restart_everything();
-    });
+    stage.episode("kill-everything", |stage| kill_everything(stage, timetable));
     check_ballast(stage, hub, version);
 }
 
-fn pause(stage: &mut Stage, hub: u16, version: u64) {
+/// The pause, and its end.
+pub fn fault_times() -> Vec<Duration> {
+    vec![PAUSE_AT, PAUSE_AT + PAUSE]
+}
+
+/// The faults of the machine that runs `process`.
+pub fn suffer(cluster: &Testbed, process: Process, timetable: Timetable) {
+    if let Process::Instance(id) = process
+        && timetable.falls_to(cluster, id, PAUSE_AT, hub_of)
+    {
+        cluster.pause(process);
+        sleep(PAUSE);
+        cluster.resume(process);
+    }
+    timetable.wait_until(KILL_AT);
+    cluster.kill(process);
+    sleep(OUTAGE);
+    cluster.launch(process);
+}
+
+fn kill_everything(stage: &mut Stage, timetable: Option<Timetable>) {
+    let before = stage.cluster.status().instances;
+    timetable.inspect(|timetable| timetable.keep(stage, KILL_AT));
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    let Some(timetable) = timetable else {
+        stage.repair();
+        return stage.cluster.restart_everything();
+    };
+    timetable.wait_until(KILL_AT + OUTAGE);
+    stage.repair();
+    stage.cluster.await_status("every instance has started anew", |status| {
+        status.instances.iter().zip(&before).all(|(now, then)| now.incarnation > then.incarnation)
+    });
+}
+
+fn pause(stage: &mut Stage, hub: u16, version: u64, timetable: Option<Timetable>) {
+    timetable.inspect(|timetable| timetable.keep(stage, PAUSE_AT - Duration::from_secs(2)));
     let (cluster, survivor) = (stage.cluster, stage.any_but(&[hub]));
     let refused = || cluster.status().disks.iter().map(|disk| disk.refused_writes).sum::<u64>();
     let (share, redo_bytes) = holdings(&cluster.status(), hub);
     if stage.hub() != hub || share < LOCK_SHARE_MIN || redo_bytes < REDO_BYTES_MIN {
         stage.crowd.object(Claim::Exercised, "the hub did not hold enough");
     }
-    let (refused_before, wakes) = (refused(), stage.crowd.now() + PAUSE);
+    let refused_before = refused();
+    timetable.inspect(|timetable| timetable.keep(stage, PAUSE_AT));
+    let wakes = stage.crowd.now() + PAUSE;
     stage.strike(&[hub], Some(8));
     stage.excuse_victims();
-    cluster.pause(Process::Instance(hub));
-    thread::scope(|scope| {
-        scope.spawn(move || {
-            sleep(PAUSE);
-            cluster.resume(Process::Instance(hub));
-        });
-        stage.await_eviction();
-        stage.repair_at(wakes);
+    let overwrite = |stage: &mut Stage| {
         rewrite(stage, survivor, version + 1, 10);
         let rewritten = stage.crowd.now() + PAUSE - wakes;
         stage
             .remarks
             .push(format!("A tenth of the hub's rows had been rewritten after {rewritten:.1?}."));
-    });
+    };
+    if timetable.is_some() {
+        apart::witness(stage, Some(hub), overwrite);
+    } else {
+        cluster.pause(Process::Instance(hub));
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                sleep(PAUSE);
+                cluster.resume(Process::Instance(hub));
+            });
+            stage.await_eviction();
+            stage.repair_at(wakes);
+            overwrite(stage);
+        });
+    }
     stage.await_whole();
     check_ballast(stage, hub, version);
     stage.remarks.push(format!(

@@ -9,11 +9,12 @@ use conclave_instance::Deployment;
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::status::Status;
 use conclave_runtime::Runtime;
+use conclave_testbed::{Process, Testbed};
 use conclave_types::{BLOCK_SIZE, NodeId};
 use futures::future::join_all;
 
+use super::apart::{self, Timetable, hub_of};
 use super::{INSTANCES, Scenario};
-use crate::faults::LINGER;
 use crate::stage::Stage;
 use crate::{Claim, Fault, MIB, alongside};
 
@@ -27,6 +28,12 @@ const SESSIONS_PER_INSTANCE: usize = 96;
 const OPERATIONS_PER_SECOND_MIN: f64 = 40_000.0;
 const SAMPLE_PERIOD: Duration = Duration::from_secs(10);
 
+/// On separate machines: when the faults come, counted from the start and less the scenario's
+/// duration, and how long each lasts.
+const KILL: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_secs(60);
+const OUTAGE: Duration = Duration::from_secs(12);
+
 pub fn play(stage: &mut Stage, scenario: &Scenario) {
     let cluster = stage.cluster;
     cluster.succeed(["fs", "create", FILE, &FILE_BYTES.to_string()]);
@@ -34,28 +41,36 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
     assert!(
         cluster.run(["fs", "write", FILE, "0"], &vec![1; FILE_BYTES as usize]).status.success()
     );
-    let saturate = |stop: &AtomicBool| {
-        std::thread::scope(|scope| {
-            for instance in 1..=INSTANCES {
-                let sessions = async move |runtime: Runtime| {
-                    let session = |_| keep_busy(&runtime, cluster.deployment(), instance, stop);
-                    join_all((0..SESSIONS_PER_INSTANCE).map(session)).await;
-                };
-                scope.spawn(move || Runtime::run(1, sessions).expect("an executor"));
-            }
-        });
-    };
-    scenario.under_load(stage, scenario.duration + Duration::from_secs(90), |stage| {
+    scenario.under_load(stage, load_length(scenario.duration), |stage| {
+        let timetable = scenario.timetable();
+        let saturate = |stop: &_| timetable.map_or_else(|| saturate(cluster, 1, stop), drop);
         alongside(saturate, || {
             sleep(Duration::from_secs(2));
             watch(stage, scenario.duration);
-            for fault in [Fault::KillOne, Fault::PauseHub] {
-                stage.episode(&fault.name(), |stage| match cluster.is_attached() {
-                    false => fault.inflict(stage),
-                    true => witness(stage, fault),
+            for (fault, after) in [(Fault::KillOne, KILL), (Fault::PauseHub, PAUSE)] {
+                stage.episode(&fault.name(), |stage| match timetable {
+                    None => fault.inflict(stage),
+                    Some(timetable) => witness(stage, fault, timetable, scenario.duration + after),
                 });
             }
         });
+    });
+}
+
+pub fn load_length(duration: Duration) -> Duration {
+    duration + Duration::from_secs(90)
+}
+
+/// Keeps the disks busy, as one of so many machines.
+pub fn saturate(cluster: &Testbed, machines: usize, stop: &AtomicBool) {
+    std::thread::scope(|scope| {
+        for instance in 1..=INSTANCES {
+            let sessions = async move |runtime: Runtime| {
+                let session = |_| keep_busy(&runtime, cluster.deployment(), instance, stop);
+                join_all((0..SESSIONS_PER_INSTANCE.div_ceil(machines)).map(session)).await;
+            };
+            scope.spawn(move || Runtime::run(1, sessions).expect("an executor"));
+        }
     });
 }
 
@@ -66,6 +81,7 @@ fn watch(stage: &mut Stage, duration: Duration) {
     let first = stage.cluster.status();
     let (mut then, mut done) = (stage.crowd.now(), operations(&first));
     let (end, mut rates, mut slowest_beat) = (then + duration, Vec::new(), 0.0);
+    let mut commits = Vec::new();
     while then < end {
         sleep(SAMPLE_PERIOD);
         let (status, now) = (stage.cluster.status(), stage.crowd.now());
@@ -74,6 +90,7 @@ fn watch(stage: &mut Stage, duration: Duration) {
             return stage.crowd.object(Claim::OneSide, evidence);
         }
         rates.push((operations(&status) - done) as f64 / (now - then).as_secs_f64());
+        commits.push(status.progress().commits);
         slowest_beat =
             status.instances.iter().filter_map(|it| it.heartbeat_ms).fold(slowest_beat, f64::max);
         (then, done) = (now, operations(&status));
@@ -87,50 +104,44 @@ fn watch(stage: &mut Stage, duration: Duration) {
     }
     stage.remarks.push(format!(
         "Nobody was evicted in {duration:?} at {average:.0} data I/Os a second ({least:.0} in the \
-         quietest {SAMPLE_PERIOD:?}). The slowest heartbeat sampled took {slowest_beat:.1} ms."
+         quietest {SAMPLE_PERIOD:?}). The slowest heartbeat sampled took {slowest_beat:.1} ms. The \
+         seconds sampled had {} commits on average.",
+        commits.iter().sum::<u64>() / commits.len().max(1) as u64
     ));
 }
 
-/// Asks for `fault` to be made from outside, and notes its course as the disks report it.
-fn witness(stage: &mut Stage, fault: Fault) {
-    let (cluster, hub) = (stage.cluster, (fault == Fault::PauseHub).then(|| stage.hub()));
-    if let Some(hub) = hub {
-        stage.strike(&[], Some(4));
-        stage.excuse_victims();
-        eprintln!("Pause instance {hub} now.");
-    } else {
-        stage.strike(&[], Some(2));
-        eprintln!("Kill an instance now.");
-    }
-    let outsider = || cluster.status().instances.into_iter().find(|it| !it.member);
-    let victim = cluster.await_until("the fault has been made", outsider).id;
-    if hub.is_some_and(|hub| hub != victim.0) {
-        stage.crowd.object(Claim::Exercised, format!("instance {victim} was not the hub"));
-    }
-    stage.name_victims(&[victim.0]);
-    let crowd = stage.crowd.clone();
-    // The repair counts from the last moment at which the victim is known to have been out.
-    let await_repair = || {
-        let mut last_out = Duration::ZERO;
-        cluster.await_until("the fault has been repaired", || {
-            let asked = crowd.now();
-            let is_out = outsider().is_some_and(|it| it.id == victim);
-            last_out = if is_out { asked } else { last_out };
-            (!is_out).then_some(last_out)
-        })
+/// Each fault, and each repair.
+pub fn fault_times(duration: Duration) -> Vec<Duration> {
+    [KILL, KILL + OUTAGE, PAUSE, PAUSE + OUTAGE].map(|after| duration + after).into()
+}
+
+/// The faults of the machine that runs instance `id`.
+pub fn suffer(cluster: &Testbed, id: u16, timetable: Timetable, duration: Duration) {
+    let process = Process::Instance(id);
+    let ordinary = |status: &Status| {
+        let special = [hub_of(status)?, status.control?.0];
+        (1..=INSTANCES).rfind(|id| !special.contains(id))
     };
-    let (carried_on, repaired) = std::thread::scope(|scope| {
-        let repair = scope.spawn(await_repair);
-        stage.await_eviction();
-        let carried_on = crowd.now();
-        sleep(LINGER);
-        eprintln!("Instance {victim} is out, and the others go on. Bring it back now.");
-        (carried_on, repair.join().expect("the fault is repaired"))
-    });
-    stage.repair_at(repaired);
-    if repaired < carried_on {
-        crowd.object(Claim::Exercised, format!("instance {victim} was brought back too early"));
+    if timetable.falls_to(cluster, id, duration + KILL, ordinary) {
+        cluster.kill(process);
+        sleep(OUTAGE);
+        cluster.launch(process);
     }
+    if timetable.falls_to(cluster, id, duration + PAUSE, hub_of) {
+        cluster.pause(process);
+        sleep(OUTAGE);
+        cluster.resume(process);
+    }
+}
+
+fn witness(stage: &mut Stage, fault: Fault, timetable: Timetable, time: Duration) {
+    let hub = (fault == Fault::PauseHub).then(|| stage.hub());
+    timetable.keep(stage, time);
+    stage.strike(&[], Some(if hub.is_some() { 4 } else { 2 }));
+    if hub.is_some() {
+        stage.excuse_victims();
+    }
+    apart::witness(stage, hub, |_| ());
 }
 
 async fn keep_busy(runtime: &Runtime, deployment: &Deployment, instance: u16, stop: &AtomicBool) {
