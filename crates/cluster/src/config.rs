@@ -49,6 +49,8 @@ pub struct Settings {
     pub suspicion: Duration,
     /// Silence between two nodes for this long evicts one of them.
     pub node_timeout: Duration,
+    /// The same for a member that all others wait for, if they are well and none of them hears it.
+    pub pivot_timeout: Option<Duration>,
     /// Silence of a disk for this long takes it offline.
     pub disk_timeout: Duration,
     /// The same for a disk whose sockets are closed, if its mirrors are beyond doubt.
@@ -92,6 +94,7 @@ impl Default for Settings {
             hurried_period: Duration::from_millis(10),
             suspicion: Duration::from_secs(1),
             node_timeout: Duration::from_secs(2),
+            pivot_timeout: Some(Duration::from_millis(600)),
             disk_timeout: Duration::from_secs(2),
             closed_disk_timeout: Duration::from_millis(300),
             cut_timeout: Duration::from_secs(7),

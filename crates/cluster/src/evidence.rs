@@ -19,6 +19,8 @@ pub(crate) struct Evidence {
     pub disks: DiskEvidence,
     /// How many nodes a cold start hopes for.
     pub expected_nodes: usize,
+    /// The longest silence that may count towards evicting a pivotal member early.
+    pub alert_for: Duration,
 }
 
 #[derive(Clone, Debug)]

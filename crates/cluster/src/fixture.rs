@@ -69,6 +69,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         leaving: false,
         opening: false,
         overloaded: false,
+        pivotal: false,
         vote_silence: Duration::ZERO,
         vote_latency: Duration::ZERO,
         vigour: Default::default(),

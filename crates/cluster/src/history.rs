@@ -32,6 +32,18 @@ impl EpochSummary {
         })
     }
 
+    /// The member, if any, that was put out for a silence shorter than `timeout`.
+    pub(crate) fn early_eviction(&self, timeout: Duration) -> Option<Member> {
+        let early = |event: &Event| match *event {
+            Event::Evicted { member, reason: Reason::Silent | Reason::Partitioned, detection } => {
+                (detection < timeout).then_some(member)
+            }
+            _ => None,
+        };
+        // A split that has timed out takes along those whose links are a little younger.
+        self.events.iter().find_map(early).filter(|_| self.detection() < Some(timeout))
+    }
+
     /// The longest that a member which this epoch put out had been unheard, or cut off. Leaving on
     /// purpose does not count.
     pub fn detection(&self) -> Option<Duration> {

@@ -149,6 +149,11 @@ impl Membership {
         self.agent().know(|knowledge| (knowledge.has_opened, knowledge.alarmed) = (true, true));
     }
 
+    /// Says whether the other members' work passes through this one. If so, they wait less for it.
+    pub fn set_pivotal(&self, is_pivotal: bool) {
+        self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);
+    }
+
     /// For the history: this member took `took` to recover what those evicted in `epoch` left.
     pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
         let timing = Timing { fencing: None, recovery: Some(took) };

@@ -24,6 +24,8 @@ pub(crate) struct Report {
     pub opening: bool,
     /// Its ordinary tasks have lately waited long for a thread, so its mesh may well be stalled.
     pub overloaded: bool,
+    /// The other members' work passes through it.
+    pub pivotal: bool,
     /// Since a majority of the vote disks last answered.
     pub vote_silence: Duration,
     /// How long a majority of the vote disks took to answer the last heartbeat.

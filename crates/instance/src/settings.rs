@@ -68,6 +68,10 @@ impl Settings {
             settings.cluster.slow_limit =
                 (millis > 0).then(|| Duration::from_millis(millis.into()));
         }
+        if let Some(millis) = tuning.silent_hub_ms {
+            settings.cluster.pivot_timeout =
+                (millis > 0).then(|| Duration::from_millis(millis.into()));
+        }
         if let Some(rate) = tuning.scrub_rate {
             settings.scrub.bytes_per_second = rate.0;
         }

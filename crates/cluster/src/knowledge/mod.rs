@@ -1,6 +1,7 @@
 //! All that one node has heard. Answers and the time go in; reports and evidence come out.
 //! Nothing here does I/O.
 
+mod haste;
 mod link;
 mod pace;
 mod probation;
@@ -18,6 +19,7 @@ use crate::record::{Record, Seat, Token};
 use crate::report::Report;
 use crate::view::majority;
 use crate::{Config, NodeAddresses, Settings, Slowness, Timing};
+use haste::Haste;
 pub(crate) use link::Exchange;
 use link::Link;
 use pace::Threads;
@@ -41,12 +43,14 @@ pub(crate) struct Knowledge {
     pub ousted: bool,
     pub leaving: bool,
     pub has_opened: bool,
+    pub is_pivotal: bool,
     admitted_at: Option<Instant>,
     /// Peers with which the mesh cannot go on.
     pub broken_links: Vec<Member>,
     overloaded_until: Instant,
     threads: Threads,
     probation: Probation,
+    haste: Haste,
     /// As of the last [`Knowledge::evidence`].
     slow_nodes: BTreeMap<NodeId, Slowness>,
     /// Set by anything after which an epoch is likely to follow soon.
@@ -97,6 +101,8 @@ impl Knowledge {
             ousted: false,
             leaving: false,
             has_opened: false,
+            is_pivotal: false,
+            haste: Haste::new(now),
             admitted_at: None,
             broken_links: Vec::new(),
             overloaded_until: now,
@@ -120,6 +126,7 @@ impl Knowledge {
         if now - self.now >= self.settings.suspicion / 2 {
             (self.awake_since, self.steady_since) = (now, now);
         }
+        self.haste.advance(self.now, now, &self.settings);
         self.now = now;
         let is_heard =
             |disk| self.disks.get(&disk).is_some_and(|it| it.link.is_heard(now, &self.settings));
@@ -136,6 +143,7 @@ impl Knowledge {
         }
         let known = self.record.take();
         self.probation.learn(&record, self.now, &self.settings);
+        self.haste.learn(&record, self.now, &self.settings);
         for (&id, disk) in &record.view.disks {
             let since = known.as_ref().and_then(|it| it.view.disks.get(&id)).map(|it| it.since);
             if since != Some(disk.since) {

@@ -35,6 +35,7 @@ impl Knowledge {
             opening: !self.has_opened
                 && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience),
             overloaded: self.is_overloaded(),
+            pivotal: self.is_pivotal,
             vote_silence: self.vote_silence(),
             vote_latency: self.by_vote_majority(latency),
             vigour: self.threads.vigour(self.now, self.by_vote_majority(delay), losses),
@@ -64,6 +65,7 @@ impl Knowledge {
         });
         nodes.sort_by_key(|node| node.seat.member);
         self.probation.review(&record, &mut nodes, self.now, &self.settings);
+        self.haste.review(&mut nodes, self.now, &self.settings);
         // A moment's slowness is no news for an operator.
         let slowness = |node: &NodeEvidence| {
             let limp = node.limp.filter(|it| it.lasted >= self.settings.slow_patience)?;
@@ -72,7 +74,8 @@ impl Knowledge {
         self.slow_nodes = nodes.iter().filter_map(slowness).collect();
         let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
         let disks = self.disk_evidence(&record);
-        Some((record, Evidence { me: self.token, nodes, disks, expected_nodes }))
+        let alert_for = self.haste.alert_for(self.now);
+        Some((record, Evidence { me: self.token, nodes, disks, expected_nodes, alert_for }))
     }
 
     pub fn hindsight(&self, wall_clock: SystemTime) -> Hindsight {

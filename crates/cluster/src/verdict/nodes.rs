@@ -33,6 +33,7 @@ pub(super) fn call_roll<'a>(
         evidence.nodes.iter().partition(|node| base.member_with(node.seat.token).is_some());
     let mut roll = Roll { staying: members, ..Roll::default() };
     roll.evict_where(|node| court.plain_case(node));
+    court.evict_the_silent_pivot(&mut roll);
     court.settle_split(&mut roll);
     roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
     court.evict_the_slow(&mut roll);
@@ -86,6 +87,30 @@ impl Court<'_> {
 
     fn has_votes(&self, node: &NodeEvidence) -> bool {
         self.believed(node.vote_silence) < self.settings.suspicion
+    }
+
+    /// While a pivotal member is silent nothing gets done, so waiting for it gains little. The others
+    /// must all be well, and the outcome that which the ordinary timeouts would come to.
+    fn evict_the_silent_pivot(&self, roll: &mut Roll<'_>) {
+        let Some(limit) = self.settings.pivot_timeout else { return };
+        let members = roll.staying.clone();
+        roll.evict_where(|pivot| {
+            let silence = self.believed(pivot.contact.silence).min(self.evidence.alert_for);
+            pivot.report.as_ref().filter(|report| report.pivotal && silence >= limit)?;
+            let others = || members.iter().filter(|it| it.seat.token != pivot.seat.token);
+            let is_witness = |node: &&NodeEvidence| {
+                let worst_link = others().map(|other| node.peer(other).silence).max();
+                let own_silence = node.contact.silence.max(node.vote_silence);
+                own_silence.max(worst_link.unwrap_or_default()) < limit / 2
+                    && node.peer(pivot).silence >= limit / 2
+            };
+            let is_silent_on_disks = pivot.vote_silence >= limit / 2;
+            // Of two that both reach the disks, the lower number stays, whichever is pivotal.
+            let is_outnumbered = others().count() > 1;
+            let reason = if is_silent_on_disks { Reason::Silent } else { Reason::Partitioned };
+            (others().all(is_witness) && (is_silent_on_disks || is_outnumbered))
+                .then_some((reason, silence))
+        });
     }
 
     /// If some link between members has timed out, keeps only the best group that is whole.

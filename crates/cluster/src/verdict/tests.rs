@@ -22,7 +22,13 @@ fn survivors(count: u16, judge: u16, contact: impl Fn(u16, u16) -> Contact) -> O
         fixture::healthy(seat.clone(), peers, &disks)
     };
     let nodes = base.seated().map(node).collect();
-    let evidence = Evidence { me: Token(judge.into()), nodes, disks, expected_nodes: 0 };
+    let evidence = Evidence {
+        me: Token(judge.into()),
+        nodes,
+        disks,
+        expected_nodes: 0,
+        alert_for: fixture::AGES,
+    };
     let hindsight = || fixture::hindsight(Stamp::default());
     let verdict = super::judge(&base, &evidence, &Settings::default(), hindsight)?;
     verdict.record.assert_follows(&base);

@@ -130,6 +130,50 @@ fn a_short_pause_of_one_node_or_a_long_one_of_everything_evicts_nobody() {
 }
 
 #[test]
+fn a_pivotal_node_that_is_paused_or_cut_off_goes_early_but_only_thrice_in_a_minute() {
+    simulate(0..12, |world| async move {
+        let cluster = start_eight(&world).await;
+        for (victim, limit) in [(1, 850), (8, 850), (2, 850), (3, 2300)] {
+            let epoch = settle_in(&cluster).await;
+            membership(&cluster, victim).set_pivotal(true);
+            world.sleep(millis(300)).await;
+            let (process, peers) = (cluster.node(victim), processes(&cluster, &all_but(&[victim])));
+            let began = world.elapsed();
+            match world.seed() % 3 {
+                0 => process.pause(),
+                1 => world
+                    .partition(&processes(&cluster, &[victim]), &[peers, cluster.disks()].concat()),
+                _ => world.partition(&processes(&cluster, &[victim]), &peers),
+            }
+            world.within(millis(limit), cluster.members(all_but(&[victim]))).await;
+            assert!(world.elapsed() - began > millis(limit / 2));
+            process.resume();
+            world.heal();
+            world.within(seconds(10), cluster.whole()).await;
+            assert_eq!(evictions_after(&cluster, epoch).len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_pivotal_node_stays_through_a_hiccup_and_through_any_pause_that_the_others_share() {
+    simulate(0..16, |world| async move {
+        let cluster = start_eight(&world).await;
+        let epoch = settle_in(&cluster).await;
+        membership(&cluster, 8).set_pivotal(true);
+        for shared in [0, 400, 450, 900, 5000] {
+            let paused = if shared == 0 { vec![cluster.node(8)] } else { cluster.nodes() };
+            paused.iter().for_each(Process::pause);
+            world.sleep(millis(shared)).await;
+            processes(&cluster, &all_but(&[8])).iter().for_each(Process::resume);
+            world.sleep(millis(400)).await;
+            cluster.node(8).resume();
+            assert_eq!(settle_in(&cluster).await, epoch);
+        }
+    });
+}
+
+#[test]
 fn in_a_split_the_larger_side_survives_and_then_the_one_with_the_lowest_node() {
     let splits: [(&[u16], &[u16]); 5] = [
         (&[1, 6, 7, 8], &[2, 3, 4, 5]),

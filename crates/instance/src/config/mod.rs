@@ -69,6 +69,8 @@ pub struct Tuning {
     /// An instance whose heartbeats take this long, and five times the others', is evicted. With zero,
     /// nobody is evicted for any kind of slowness.
     pub slow_instance_ms: Option<u32>,
+    /// A busy hub that nobody has heard for this long is evicted. With zero it gets 2 s, like any other.
+    pub silent_hub_ms: Option<u32>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// What the sorts, groups and joins of each instance may have on the disks at a time.

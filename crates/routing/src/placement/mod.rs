@@ -325,6 +325,8 @@ impl Placement {
                 Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(report))),
                 None => {}
             }
+            let has_most_work = self.judge.lock().succession.has_most_work();
+            self.membership.set_pivotal(has_most_work && self.hub() == Some(self.membership.me()));
         }
     }
 

@@ -101,6 +101,10 @@ impl Succession {
         Self { intervals: 0, has_most_work_for, standbys }
     }
 
+    pub fn has_most_work(&self) -> bool {
+        !self.has_most_work_for.is_zero()
+    }
+
     pub fn hear(&mut self, from: Member, is_ready: bool) {
         if let Some(standby) = self.standbys.0.iter_mut().flatten().find(|it| it.member == from) {
             standby.is_ready = is_ready;
@@ -159,7 +163,7 @@ impl Placement {
     fn calls_for_standby(&self, succession: &Succession) -> bool {
         match self.settings.standby {
             StandbyPolicy::Never => false,
-            StandbyPolicy::UnderLoad => !succession.has_most_work_for.is_zero(),
+            StandbyPolicy::UnderLoad => succession.has_most_work(),
             StandbyPolicy::Always => true,
         }
     }
