@@ -27,6 +27,8 @@ pub(crate) struct Evidence {
 pub(crate) struct NodeEvidence {
     pub seat: Seat,
     pub report: Option<Arc<Report>>,
+    /// Since the judge first heard of this life.
+    pub known_for: Duration,
     /// Over the network, from the judge.
     pub contact: Contact,
     /// Since its heartbeat last advanced on a vote disk, or it last heard a majority of them,

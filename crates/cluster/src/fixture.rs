@@ -82,6 +82,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
     NodeEvidence {
         seat,
         report,
+        known_for: AGES,
         contact: PROMPT,
         vote_silence: Duration::ZERO,
         closed_on_disks: false,
@@ -93,6 +94,7 @@ pub fn unheard(seat: Seat) -> NodeEvidence {
     NodeEvidence {
         seat,
         report: None,
+        known_for: AGES,
         contact: SILENT,
         vote_silence: AGES,
         closed_on_disks: false,

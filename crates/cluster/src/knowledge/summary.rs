@@ -57,6 +57,7 @@ impl Knowledge {
             others.filter_map(|(&token, life)| self.node_evidence(&record, token, life)).collect();
         nodes.push(NodeEvidence {
             seat: own.seat.clone(),
+            known_for: Duration::MAX,
             contact: Contact { prompt: true, ..Contact::default() },
             vote_silence: own.vote_silence,
             closed_on_disks: false,
@@ -174,6 +175,7 @@ impl Knowledge {
         Some(NodeEvidence {
             seat,
             report: life.report.clone(),
+            known_for: self.now - life.link.watched_since,
             contact,
             vote_silence: own_word.max(self.now - life.beat_at),
             closed_on_disks: record.holds_on_vote_majority(has_closed),

@@ -200,6 +200,7 @@ impl Court<'_> {
             let is_quick_enough = node.limp.is_none() || members.is_empty();
             self.is_fit(node)
                 && is_quick_enough
+                && (members.is_empty() || self.has_seen_the_disks_of(node))
                 && members.iter().all(|it| is_other(it) && in_touch(node, it))
         });
         let go_together = |a: &NodeEvidence, b: &NodeEvidence| {
@@ -228,6 +229,13 @@ impl Court<'_> {
             && node.contact.prompt
             && votes.count() >= self.base.view.vote_majority()
             && self.base.view.group().all(sees_what_we_see)
+    }
+
+    /// Whether each disk that the newcomer reaches has answered the judge since it came. A judge that has
+    /// just been cut from restarted mirrors would otherwise admit the others as fast as they can resign.
+    fn has_seen_the_disks_of(&self, node: &NodeEvidence) -> bool {
+        let mut reached = self.base.view.group().filter(|&(disk, _)| node.disk(disk).prompt);
+        reached.all(|(disk, _)| self.evidence.disks.sighting(disk).answer_age <= node.known_for)
     }
 
     /// A cold start waits for nodes and disks that may be on their way, to need only one epoch.

@@ -72,6 +72,20 @@ fn a_member_cut_from_mirrors_that_restart_gives_way_to_the_others() {
     });
 }
 
+#[test]
+fn the_others_are_not_admitted_again_and_again_by_a_member_that_is_cut_off() {
+    simulate(0..6, |world| async move {
+        let cluster = start(&world, Shape::new(3, 6)).await;
+        let epoch = settle_in(&cluster).await;
+        let pair = [5, 6].map(|it| cluster.disk(it));
+        world.partition(&[cluster.node(world.seed() as u16 % 3 + 1)], &pair);
+        pair.iter().for_each(|disk| drop(disk.restart()));
+        demand_service(&cluster).await;
+        let evictions = evictions_after(&cluster, epoch);
+        assert!(evictions.len() <= 3, "{evictions:?}");
+    });
+}
+
 fn cut_somehow(world: &World, one: &Process, other: &Process) {
     match world.random_in(0..4) {
         0 => world.cut_one_way(one, other),
