@@ -139,8 +139,11 @@ impl Placement {
         placement
     }
 
+    /// A death is in the view before it is in the routes.
     pub fn hub(&self) -> Option<Member> {
-        self.routes.read().hub.map(|hub| hub.member)
+        let (routes, view) = (self.routes.read(), self.membership.view());
+        let hub = Some(routes.hub?).filter(|hub| view.contains(hub.member));
+        Some(hub.unwrap_or_else(|| successor(&view, routes.standbys)).member)
     }
 
     pub fn hot_tree_count(&self) -> usize {
