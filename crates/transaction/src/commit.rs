@@ -58,6 +58,8 @@ enum Obstacle {
     Unread(Vec<(TreeId, KeyBuffer)>),
     /// A snapshot was cut before its before-images were handed in, so a draft may have missed them.
     Late,
+    /// Its before-images must wait for a spill of earlier ones.
+    Spill,
     Turn(Blocker),
     /// Another transaction may have been shown a row that this one changes.
     Held,
@@ -293,6 +295,11 @@ impl Transaction {
                 located.clear();
             }
             Obstacle::Late => shared.runtime.probe("transaction: a commit took a new stamp"),
+            Obstacle::Spill => {
+                self.claim.release();
+                let _waiting = self.stopwatch.wait(Wait::Snapshot);
+                shared.snapshots.await_room().await;
+            }
             Obstacle::Turn(blocker) => {
                 self.attempt.waited_for_a_turn = true;
                 let _waiting = self.stopwatch.wait(Wait::Conflict);
@@ -385,6 +392,9 @@ impl Transaction {
         let Some(mut before_images) = shared.snapshots.before_image_writer(stamp) else {
             return Ok(());
         };
+        if before_images.lacks_room() && writes.iter().any(|it| before_images.covers(it.tree)) {
+            return Err(Obstacle::Spill);
+        }
         let (read, mut unread) = (reads.lookup(), Vec::new());
         for (index, write) in (reads.len()..).zip(writes.iter()) {
             if !before_images.covers(write.tree) {

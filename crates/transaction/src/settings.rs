@@ -7,9 +7,9 @@ pub struct Settings {
     /// For the reads and writes of all large transactions together.
     pub transaction_memory_bytes: usize,
     /// For the before-images that open snapshots need. From half of it on they are spilled to the disks,
-    /// and beyond it the oldest snapshot is given up.
+    /// and beyond it the oldest snapshot is given up, unless it insists.
     pub snapshot_memory_bytes: usize,
-    /// The most that one instance spills.
+    /// The most that one instance spills. Finding them again takes under a hundredth of that in memory.
     pub snapshot_spill_bytes: u64,
     /// How much a bulk load sorts at a time.
     pub sort_memory_bytes: usize,

@@ -2,7 +2,9 @@
 //!
 //! A transaction that writes becomes a draft when it turns out to read or to change too much. It runs
 //! first with nothing held, and catches up at its commit (`change::commit`). If what it read has
-//! changed by then, it runs again with its tables held from before its snapshot.
+//! changed by then, it runs again with its tables held from before its snapshot. Every run but the
+//! first insists on its snapshot, so no load of writers can end it. Only a death or another large
+//! change can, and after a few of those it fails, and lets the writers in.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,9 +18,13 @@ use crate::catalog::{Catalog, ForeignKey, ObjectKey, Path, Table};
 use crate::plan::{Expression, Slot};
 use crate::stop::{Flow, Stop, not_serializable};
 
+/// The run that made it a draft, and its first as one.
+const RUNS_WITHOUT_INSISTING: u32 = 2;
 /// After so many runs a draft holds its tables from the start, whatever has ended them.
 const RUNS_WITHOUT_HOLDS: u32 = 4;
 const RUNS_MAX: u32 = 256;
+/// How many runs may be lost while writers wait, not counting those that ended to hold another table.
+const RUNS_UNDER_HOLDS_MAX: u32 = 8;
 
 /// A writer that has scanned so many times as much as makes a reader long becomes a draft: at its first
 /// conflict, or at once.
@@ -28,7 +34,7 @@ const LONG_AT_ONCE: usize = 32;
 #[derive(Default)]
 pub(crate) struct Draft {
     // What earlier runs have taught.
-    runs: u32,
+    runs: Runs,
     pub(super) holds_first: bool,
     /// It has read tables that it does not write.
     pub(super) reads_others: bool,
@@ -41,6 +47,25 @@ pub(crate) struct Draft {
     pub watches: Vec<Watch>,
     pub has_patched_a_delete: bool,
     pub changed: BTreeSet<ObjectKey>,
+}
+
+/// Those that have been lost.
+#[derive(Clone, Copy, Default)]
+struct Runs {
+    all: u32,
+    under_holds: u32,
+    /// The most tables that any has held at its snapshot.
+    most_holds: usize,
+}
+
+impl Runs {
+    /// Counts one that had so many `holds`, and says whether there may be another.
+    fn lose(&mut self, holds: usize) -> bool {
+        self.all += 1;
+        self.under_holds += u32::from((1..=self.most_holds).contains(&holds));
+        self.most_holds = self.most_holds.max(holds);
+        self.all < RUNS_MAX && self.under_holds < RUNS_UNDER_HOLDS_MAX
+    }
 }
 
 /// A table that was read without keeping its keys, and what to do when one of its rows changes.
@@ -114,12 +139,16 @@ impl Work {
     pub(super) fn redraft(&mut self, engine: &Engine) -> Flow<()> {
         let (is_stale, reads_others) =
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
+        let base = self.draft().base.clone();
+        let holds = self.tape.holds.as_ref().map_or(0, |holds| holds.count_in(&base));
         let draft = self.draft();
-        draft.runs += 1;
-        draft.holds_first |= is_stale || draft.runs > RUNS_WITHOUT_HOLDS;
+        if !draft.runs.lose(holds) {
+            return Err(Stop::Lost(not_serializable("It met conflicts for too long.")));
+        }
+        draft.holds_first |= is_stale || draft.runs.all > RUNS_WITHOUT_HOLDS;
         draft.reads_others |= reads_others;
-        match draft.runs {
-            RUNS_MAX => return Err(Stop::Lost(not_serializable("It met conflicts for too long."))),
+        match draft.runs.all {
+            RUNS_WITHOUT_INSISTING => self.transaction.insist_on_snapshots(),
             RUNS_WITHOUT_HOLDS => self.transaction.expect_draft_of(None),
             _ => {}
         }

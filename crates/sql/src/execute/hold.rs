@@ -28,6 +28,13 @@ pub(super) struct Holds {
     token: u64,
 }
 
+impl Holds {
+    pub fn count_in(&self, catalog: &Catalog) -> usize {
+        let owner = (self.engine.database().me(), self.token);
+        catalog.holds().filter(|hold| (hold.member, hold.token) == owner).count()
+    }
+}
+
 impl Drop for Holds {
     fn drop(&mut self) {
         let (engine, token) = (self.engine.clone(), self.token);

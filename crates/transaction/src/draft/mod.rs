@@ -72,7 +72,12 @@ impl Draft {
 impl Transaction {
     /// Says which trees a draft will read. Reading another costs a `Conflict`.
     pub fn expect_draft_of(&mut self, trees: Option<&[TreeId]>) {
-        self.coverage = trees.map_or(Coverage::All, Coverage::of);
+        self.demand.coverage = trees.map_or(Coverage::All, Coverage::of);
+    }
+
+    /// Its snapshots from now on are not given up because writers are quick. Those slow down instead.
+    pub fn insist_on_snapshots(&mut self) {
+        self.demand.insists = true;
     }
 
     /// Makes a draft of a transaction that has read nothing yet. If it `stops_early`, then reading

@@ -21,7 +21,7 @@ impl Transaction {
         if snapshot.covers(tree) || self.is_private(tree) {
             return Ok(());
         }
-        self.coverage = Coverage::All;
+        self.demand.coverage = Coverage::All;
         Err(Error::Conflict)
     }
 

@@ -256,13 +256,11 @@ impl Collection {
 pub(super) struct BeforeImages {
     recent: Eras,
     settled: Settled,
-    /// The memory that `settled` takes.
-    settled_bytes: usize,
 }
 
 impl BeforeImages {
     pub fn memory_bytes(&self) -> usize {
-        self.recent.bytes + self.settled_bytes
+        self.recent.bytes + self.settled.frozen.as_ref().map_or(0, |eras| eras.bytes)
     }
 
     pub fn recent_bytes(&self) -> usize {
@@ -270,7 +268,7 @@ impl BeforeImages {
     }
 
     pub fn spilled_bytes(&self) -> u64 {
-        self.settled.spills.iter().map(|spill| spill.stored_bytes).sum()
+        self.settled.spills.iter().map(|spill| spill.charged_bytes()).sum()
     }
 
     pub fn keep<'a>(
@@ -305,7 +303,6 @@ impl BeforeImages {
     pub fn freeze(&mut self, is_due: bool) -> Option<Arc<Eras>> {
         if is_due && self.settled.frozen.is_none() {
             self.settled.frozen = Some(Arc::new(take(&mut self.recent)));
-            self.count_settled();
         }
         self.settled.frozen.clone()
     }
@@ -314,7 +311,6 @@ impl BeforeImages {
     pub fn replace_frozen(&mut self, spill: Spill) {
         if self.settled.frozen.take().is_some() {
             self.settled.spills.push(Arc::new(spill));
-            self.count_settled();
         }
     }
 
@@ -326,14 +322,7 @@ impl BeforeImages {
         let frozen = self.settled.frozen.take_if(|eras| eras.last() < first_needed);
         let spills = self.settled.spills.extract_if(.., |spill| spill.last_era < first_needed);
         let spills = Vec::from_iter(spills);
-        self.count_settled();
         (!eras.is_empty() || frozen.is_some() || !spills.is_empty())
             .then_some((eras, frozen, spills))
-    }
-
-    fn count_settled(&mut self) {
-        let Settled { frozen, spills } = &self.settled;
-        let sizes = spills.iter().map(|spill| spill.memory_bytes);
-        self.settled_bytes = sizes.chain(frozen.iter().map(|eras| eras.bytes)).sum();
     }
 }

@@ -1,5 +1,6 @@
 //! What a member does for the snapshots of all members: it keeps before-images and holds back answers.
 
+mod room;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -19,13 +20,13 @@ use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::room::Room;
 pub use self::succession::Bequest;
 pub(super) use self::succession::{Listing, Will};
 use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
-use super::spill::Spill;
-use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
+use super::{Coverage, Demand, Era, Reply, Request, SnapshotId, Stamp};
+use crate::Settings;
 use crate::patch::Mark;
-use crate::{Database, Settings};
 
 const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
 
@@ -33,17 +34,11 @@ const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
 const INBOX_BYTES: usize = 16 << 10;
 const MOST_INBOXES_BEHIND: usize = 64;
 
-/// The least that is read back of a spill, and so what one entry in memory stands for.
-const SPILL_BLOCK_BYTES: usize = 16 << 10;
-const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
-
 pub(super) struct Keeping {
     runtime: Runtime,
     membership: Membership,
     pages: Pages,
-    memory_bytes: usize,
-    spill_bytes: u64,
-    spill_is_due: Notify,
+    room: Room,
     /// Commits from this stamp on keep before-images. A copy of what `state` implies, read without a lock.
     keep_from: AtomicU64,
     /// Of which trees. Likewise.
@@ -68,7 +63,7 @@ struct State {
 
 struct Open {
     members_since: Epoch,
-    coverage: Coverage,
+    demand: Demand,
     /// The cut is this era or a later one.
     first_era: Era,
     released: bool,
@@ -87,6 +82,11 @@ impl BeforeImageWriter<'_> {
     /// Whether a snapshot may need the rows of `tree`.
     pub fn covers(&self, tree: TreeId) -> bool {
         self.keeping.coverage.load().includes(tree)
+    }
+
+    /// Whether a commit that this covers must wait for a spill.
+    pub fn lacks_room(&self) -> bool {
+        self.keeping.room.is_lacking()
     }
 
     pub fn keep(&mut self, tree: TreeId, key: &[u8], old: Option<&[u8]>) {
@@ -126,9 +126,7 @@ impl Keeping {
             runtime: runtime.clone(),
             membership: membership.clone(),
             pages: pages.clone(),
-            memory_bytes: settings.snapshot_memory_bytes,
-            spill_bytes: settings.snapshot_spill_bytes,
-            spill_is_due: Notify::new(),
+            room: Room::new(settings),
             keep_from: AtomicU64::new(NEVER.start().0),
             coverage: ArcSwap::from_pointee(Coverage::of(&[])),
             hold_from: AtomicU64::new(NEVER.start().0),
@@ -158,7 +156,7 @@ impl Keeping {
     }
 
     fn inbox_bytes(&self) -> usize {
-        INBOX_BYTES.min(self.memory_bytes / 4 / MOST_INBOXES_BEHIND)
+        INBOX_BYTES.min(self.room.memory_bytes / 4 / MOST_INBOXES_BEHIND)
     }
 
     async fn keep_filing(self: Arc<Self>) {
@@ -176,21 +174,14 @@ impl Keeping {
             let ((stamp, tree, key, value), after): (Arrival, _) =
                 codec::decode_prefix(rest).expect("it was encoded here");
             rest = after;
-            let needs = |open: &Open| open.first_era <= stamp.era() && open.coverage.includes(tree);
+            let needs =
+                |open: &Open| open.first_era <= stamp.era() && open.demand.coverage.includes(tree);
             if state.open.values().any(needs) {
                 state.before_images.keep(stamp, tree, key, || value);
                 state.filed += 1;
             }
         }
-        if self.should_spill(&state.before_images) {
-            self.spill_is_due.notify_one();
-        }
-        while state.before_images.memory_bytes() > self.memory_bytes {
-            self.runtime.probe("snapshot: given up for lack of memory");
-            let oldest = state.open.values().map(|open| open.first_era).min();
-            state.open.retain(|_, open| Some(open.first_era) != oldest);
-            self.publish(state);
-        }
+        self.make_room(state);
     }
 
     pub fn holds_back(&self, stamp: Stamp) -> bool {
@@ -221,8 +212,8 @@ impl Keeping {
             Request::Prepare { members_since: theirs, .. } if theirs != members_since => {
                 Reply::GivenUp
             }
-            Request::Prepare { coverage, patience, .. } => {
-                let era = self.prepare(&mut state, id, members_since, coverage);
+            Request::Prepare { demand, patience, .. } => {
+                let era = self.prepare(&mut state, id, members_since, demand);
                 self.runtime.spawn(self.clone().lose_patience(id, patience));
                 Reply::Prepared(era)
             }
@@ -272,43 +263,12 @@ impl Keeping {
         ready(reply).boxed()
     }
 
-    /// The other half of the memory takes what comes while a spill is written.
-    fn should_spill(&self, before_images: &BeforeImages) -> bool {
-        before_images.recent_bytes() > self.memory_bytes / 2
-    }
-
-    pub async fn keep_spilling(&self, database: &Database) {
-        let block_bytes = SPILL_BLOCK_BYTES.min(self.memory_bytes / 16);
-        while !self.membership.is_evicted() {
-            let frozen = {
-                let before_images = &mut self.state.lock().before_images;
-                let has_room = before_images.spilled_bytes() < self.spill_bytes;
-                before_images.freeze(has_room && self.should_spill(before_images))
-            };
-            let Some(frozen) = frozen else {
-                self.spill_is_due.notified().await;
-                continue;
-            };
-            match Spill::write(database, &frozen, block_bytes).await {
-                Ok(spill) => {
-                    self.runtime.probe("snapshot: before-images were spilled");
-                    self.state.lock().before_images.replace_frozen(spill);
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "before-images cannot be spilled, so a long read may fail");
-                    self.runtime.sleep(SPILL_RETRY_PAUSE).await;
-                }
-            }
-            self.runtime.aside(async move { drop(frozen) }).await;
-        }
-    }
-
     fn prepare(
         &self,
         state: &mut State,
         id: SnapshotId,
         members_since: Epoch,
-        coverage: Coverage,
+        demand: Demand,
     ) -> Era {
         // A commit takes its stamp and then looks at these. So one that misses the zeros has a
         // stamp no higher than the reading below, and the rows of one that sees them are filed
@@ -318,7 +278,7 @@ impl Keeping {
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Stamp(self.pages.clock().now()).era();
         let (first_era, predecessors) = (era.next(), Vec::new());
-        let open = Open { members_since, coverage, first_era, released: false, predecessors };
+        let open = Open { members_since, demand, first_era, released: false, predecessors };
         state.open.insert(id, open);
         self.publish(state);
         era
@@ -354,7 +314,7 @@ impl Keeping {
         };
         let (keep_from, hold_from) = (first_era(false), first_era(true));
         let mut coverage = Coverage::of(&[]);
-        state.open.values().for_each(|open| coverage.widen(&open.coverage));
+        state.open.values().for_each(|open| coverage.widen(&open.demand.coverage));
         self.coverage.store(coverage.into());
         self.keep_from.store(keep_from.start().0, Ordering::SeqCst);
         self.hold_from.store(hold_from.start().0, Ordering::SeqCst);
@@ -362,5 +322,6 @@ impl Keeping {
         if let Some(unneeded) = state.before_images.take_before(keep_from) {
             self.runtime.spawn(async move { drop(unneeded) });
         }
+        self.room.note_use(&state.before_images);
     }
 }

@@ -18,7 +18,8 @@
 //!
 //! Before-images live in memory, and when there are many, in trees of their own (`spill`). A member that
 //! runs out of room for them, or of patience with the held answers, or sees the membership change
-//! during the three rounds, gives the snapshot up, and says so when next asked. Once open, it outlives
+//! during the three rounds, gives the snapshot up, and says so when next asked. For one that *insists*,
+//! commits wait for a spill instead (`keeping::room`). Once open, it outlives
 //! members that join or drain, but not one that dies (`keeping::succession`).
 //! With no snapshot open, all this costs a commit two atomic loads.
 
@@ -115,6 +116,18 @@ impl Coverage {
     }
 }
 
+/// What a snapshot asks of the members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    pub coverage: Coverage,
+    /// Whether writers of those trees must slow down to the pace of the spills, rather than end it.
+    pub insists: bool,
+}
+
+impl Demand {
+    pub const ORDINARY: Self = Self { coverage: Coverage::All, insists: false };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct SnapshotId {
     opener: Member,
@@ -125,7 +138,7 @@ struct SnapshotId {
 enum Request {
     Prepare {
         members_since: Epoch,
-        coverage: Coverage,
+        demand: Demand,
         patience: Duration,
     },
     Cut(Era),
@@ -152,7 +165,7 @@ enum Reply {
     Listed(Vec<Listing>),
 }
 
-type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
+type Waiter = (Demand, oneshot::Sender<Result<Arc<Snapshot>>>);
 
 /// This instance's part in snapshots: its own, and those of the others.
 pub(crate) struct Snapshots {
@@ -180,15 +193,20 @@ impl Snapshots {
     }
 
     /// A snapshot of some instant during the call.
-    pub async fn open(&self, coverage: Coverage) -> Result<Arc<Snapshot>> {
+    pub async fn open(&self, demand: Demand) -> Result<Arc<Snapshot>> {
         let (sender, opened) = oneshot::channel();
-        self.waiters.try_send((coverage, sender)).map_err(|_| Error::Unavailable)?;
+        self.waiters.try_send((demand, sender)).map_err(|_| Error::Unavailable)?;
         opened.await.map_err(|_| Error::Unavailable)?
     }
 
     /// Where a commit with this stamp must leave the rows that it replaces, if anywhere.
     pub fn before_image_writer(&self, stamp: Stamp) -> Option<BeforeImageWriter<'_>> {
         self.keeping.before_image_writer(stamp)
+    }
+
+    /// Waits, for a bounded time, until before-images may be kept again.
+    pub async fn await_room(&self) {
+        self.keeping.await_room().await;
     }
 
     /// Waits until an answer with this stamp cannot spoil a snapshot that is being opened.
@@ -217,17 +235,24 @@ impl Opener {
     async fn serve(mut self, mut waiting: mpsc::Receiver<Waiter>) {
         let mut waiters = Vec::new();
         while waiting.recv_many(&mut waiters, WAITING_READERS_MAX).await > 0 {
-            let mut coverage = Coverage::of(&[]);
-            waiters.iter().for_each(|(wanted, _)| coverage.widen(wanted));
-            let snapshot = self.open(coverage).await.map(Arc::new);
-            for (_, waiter) in waiters.drain(..) {
-                // A reader that has gone needs no answer.
-                let _ = waiter.send(snapshot.clone());
-            }
+            // No writer is to wait for the trees of a reader that does not insist.
+            let (insistent, ordinary) = waiters.drain(..).partition(|(demand, _)| demand.insists);
+            self.open_for(insistent).await;
+            self.open_for(ordinary).await;
         }
     }
 
-    async fn open(&mut self, coverage: Coverage) -> Result<Snapshot> {
+    async fn open_for(&mut self, waiters: Vec<Waiter>) {
+        let Some(mut demand) = waiters.first().map(|(demand, _)| demand.clone()) else { return };
+        waiters.iter().for_each(|(wanted, _)| demand.coverage.widen(&wanted.coverage));
+        let snapshot = self.open(demand).await.map(Arc::new);
+        for (_, waiter) in waiters {
+            // A reader that has gone needs no answer.
+            let _ = waiter.send(snapshot.clone());
+        }
+    }
+
+    async fn open(&mut self, demand: Demand) -> Result<Snapshot> {
         let deadline = self.runtime.now() + self.settings.blocked_limit;
         let mut patience = self.settings.snapshot_patience;
         while self.runtime.now() < deadline && !self.membership.is_evicted() {
@@ -237,7 +262,7 @@ impl Opener {
                 membership: self.membership.clone(),
                 view: self.membership.view(),
                 id: SnapshotId { opener: self.membership.me(), number: self.opened },
-                coverage: coverage.clone(),
+                demand: demand.clone(),
                 cut: Era::default(),
                 blocked_limit: self.settings.blocked_limit,
             };
@@ -260,15 +285,15 @@ pub(crate) struct Snapshot {
     membership: Membership,
     view: Arc<View>,
     id: SnapshotId,
-    coverage: Coverage,
+    demand: Demand,
     cut: Era,
     blocked_limit: Duration,
 }
 
 impl Snapshot {
     async fn establish(&mut self, patience: Duration) -> Result<()> {
-        let (members_since, coverage) = (self.view.members_since, self.coverage.clone());
-        for reply in self.ask_all(&Request::Prepare { members_since, coverage, patience }).await? {
+        let (members_since, demand) = (self.view.members_since, self.demand.clone());
+        for reply in self.ask_all(&Request::Prepare { members_since, demand, patience }).await? {
             let Reply::Prepared(era) = reply else { panic!("Prepare got another's reply") };
             self.cut = self.cut.max(era.next());
         }
@@ -297,11 +322,11 @@ impl Snapshot {
     }
 
     pub fn covers(&self, tree: TreeId) -> bool {
-        self.coverage.includes(tree)
+        self.demand.coverage.includes(tree)
     }
 
-    pub fn coverage(&self) -> Coverage {
-        self.coverage.clone()
+    pub fn demand(&self) -> Demand {
+        self.demand.clone()
     }
 
     /// Takes `rows`, which are all of `range` and were copied since the snapshot was opened, back

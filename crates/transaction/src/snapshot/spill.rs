@@ -14,6 +14,9 @@ use super::{Era, Stamp};
 use crate::rows::{KeyRange, key_after};
 use crate::{Database, Error, FreshTree, KeyBuffer, Result};
 
+/// The least that is read back of a spill, and so what one entry in memory stands for.
+pub(super) const BLOCK_BYTES: usize = 16 << 10;
+
 const PIECE_BYTES: usize = ENTRY_SIZE_MAX - size_of::<u64>();
 const BLOCKS_AT_ONCE: usize = 16;
 const LEAVES_AT_ONCE: usize = 128;
@@ -31,8 +34,6 @@ pub(super) struct Spill {
     place: FreshTree,
     blocks: Vec<Block>,
     pub last_era: Era,
-    pub stored_bytes: u64,
-    pub memory_bytes: usize,
 }
 
 fn key_of(block: usize, piece: usize) -> [u8; 8] {
@@ -61,15 +62,7 @@ impl Spill {
             }
         }
         builder.finish().await?;
-        let size = |block: &Block| size_of::<Block>() + block.first.len() + block.last.len();
-        Ok(Self {
-            forest,
-            place,
-            last_era: eras.last(),
-            stored_bytes: blocks.iter().map(|block| block.bytes as u64).sum(),
-            memory_bytes: blocks.iter().map(size).sum(),
-            blocks,
-        })
+        Ok(Self { forest, place, last_era: eras.last(), blocks })
     }
 
     /// The first rows of `range` that were replaced from `cut` on.
@@ -116,6 +109,11 @@ impl Spill {
             rows.extend(found.filter(|row| keys.binary_search(&row.key).is_ok()));
         }
         Ok(Page { rows, more: false })
+    }
+
+    /// A short block counts in full, so that a limit on this also bounds the memory of their list.
+    pub fn charged_bytes(&self) -> u64 {
+        (self.blocks.len() * BLOCK_BYTES) as u64
     }
 
     pub fn block_count(&self) -> usize {

@@ -29,7 +29,7 @@ use crate::proof::Standing;
 use crate::queue::{Places, RowHash};
 use crate::reads::{ReadSet, Source};
 use crate::rows::{Cursor, Direction, KeyRange};
-use crate::snapshot::{Coverage, ReadAhead, Snapshot};
+use crate::snapshot::{Coverage, Demand, ReadAhead, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
 use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
@@ -50,7 +50,7 @@ pub struct Transaction {
     pub(crate) standing: Standing,
     pub(crate) will_write: bool,
     pub(crate) has_assumed_wrongly: bool,
-    pub(crate) coverage: Coverage,
+    pub(crate) demand: Demand,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
     conflicts: u32,
@@ -121,7 +121,7 @@ impl Transaction {
             standing: Standing::default(),
             will_write: false,
             has_assumed_wrongly: false,
-            coverage: Coverage::All,
+            demand: Demand::ORDINARY,
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
             conflicts: 0,
@@ -435,7 +435,7 @@ impl Transaction {
     /// for writers. Reading another then costs a `Conflict`.
     pub fn expect_trees(&mut self, trees: &[TreeId]) {
         if self.conflicts == 0 {
-            self.coverage = Coverage::of(trees);
+            self.demand.coverage = Coverage::of(trees);
         }
     }
 
@@ -444,7 +444,7 @@ impl Transaction {
         assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
         self.claim.release();
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
-        let opening = self.database.0.snapshots.open(self.coverage.clone());
+        let opening = self.database.0.snapshots.open(self.demand.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())
     }

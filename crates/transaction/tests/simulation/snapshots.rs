@@ -23,11 +23,16 @@ struct Rig {
 
 impl Rig {
     async fn start(world: &World, snapshot_spill_bytes: u64) -> (Self, impl Sized) {
-        let settings = Settings {
-            snapshot_memory_bytes: MEMORY_BYTES,
-            snapshot_spill_bytes,
-            ..Settings::small()
-        };
+        Self::start_with(world, MEMORY_BYTES, snapshot_spill_bytes).await
+    }
+
+    async fn start_with(
+        world: &World,
+        snapshot_memory_bytes: usize,
+        snapshot_spill_bytes: u64,
+    ) -> (Self, impl Sized) {
+        let settings =
+            Settings { snapshot_memory_bytes, snapshot_spill_bytes, ..Settings::small() };
         let cluster = testing::start(world, 2, settings, |_, database| async { database }).await;
         let databases = vec![cluster.next_life(1).await.layers, cluster.next_life(2).await.layers];
         let trees = [create_tree(&databases[0]).await, create_tree(&databases[1]).await];
@@ -36,6 +41,10 @@ impl Rig {
 
     /// Changes about a thousand rows, no faster than they can be spilled.
     async fn churn(&mut self) {
+        self.churn_with(Duration::from_millis(100)).await;
+    }
+
+    async fn churn_with(&mut self, pause: Duration) {
         let world = &self.world;
         for _ in 0..100 {
             let change = |_| {
@@ -57,7 +66,7 @@ impl Rig {
             .unwrap();
             self.model.extend(changes);
             self.model.retain(|_, value| !value.is_empty());
-            world.sleep(Duration::from_millis(100)).await;
+            world.sleep(pause).await;
         }
     }
 
@@ -120,5 +129,40 @@ fn a_snapshot_is_given_up_when_no_more_may_be_spilled() {
             rig.churn().await;
         }
         assert_eq!(rig.read(&mut snapshot).await, Err(Error::Conflict));
+    });
+}
+
+async fn insistent_snapshot(rig: &Rig) -> (Transaction, Model) {
+    let mut transaction = rig.databases[0].begin();
+    transaction.insist_on_snapshots();
+    transaction.use_snapshot().await.unwrap();
+    (transaction, rig.model.clone())
+}
+
+#[test]
+fn writers_that_outrun_the_spills_wait_only_for_a_snapshot_that_insists() {
+    const WAITED: &str = "snapshot: a commit waited for a spill";
+    simulate(0..4, |world| async move {
+        let (mut rig, _cluster) = Rig::start_with(&world, 4 << 10, u64::MAX).await;
+        rig.churn().await;
+        let mut ordinary = rig.snapshot().await;
+        rig.churn_with(Duration::ZERO).await;
+        assert_eq!(rig.read(&mut ordinary).await, Err(Error::Conflict));
+        assert_eq!(world.probe_count(WAITED), 0);
+
+        let mut insistent = insistent_snapshot(&rig).await;
+        rig.churn_with(Duration::ZERO).await;
+        rig.read(&mut insistent).await.unwrap();
+        assert!(world.probe_count(WAITED) > 0);
+    });
+}
+
+#[test]
+fn a_snapshot_that_insists_stops_no_writer_when_no_more_may_be_spilled() {
+    simulate(0..2, |world| async move {
+        let (mut rig, _cluster) = Rig::start_with(&world, 4 << 10, 1).await;
+        let mut insistent = insistent_snapshot(&rig).await;
+        world.within(Duration::from_secs(20), rig.churn()).await;
+        assert_eq!(rig.read(&mut insistent).await, Err(Error::Conflict));
     });
 }

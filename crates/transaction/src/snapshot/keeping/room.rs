@@ -1,0 +1,130 @@
+//! Keeping before-images within their memory.
+//!
+//! From half of it on they are spilled. If writers outrun the spills, snapshots are given up, the oldest
+//! first, since a report must not slow a payment. But a snapshot that insists stays, and the commits that
+//! it covers wait for the spill. It too is given up if spilling has stopped.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use conclave_runtime::Watched;
+use tokio::sync::Notify;
+
+use super::{Keeping, Open, State};
+use crate::snapshot::before_images::BeforeImages;
+use crate::snapshot::spill::{self, Spill};
+use crate::{Database, Settings};
+
+const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The longest that a commit waits for one spill.
+const SPILL_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Room {
+    pub memory_bytes: usize,
+    spill_bytes: u64,
+    spill_is_due: Notify,
+    /// Whether the memory is overdrawn. Written under the lock of the state.
+    is_lacking: AtomicBool,
+    /// Counts the times that it has ceased to be.
+    reliefs: Watched<u64>,
+}
+
+impl Room {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            memory_bytes: settings.snapshot_memory_bytes,
+            spill_bytes: settings.snapshot_spill_bytes,
+            spill_is_due: Notify::new(),
+            is_lacking: AtomicBool::new(false),
+            reliefs: Watched::new(0),
+        }
+    }
+
+    pub fn is_lacking(&self) -> bool {
+        self.is_lacking.load(Ordering::SeqCst)
+    }
+
+    pub fn note_use(&self, before_images: &BeforeImages) {
+        let is_lacking = self.is_overdrawn_by(before_images);
+        if self.is_lacking.swap(is_lacking, Ordering::SeqCst) && !is_lacking {
+            self.reliefs.update(|count| *count += 1);
+        }
+    }
+
+    fn is_overdrawn_by(&self, before_images: &BeforeImages) -> bool {
+        before_images.memory_bytes() > self.memory_bytes
+    }
+
+    fn may_spill(&self, before_images: &BeforeImages) -> bool {
+        before_images.spilled_bytes() < self.spill_bytes
+    }
+
+    /// The other half of the memory takes what comes while a spill is written.
+    fn should_spill(&self, before_images: &BeforeImages) -> bool {
+        before_images.recent_bytes() > self.memory_bytes / 2
+    }
+}
+
+impl Keeping {
+    pub(super) fn make_room(&self, state: &mut State) {
+        if self.room.should_spill(&state.before_images) {
+            self.room.spill_is_due.notify_one();
+        }
+        self.give_up_while_overdrawn(state, |open| !open.demand.insists);
+        if self.room.is_overdrawn_by(&state.before_images)
+            && !self.room.may_spill(&state.before_images)
+        {
+            self.give_up_while_overdrawn(state, |_| true);
+        }
+        self.room.note_use(&state.before_images);
+    }
+
+    fn give_up_while_overdrawn(&self, state: &mut State, may_go: fn(&Open) -> bool) {
+        while self.room.is_overdrawn_by(&state.before_images) {
+            let candidates = state.open.values().filter(|open| may_go(open));
+            let Some(oldest) = candidates.map(|open| open.first_era).min() else { return };
+            self.runtime.probe("snapshot: given up for lack of memory");
+            state.open.retain(|_, open| open.first_era != oldest || !may_go(open));
+            self.publish(state);
+        }
+    }
+
+    pub async fn await_room(&self) {
+        self.runtime.probe("snapshot: a commit waited for a spill");
+        let seen = self.room.reliefs.get();
+        let relief = self.room.reliefs.wait_until(|&now| now > seen || !self.room.is_lacking());
+        if self.runtime.timeout(SPILL_PATIENCE, relief).await.is_err() {
+            self.give_up_while_overdrawn(&mut self.state.lock(), |_| true);
+        }
+    }
+
+    pub async fn keep_spilling(&self, database: &Database) {
+        let room = &self.room;
+        let block_bytes = spill::BLOCK_BYTES.min(room.memory_bytes / 16);
+        while !self.membership.is_evicted() {
+            let frozen = {
+                let before_images = &mut self.state.lock().before_images;
+                let is_due = room.should_spill(before_images) && room.may_spill(before_images);
+                before_images.freeze(is_due)
+            };
+            let Some(frozen) = frozen else {
+                room.spill_is_due.notified().await;
+                continue;
+            };
+            match Spill::write(database, &frozen, block_bytes).await {
+                Ok(spill) => {
+                    self.runtime.probe("snapshot: before-images were spilled");
+                    let before_images = &mut self.state.lock().before_images;
+                    before_images.replace_frozen(spill);
+                    room.note_use(before_images);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "before-images cannot be spilled, so a long read may fail");
+                    self.runtime.sleep(SPILL_RETRY_PAUSE).await;
+                }
+            }
+            self.runtime.aside(async move { drop(frozen) }).await;
+        }
+    }
+}
