@@ -61,6 +61,10 @@ impl Compactor {
         while let Some(problem) = checks.next().await {
             report.problems.extend(problem.map_err(|_| Error::Unavailable)??);
         }
+        // A slow compaction may yet list what it wrote before the damage was done.
+        for run in unlisted.into_iter().filter(|_| repair) {
+            database.runs().mend_unlisted(run).await?;
+        }
         Ok(report)
     }
 

@@ -24,7 +24,7 @@
 //! 4. **A file is deleted only when it is not listed and never will be.** That its maker has let go of
 //!    it, or has been evicted, is settled before the manifests are read.
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
-//!    So do all while the runs' extents hold more padding than the free space can afford.
+//!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
 //!    While flushes are behind, large commits are slowed, and small ones never.
 //! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take.

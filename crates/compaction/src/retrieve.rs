@@ -179,6 +179,10 @@ impl Compactor {
         if retrieval.rest.is_empty() || self.is_there(tree, retrieval.witness.as_deref()).await? {
             return Ok(None);
         }
+        if self.is_crowded_by_waste().await {
+            self.runtime().probe("retrieval: put off, as runs are mostly padding");
+            return Ok(None);
+        }
         let manifest = self.database().read_manifest(tree).await?;
         let (generation, levels) = (manifest.generation(), &manifest.levels);
         let (rows, mut range) = self.first_rows(levels, &retrieval).await?;

@@ -2,6 +2,7 @@
 //! deleted rows are worth purging at any cost.
 
 use conclave_runs::RunId;
+use conclave_storage::Status;
 use futures::future::try_join;
 
 use crate::Compactor;
@@ -12,43 +13,66 @@ const FREE_BYTES_PER_INPUT_BYTE: u64 = 2 * 4;
 /// Compactions need as much again as the runs that they replace, and the database must still grow.
 const FREE_BYTES_PER_WASTED_BYTE: u64 = 2 * 2;
 
+/// What is free today may not be tomorrow, when a disk leaves or a log is made, and padding is not given
+/// back on demand. So its two copies never take more than a sixteenth of the group.
+const CAPACITY_PER_WASTED_BYTE: u64 = 2 * 16;
+
+/// Runs that are being written, or wait to be deleted, are seldom so many for each that is listed.
+const FILES_PER_LISTED_RUN: u64 = 4;
+
 /// As it was a moment ago.
 #[derive(Clone, Copy)]
 pub(crate) struct Room {
     /// The most that one compaction should take in.
     pub compaction_bytes: u64,
-    /// What is free beyond the headroom.
-    pub spare_bytes: u64,
+    /// The most that the runs' files may hold beyond the listed rows.
+    waste_bytes: u64,
     /// Whether little more than the headroom is free, so that the database can hardly grow.
     pub is_full: bool,
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { compaction_bytes: u64::MAX, spare_bytes: u64::MAX, is_full: false }
+        Self { compaction_bytes: u64::MAX, waste_bytes: 0, is_full: false }
+    }
+}
+
+impl Room {
+    fn of(status: &Status) -> Self {
+        let (free, headroom) = (status.free_bytes(), status.headroom_bytes());
+        let affordable = free.saturating_sub(headroom) / FREE_BYTES_PER_WASTED_BYTE;
+        Self {
+            compaction_bytes: free / FREE_BYTES_PER_INPUT_BYTE,
+            waste_bytes: affordable.min(status.capacity_bytes() / CAPACITY_PER_WASTED_BYTE),
+            is_full: free < headroom + headroom / 4,
+        }
     }
 }
 
 impl Compactor {
     /// However small, a run takes whole extents, and keeps them for a while after it has been replaced.
-    /// Flushes that nobody needs must not fill the disks with that waste, so the trees stay B-trees
-    /// while it is large beside the free space.
+    /// Flushes and retrievals that nobody needs must not fill the disks with that waste, so the trees
+    /// stay as they are while it is large.
     pub(crate) async fn is_crowded_by_waste(&self) -> bool {
-        let group = self.database().forest().pages().group();
-        let (listed, extent) = (self.statistics(), group.extent_size());
-        // Far from the limit, the last measurement will do.
-        if (listed.runs + 1) * extent * 4 * FREE_BYTES_PER_WASTED_BYTE
-            <= self.room.get().spare_bytes
-        {
+        if !self.may_be_crowded() {
             return false;
         }
+        let group = self.database().forest().pages().group();
         let Ok((status, files)) = try_join(group.status(), group.list()).await else {
             return false;
         };
+        let extent = group.extent_size();
         let runs = files.iter().filter(|file| RunId::of_file(&file.name).is_some());
-        let waste = runs.map(|file| file.size).sum::<u64>().saturating_sub(listed.run_bytes);
-        let spare = status.free_bytes().saturating_sub(status.headroom_bytes());
-        (waste + extent) * FREE_BYTES_PER_WASTED_BYTE > spare
+        let (count, bytes) = runs.fold((0, 0), |(count, sum), file| (count + 1, sum + file.size));
+        // The rows of a load, or of a large compaction, are not listed yet and are no padding.
+        let waste = bytes.saturating_sub(self.statistics().run_bytes).min(count * extent);
+        waste + extent > Room::of(&status).waste_bytes
+    }
+
+    /// Far from the limit, the last measurement will do.
+    pub(crate) fn may_be_crowded(&self) -> bool {
+        let extent = self.database().forest().pages().group().extent_size();
+        (self.statistics().runs + 1) * FILES_PER_LISTED_RUN * extent > self.room.get().waste_bytes
     }
 
     pub(crate) async fn keep_measuring_room(self) {
@@ -58,13 +82,7 @@ impl Compactor {
             if !self.database().known_manifests().is_empty()
                 && let Ok(status) = group.status().await
             {
-                let (free, headroom) = (status.free_bytes(), status.headroom_bytes());
-                let is_full = free < headroom + headroom / 4;
-                self.room.set(Room {
-                    compaction_bytes: free / FREE_BYTES_PER_INPUT_BYTE,
-                    spare_bytes: free.saturating_sub(headroom),
-                    is_full,
-                });
+                self.room.set(Room::of(&status));
             }
         }
     }

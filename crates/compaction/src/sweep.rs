@@ -10,6 +10,10 @@ impl Compactor {
     pub(crate) async fn keep_sweeping(self) {
         loop {
             let pause = match self.sweep().await {
+                // The patches of drafts that ran again may be what takes the room.
+                Ok(()) if self.statistics().runs > 0 && self.may_be_crowded() => {
+                    self.settings.retry_pause
+                }
                 Ok(()) => self.database().settings().reclaim_interval,
                 Err(error) => {
                     tracing::debug!(%error, "a sweep of the runs was put off");

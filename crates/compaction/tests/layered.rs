@@ -351,3 +351,26 @@ fn tiny_runs_leave_room_for_other_files() {
     })
     .assert_reached(&["flush: put off, as runs are mostly padding"]);
 }
+
+/// A compaction may take longer than a repair, and list its output only afterwards.
+#[test]
+fn a_repair_mends_a_run_that_is_not_listed_yet() {
+    simulate(0..2, |world| async move {
+        let (cluster, nodes, tree) = start(&world, Settings::off()).await;
+        let (database, group) = (&nodes[0].database, nodes[0].database.forest().pages().group());
+        let mut writer = database.runs().writer(None, 0);
+        writer.push(b"key", Some(b"value"));
+        let run = writer.finish().await.unwrap().unwrap();
+        let files = group.list().await.unwrap();
+        let file = files.iter().find(|file| file.name == run.meta.id.file_name()).unwrap();
+        let copy = file.extents().next().unwrap()[world.seed() as usize % 2];
+        let offset = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
+        cluster.drive(copy.disk.0).corrupt(offset);
+
+        nodes[1].compactor.check(true).await.unwrap();
+        let flush = database.read_manifest(tree).await.unwrap().generation().next();
+        assert_eq!(database.publish_flush(tree, flush, &[run]).await, Ok(true));
+        let report = nodes[1].compactor.check(false).await.unwrap();
+        assert!(report.runs == 1 && report.problems.is_empty(), "{report:?}");
+    });
+}

@@ -23,6 +23,9 @@ use crate::{Error, Result, Settings};
 /// What the cache itself takes for each entry.
 const CACHE_ENTRY_BYTES: u64 = 96;
 
+/// How many blocks of every copy are compared at once.
+const MENDED_BLOCKS: usize = 256;
+
 /// A run's number, and the first block of what is cached: a block of rows, or a block index.
 pub(crate) type BlockKey = (u64, u64);
 pub(crate) type BlockCache = Cache<BlockKey, Arc<[u8]>, BySize, FxBuildHasher>;
@@ -147,6 +150,24 @@ impl Store {
         }
         match self.0.group.delete(&id.file_name()).await.map_err(|it| storage_error(id, it)) {
             Err(Error::Deleted(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Copies each block that is sound somewhere over its other copies. The run may still be being
+    /// written, so a block that is sound nowhere means nothing, and its file may shrink or go.
+    pub async fn mend_unlisted(&self, id: RunId) -> Result<()> {
+        let mend = async {
+            let file = self.open_file(id).await?;
+            let end = file.file.size() / conclave_types::BLOCK_SIZE as u64;
+            for first in (0..end).step_by(MENDED_BLOCKS) {
+                let blocks = first..end.min(first + MENDED_BLOCKS as u64);
+                file.compare_copies(blocks, true, Priority::Background).await?;
+            }
+            Ok(())
+        };
+        match mend.await {
+            Err(Error::Deleted(_) | Error::Damaged(..)) => Ok(()),
             outcome => outcome,
         }
     }

@@ -93,6 +93,10 @@ pub struct Status {
 
 /// These count all disks together.
 impl Status {
+    pub fn capacity_bytes(&self) -> u64 {
+        self.disks.iter().map(|disk| disk.capacity_bytes).sum()
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.disks.iter().map(|disk| disk.capacity_bytes.saturating_sub(disk.used_bytes)).sum()
     }

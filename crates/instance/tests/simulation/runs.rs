@@ -16,7 +16,7 @@ use crate::connection::Statement;
 use crate::drains::{ask, code, connect};
 use crate::faults::Faults;
 use crate::files::inside;
-use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, scenario_with};
+use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, scenario_of, scenario_with};
 use crate::shape::Shape;
 
 const SEVERAL_LEVELS: &str = "test: a tree's runs lay in several levels";
@@ -253,4 +253,18 @@ fn l8_taking_a_failure_for_absence_is_caught() {
 #[test]
 fn l10_a_before_image_that_ignores_the_runs_is_caught() {
     assert_caught(&[Bug::BeforeImageIgnoresRuns]);
+}
+
+/// The logs take two thirds of the disks, and what is left is two dozen extents.
+#[test]
+fn padding_never_fills_a_small_group() {
+    simulate((0..8).map(|it| 3 * it + 1), |world| async move {
+        let mut shape = Shape::draw(&world);
+        (shape.layout.instances, shape.layout.disks) = (8, 3);
+        shape.layout.disk_hosts = conclave_instance::config::Layout::default().disk_hosts;
+        let settings = &mut shape.settings;
+        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (1 << 20, 4 << 20);
+        (settings.compaction.slice_bytes, settings.transaction.runs.run_bytes) = (1 << 16, 1 << 19);
+        scenario_of(world, shape).await;
+    });
 }
