@@ -80,9 +80,11 @@ impl Compactor {
                 let is_behind = agenda.budget.is_overdrawn(&self.settings);
                 let mut warm_trees = agenda.usage.close_tick();
                 warm_trees.retain(|&tree| database.has_runs_of(tree));
-                agenda.advice = Advice { is_behind, warm_trees };
+                let memories = agenda.memories.close_tick();
+                agenda.advice = Advice { is_behind, warm_trees, memories };
                 agenda.advice.clone()
             };
+            self.choose_proxies(&advice.memories);
             database.slow_large_commits(advice.is_behind);
             database.set_warm_trees(advice.warm_trees);
         }

@@ -2,11 +2,12 @@
 //!
 //! The hub and its standby need their memory for pages. The other members hold next to none, but do
 //! nearly all the look-ups in runs. So runs get whatever pages leave unused, and a member whose pages
-//! are idle gives most of them up.
+//! are idle gives most of them up. Those that are left with too little have the others look for them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, Member};
 
 use crate::Compactor;
 
@@ -21,7 +22,39 @@ const IDLE_AFTER: Duration = Duration::from_secs(3);
 /// What pages may take between two looks.
 const MARGIN_PARTS: u64 = 32;
 
+/// A proxy has so many times the memory of those that it serves, so nobody is both.
+const PROXY_ADVANTAGE: u64 = 2;
+/// A member that has been silent for so many ticks is no proxy.
+const SILENT_TICKS_MAX: u32 = 2;
+
+/// What the hub has heard of each member's memory for runs, and how many ticks ago.
+#[derive(Default)]
+pub(crate) struct Memories(BTreeMap<Member, (u64, u32)>);
+
+impl Memories {
+    pub fn hear(&mut self, member: Member, bytes: u64) {
+        self.0.insert(member, (bytes, 0));
+    }
+
+    pub fn close_tick(&mut self) -> Vec<(Member, u64)> {
+        self.0.values_mut().for_each(|(_, ticks)| *ticks += 1);
+        self.0.retain(|_, (_, ticks)| *ticks <= SILENT_TICKS_MAX);
+        self.0.iter().map(|(&member, &(bytes, _))| (member, bytes)).collect()
+    }
+}
+
 impl Compactor {
+    pub(crate) fn choose_proxies(&self, memories: &[(Member, u64)]) {
+        let (database, store) = (self.database(), self.database().runs());
+        let most = memories.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
+        let is_needy = store.is_short_of_memory() && most / PROXY_ADVANTAGE >= store.memory();
+        let wants_any = is_needy || self.runtime().buggify("memory: anybody is a proxy");
+        let is_fit = |&&(member, bytes): &&(Member, u64)| {
+            wants_any && member != database.me() && (bytes >= most / 4 * 3 || !is_needy)
+        };
+        database.set_proxies(memories.iter().filter(is_fit).map(|it| it.0).collect());
+    }
+
     pub(crate) async fn keep_sharing_memory(self) {
         let (pages, store) = (self.database().forest().pages(), self.database().runs());
         let (mut arrivals, mut wanted_at) = (pages.arrivals(), self.runtime().now());

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
+use crate::memory::Memories;
 use crate::retrieve::Retrievals;
 use crate::usage::Usage;
 use crate::{Compactor, Settings};
@@ -21,6 +22,8 @@ pub(crate) struct Report {
     lookups: Vec<(TreeId, Lookups)>,
     /// Pages that were read into a full cache.
     misses: u64,
+    /// The bytes that its runs may use.
+    memory: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub(crate) struct Advice {
     /// Whether the hub's flushes are.
     pub is_behind: bool,
     pub warm_trees: Vec<TreeId>,
+    /// The members that have just reported, and the memory of their runs.
+    pub memories: Vec<(Member, u64)>,
 }
 
 /// What the hub decides by.
@@ -36,6 +41,7 @@ pub(crate) struct Agenda {
     pub budget: Budget,
     pub retrievals: Retrievals,
     pub usage: Usage,
+    pub memories: Memories,
     pub advice: Advice,
 }
 
@@ -58,6 +64,7 @@ impl Reporter {
             clutter: Vec::from_iter(database.take_clutter()),
             lookups,
             misses: misses.min(sampled * database.settings().growth_sampling),
+            memory: database.runs().memory(),
         }
     }
 }
@@ -88,9 +95,11 @@ impl Compactor {
 
     pub(crate) fn serve_reports(&self, agenda: &Arc<Mutex<Agenda>>) {
         let (agenda, settings) = (agenda.clone(), self.settings.clone());
-        self.membership().mesh().serve_calls(Channel::Growth, move |_, message| {
+        self.membership().mesh().serve_calls(Channel::Growth, move |from, message| {
+            let report: Report = codec::decode(&message).expect("a member sends only reports");
             let mut agenda = agenda.lock();
-            agenda.hear(codec::decode(&message).expect("a member sends only reports"), &settings);
+            agenda.memories.hear(from, report.memory);
+            agenda.hear(report, &settings);
             std::future::ready(codec::encode(&agenda.advice))
         });
     }

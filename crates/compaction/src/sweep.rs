@@ -31,7 +31,7 @@ impl Compactor {
             true => !store.may_yet_list(*run) || self.runtime().planted(Bug::SweepUnpublishedRuns),
             false => is_control && database.has_evicted(run.maker),
         };
-        let mut files = store.files().await?;
+        let mut files = if is_control { store.files().await? } else { store.own_files().await? };
         files.retain(is_beyond_listing);
         let listed = database.remove_dead_manifests().await?;
         for run in files.into_iter().filter(|run| !listed.contains(run)) {

@@ -330,6 +330,38 @@ fn a_reader_that_waits_for_many_rows_of_runs_goes_on_with_a_snapshot() {
 }
 
 #[test]
+fn a_member_with_a_proxy_reads_no_run_itself_until_the_proxy_is_gone() {
+    simulate(0..2, |world| async move {
+        // Without ticks, nobody names other proxies.
+        let settings = Settings { tick: Duration::from_secs(3600), ..Settings::off() };
+        let (cluster, nodes, tree) = start(&world, settings).await;
+        let mut writer = nodes[0].database.begin();
+        committed!(writer, { (0..40).try_for_each(|key| writer.put(tree, &[key], &[key; 200]))? })
+            .unwrap();
+        nodes[0].compactor.flush(tree).await.unwrap();
+        let database = &nodes[0].database;
+        database.read_manifest(tree).await.unwrap();
+        nodes[2].database.read_manifest(tree).await.unwrap();
+        world.sleep(Duration::from_secs(1)).await;
+        database.set_proxies(vec![nodes[2].database.me()]);
+        let reads_for = async |key: u8| {
+            let (before, mut reader) = (database.runs().statistics().reads, database.begin());
+            let mut access_set = AccessSet::default();
+            access_set.add_key(tree, &[key], Intent::Read);
+            reader.look_ahead(&access_set).await;
+            committed!(reader, {
+                assert_eq!(reader.get(tree, &[key], Intent::Read).await?, Some(&[key; 200][..]));
+            })
+            .unwrap();
+            database.runs().statistics().reads - before
+        };
+        assert_eq!(reads_for(7).await, 0);
+        cluster.node(3).kill();
+        assert!(reads_for(29).await > 0);
+    });
+}
+
+#[test]
 fn tiny_runs_leave_room_for_other_files() {
     simulate(0..2, |world| async move {
         let (_cluster, nodes, _) = start(&world, Settings::small()).await;

@@ -65,6 +65,7 @@ pub enum Channel {
     Runs,
     Growth,
     Sessions,
+    Lookups,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

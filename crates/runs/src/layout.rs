@@ -34,6 +34,11 @@ impl RunId {
         format!("{RUN_FILE_PREFIX}{self}")
     }
 
+    /// How the names of all its maker's files begin.
+    pub(crate) fn file_prefix(maker: Member) -> String {
+        format!("{RUN_FILE_PREFIX}{maker}.")
+    }
+
     /// The run in the file with this name, if it holds one.
     pub fn of_file(name: &str) -> Option<Self> {
         let mut parts = name.strip_prefix(RUN_FILE_PREFIX)?.splitn(3, '.');

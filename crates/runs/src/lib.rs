@@ -30,7 +30,8 @@
 //!    overlap. [`Levels::admits`] refuses an edit that would break this.
 //! 5. **A merge loses nothing.** It drops a tombstone only if no older run can hold the key, and checks
 //!    that the count and the hash of its inputs equal those of what it wrote and dropped.
-//! 6. **Memory does not grow with the data,** but for 100 bytes for each segment of about 2 MiB.
+//! 6. **Memory does not grow with the data,** but for 100 bytes for each segment of about 2 MiB. The
+//!    filters give way to those.
 
 mod ends;
 mod excise;

@@ -13,6 +13,7 @@ use futures::future::{try_join, try_join_all};
 use crate::filter::{self, KeyHash, PLANES};
 use crate::layout::Segment;
 use crate::list::List;
+use crate::residency::Demand;
 use crate::run::{Directory, Probe};
 use crate::{Levels, Result, Run};
 
@@ -31,6 +32,7 @@ struct Sought<'a> {
 struct InSegment<'a> {
     run: &'a Run,
     directory: &'a Directory,
+    number: usize,
     segment: &'a Segment,
     keys: Vec<Sought<'a>>,
 }
@@ -52,12 +54,11 @@ impl Levels {
         let sought = |(place, &key)| Sought { place, key, hash: KeyHash::of(key) };
         let sought = Vec::from_iter(keys.iter().enumerate().map(sought));
         let (mut segments, mut blocks) = (Vec::new(), Vec::new());
-        sought.iter().for_each(|_| self.demand.count(true));
         // The oldest come first, so that the newest entry of a key has the last word.
         for run in self.layers.iter().rev().flat_map(|layer| layer.iter()) {
             let keys = &sought[within(&sought, &run.meta().keys)];
             if !keys.is_empty() {
-                segments.extend(run.sift(keys).await?);
+                segments.extend(run.sift(keys, &self.demand).await?);
             }
         }
         for wave in segments.chunks(SEGMENTS_AT_ONCE) {
@@ -79,23 +80,34 @@ fn within(sought: &[Sought], range: &conclave_types::KeyRange) -> Range<usize> {
 }
 
 impl Run {
-    /// Leaves out the keys that memory shows to be absent.
-    async fn sift<'a>(&'a self, keys: &[Sought<'a>]) -> Result<Vec<InSegment<'a>>> {
+    /// Leaves out the keys that memory shows to be absent. Memory saves a segment one read, however
+    /// many its keys are, so that is its demand.
+    async fn sift<'a>(
+        &'a self,
+        keys: &[Sought<'a>],
+        demand: &Demand,
+    ) -> Result<Vec<InSegment<'a>>> {
         let directory = self.directory().await?;
-        let in_segment = |segment: &'a Segment| {
-            let mut keys = keys[within(keys, &segment.keys)].to_vec();
-            keys.retain(|it| self.probe(it.key, it.hash) == Probe::Maybe);
-            (!keys.is_empty()).then_some(InSegment { run: self, directory, segment, keys })
+        let in_segment = |(number, segment): (usize, &'a Segment)| {
+            let (mut keys, mut needs_filters) = (keys[within(keys, &segment.keys)].to_vec(), false);
+            keys.first()?;
+            keys.retain(|it| {
+                let probe = self.probe(it.key, it.hash);
+                needs_filters |= probe != Probe::InGap;
+                probe == Probe::Maybe
+            });
+            demand.count(needs_filters);
+            (!keys.is_empty()).then_some(InSegment { run: self, directory, number, segment, keys })
         };
-        Ok(directory.segments.iter().filter_map(in_segment).collect())
+        Ok(directory.segments.iter().enumerate().filter_map(in_segment).collect())
     }
 }
 
 impl<'a> InSegment<'a> {
     async fn blocks(&self) -> Result<Vec<InBlock<'a>>> {
-        let Self { run, directory, segment, .. } = *self;
+        let Self { run, directory, number, segment, .. } = *self;
         let (keys, index) =
-            try_join(self.filtered(), run.index(directory, segment, Priority::Read)).await?;
+            try_join(self.filtered(), run.index(directory, number, Priority::Read)).await?;
         let mut blocks = Vec::<InBlock>::new();
         for sought in keys {
             let block = run.block_of(segment, &index, sought.key)?;

@@ -1,10 +1,10 @@
-//! Deciding which filter planes and prefix ends are in memory.
+//! Deciding which filter planes, prefix ends and block indexes are in memory.
 //!
 //! They are never paged: a filter that had to be read would cost more than the read that it saves.
 //! Instead each is worth the reads that it saves for each of its bytes, and the most worthy are kept.
 //! Small layers therefore come first, and less memory costs a little more I/O.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use conclave_storage::Priority;
@@ -17,69 +17,131 @@ use crate::layout::{Section, Segment};
 use crate::run::{Parts, Resident};
 use crate::{Levels, Result, Run, Store};
 
-/// How much of a tree's demand is remembered from one decision to the next.
+/// How much of a demand is remembered from one decision to the next.
 const MEMORY_OF_DEMAND: f64 = 0.98;
 /// The demand of a tree that nobody has looked into, which someone may at any moment.
 const IDLE_DEMAND: f64 = 0.01;
+/// A part is in demand if it would save the reads that load it within so many times the span for which
+/// demand is remembered.
+const REPAYMENT_WINDOWS: f64 = 64.0;
 /// What is in memory counts for this much more, so that near ties cost no I/O.
 const INCUMBENCY: f64 = 1.5;
 /// The block cache keeps at least the rest, and half while the filters are wanted by nobody.
 const SHARE_IN_DEMAND: f64 = 0.8;
 const SHARE_WHEN_IDLE: f64 = 0.5;
+/// What is in memory may stay beyond those, since the memory varies from moment to moment.
+const SHARE_OF_TOLERANCE: f64 = 0.1;
+/// New runs may have so much before the runs that they replace have let go of theirs.
+const SHARE_OF_NEW_RUNS: f64 = 0.125;
+
+/// Memory is short once that costs one look-up in so many a read.
+const LOOKUPS_PER_NEEDLESS_READ: f64 = 32.0;
 
 const RUNS_AT_ONCE: usize = 4;
 const SEGMENTS_AT_ONCE: usize = 8;
+/// Filters that nobody wants yet get this much more of the memory with each decision, so that a short
+/// spell of plenty costs no reading.
+const IDLE_GROWTH: f64 = 1.0 / 128.0;
+/// After loading for so many intervals, the rest is decided afresh.
+const INTERVALS_OF_LOADING: u32 = 2;
+
+/// A count of recent events, which fades with each decision.
+#[derive(Default)]
+pub(crate) struct Fading {
+    new: AtomicU64,
+    /// The bits of an `f64`.
+    faded: AtomicU64,
+}
+
+impl Fading {
+    pub fn count(&self) {
+        self.new.fetch_add(1, Relaxed);
+    }
+
+    fn fade(&self) {
+        let faded = self.get() * MEMORY_OF_DEMAND + self.new.swap(0, Relaxed) as f64;
+        self.faded.store(faded.to_bits(), Relaxed);
+    }
+
+    fn get(&self) -> f64 {
+        f64::from_bits(self.faded.load(Relaxed))
+    }
+}
 
 /// How often one tree's runs are looked into.
 #[derive(Default)]
 pub(crate) struct Demand {
     /// Look-ups and scans that prefix ends settled, or might have.
-    of_ends: AtomicU64,
-    of_filters: AtomicU64,
+    of_ends: Fading,
+    of_filters: Fading,
 }
 
 impl Demand {
     pub fn count(&self, needs_filters: bool) {
-        if needs_filters { &self.of_filters } else { &self.of_ends }.fetch_add(1, Relaxed);
+        if needs_filters { &self.of_filters } else { &self.of_ends }.count();
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Residency {
     memory_bytes: AtomicU64,
     resident_bytes: AtomicU64,
+    /// The memory that has been there for a while.
+    steady_bytes: AtomicU64,
+    is_short: AtomicBool,
+    /// The bits of the greatest worth that the last decision refused, for runs that come before the next.
+    worth_refused: AtomicU64,
     trees: Mutex<Vec<Tree>>,
 }
 
-/// A tree whose runs are in use, and its recent demand.
+/// A tree whose runs are in use.
 struct Tree {
     levels: Weak<Levels>,
     demand: Arc<Demand>,
-    of_ends: f64,
-    of_filters: f64,
-    /// What the last decision gave to the layer of each size, for runs that come before the next.
-    worth_threshold: f64,
 }
 
-/// One layer's prefix ends, or one plane of its filters.
+/// What a run can have in memory.
+#[derive(Clone, Copy)]
+enum Part {
+    Ends,
+    Indexes,
+    Plane(usize),
+}
+
+/// One part of a layer's runs: of those that have it, or of the others.
 struct Candidate {
+    part: Part,
+    is_resident: bool,
+    /// The reads that it would lately have saved, and the same for each byte.
+    saving: f64,
     worth: f64,
-    bytes: u64,
     is_in_demand: bool,
     layer: usize,
-    is_ends: bool,
 }
 
-/// What a run is to have in memory.
-#[derive(Clone, Copy, Default)]
+/// The parts that a run has, or is to have.
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Allowance {
     ends: bool,
+    indexes: bool,
     planes: usize,
+}
+
+struct Decision {
+    run: Arc<Run>,
+    has: Allowance,
+    allowance: Allowance,
+    /// That of the best part that it lacks and is allowed.
+    urgency: f64,
 }
 
 impl Residency {
     pub fn new(memory_bytes: u64) -> Self {
-        let (resident_bytes, trees) = Default::default();
-        Self { memory_bytes: memory_bytes.into(), resident_bytes, trees }
+        Self {
+            memory_bytes: memory_bytes.into(),
+            steady_bytes: memory_bytes.into(),
+            ..Self::default()
+        }
     }
 
     pub fn resident_bytes(&self) -> u64 {
@@ -87,71 +149,128 @@ impl Residency {
     }
 
     /// Decides for every run in use.
-    fn decide(&self) -> Vec<(Arc<Run>, Allowance)> {
-        let mut trees = self.trees.lock();
-        trees.retain(|tree| tree.levels.strong_count() > 0);
-        let (mut layers, mut candidates) = (Vec::new(), Vec::new());
-        for tree in trees.iter_mut() {
-            tree.note_demand();
-            for layer in tree.levels.upgrade().iter().flat_map(|levels| &levels.layers) {
-                candidates.extend(tree.candidates(layer, layers.len()));
-                layers.push((layer.clone(), Allowance::default()));
+    fn decide(&self) -> Vec<Decision> {
+        let (mut layers, mut candidates, mut lookups) = (Vec::new(), Vec::new(), 0.0);
+        for levels in self.levels_in_use() {
+            let Demand { of_ends, of_filters } = &*levels.demand;
+            [of_ends, of_filters].into_iter().for_each(Fading::fade);
+            levels.runs().for_each(|(_, run)| run.index_demand.fade());
+            lookups += of_ends.get() + of_filters.get();
+            for layer in &levels.layers {
+                candidates.extend(levels.demand.candidates(layer, layers.len()));
+                layers.push(Vec::from_iter(layer.iter().map(Decision::about)));
             }
         }
         candidates.sort_by(|one, other| other.worth.total_cmp(&one.worth));
         let memory = self.memory_bytes.load(Relaxed) as f64;
-        let (mut used, mut threshold) = (0, 0.0f64);
+        let steady = memory.min(self.steady_bytes.load(Relaxed) as f64 + memory * IDLE_GROWTH);
+        self.steady_bytes.store(steady.ceil() as u64, Relaxed);
+        let mut used: u64 = layers.iter().flatten().map(|it| it.run.directory_bytes()).sum();
+        let (mut worth_refused, mut needless_reads) = (0.0f64, 0.0);
         for candidate in candidates {
-            let share = if candidate.is_in_demand { SHARE_IN_DEMAND } else { SHARE_WHEN_IDLE };
-            if (used + candidate.bytes) as f64 > memory * share {
-                threshold = threshold.max(candidate.worth);
-                continue;
+            let limit = match (candidate.is_in_demand, candidate.is_resident) {
+                (true, true) => memory * (SHARE_IN_DEMAND + SHARE_OF_TOLERANCE),
+                (true, false) => memory * SHARE_IN_DEMAND,
+                (false, true) => memory * (SHARE_WHEN_IDLE + SHARE_OF_TOLERANCE),
+                (false, false) => steady * SHARE_WHEN_IDLE,
+            };
+            let refused = candidate.grant(&mut layers[candidate.layer], &mut used, limit as u64);
+            if refused > 0.0 {
+                worth_refused = worth_refused.max(candidate.worth);
+                needless_reads += candidate.saving * refused;
             }
-            used += candidate.bytes;
-            layers[candidate.layer].1.grant(&candidate);
         }
         self.resident_bytes.store(used, Relaxed);
-        trees.iter_mut().for_each(|tree| tree.worth_threshold = threshold);
-        let runs = layers.iter().flat_map(|(layer, it)| layer.iter().map(|run| (run.clone(), *it)));
-        runs.collect()
+        self.worth_refused.store(worth_refused.to_bits(), Relaxed);
+        self.is_short.store(needless_reads * LOOKUPS_PER_NEEDLESS_READ > lookups + 1.0, Relaxed);
+        layers.into_iter().flatten().collect()
+    }
+
+    fn levels_in_use(&self) -> Vec<Arc<Levels>> {
+        let mut trees = self.trees.lock();
+        trees.retain(|tree| tree.levels.strong_count() > 0);
+        trees.iter().filter_map(|tree| tree.levels.upgrade()).collect()
+    }
+}
+
+impl Demand {
+    fn candidates(&self, runs: &[Arc<Run>], layer: usize) -> Vec<Candidate> {
+        let has = Allowance::of(&runs[runs.len() / 2].resident.load());
+        let segments: u64 = runs.iter().map(|run| run.segment_count()).sum();
+        let candidate = |part, demand: f64, share: f64| {
+            let bytes: u64 = runs.iter().map(|run| run.bytes_of(part)).sum();
+            let (saving, worth) = (demand * share, demand.max(IDLE_DEMAND) * share / bytes as f64);
+            let is_in_demand = saving * REPAYMENT_WINDOWS >= segments as f64 && demand >= 1.0;
+            let new = Candidate { part, is_resident: false, saving, worth, is_in_demand, layer };
+            (bytes > 0)
+                .then_some([Candidate { is_resident: true, worth: worth * INCUMBENCY, ..new }, new])
+        };
+        let of_filters = self.of_filters.get();
+        let plane = |it| candidate(Part::Plane(it), of_filters, 0.5f64.powi(it as i32 + 1));
+        // Until the ends are here, the look-ups that they would settle go to the filters.
+        let of_ends = self.of_ends.get() + if has.ends { 0.0 } else { of_filters / 64.0 };
+        // A few indexes are better left to the block cache than all of them read.
+        let of_indexes: f64 = runs.iter().map(|run| run.index_demand.get()).sum();
+        let repays = of_indexes * if has.indexes { 64.0 } else { 4.0 } > segments as f64 + 64.0;
+        let indexes = candidate(Part::Indexes, of_indexes, 1.0).filter(|_| repays);
+        (0..PLANES)
+            .map(plane)
+            .chain([candidate(Part::Ends, of_ends, 1.0), indexes])
+            .flatten()
+            .flatten()
+            .collect()
+    }
+}
+
+impl Candidate {
+    /// Allows it to its runs as far as `limit` lets. Returns the part of the layer that goes without.
+    fn grant(&self, layer: &mut [Decision], used: &mut u64, limit: u64) -> f64 {
+        let mut refused = 0;
+        for decision in layer.iter_mut().filter(|it| it.has.covers(self.part) == self.is_resident) {
+            let bytes = decision.run.bytes_of(self.part);
+            if *used + bytes > limit || !decision.allowance.add(self.part) {
+                refused += 1;
+                continue;
+            }
+            *used += bytes;
+            if !self.is_resident {
+                decision.urgency = decision.urgency.max(self.worth);
+            }
+        }
+        f64::from(refused) / layer.len() as f64
     }
 }
 
 impl Allowance {
-    fn grant(&mut self, candidate: &Candidate) {
-        self.ends |= candidate.is_ends;
-        self.planes += usize::from(!candidate.is_ends);
+    fn of(resident: &Resident) -> Self {
+        let (ends, indexes) = (resident.ends.is_some(), resident.indexes.is_some());
+        Self { ends, indexes, planes: resident.planes.len() }
+    }
+
+    fn covers(self, part: Part) -> bool {
+        match part {
+            Part::Ends => self.ends,
+            Part::Indexes => self.indexes,
+            Part::Plane(number) => number < self.planes,
+        }
+    }
+
+    /// Returns false for a plane without those before it.
+    fn add(&mut self, part: Part) -> bool {
+        match part {
+            Part::Ends => self.ends = true,
+            Part::Indexes => self.indexes = true,
+            Part::Plane(number) => self.planes += usize::from(number == self.planes),
+        }
+        self.covers(part)
     }
 }
 
-impl Tree {
-    fn note_demand(&mut self) {
-        let recent = |count: &AtomicU64| count.swap(0, Relaxed) as f64;
-        self.of_ends = self.of_ends * MEMORY_OF_DEMAND + recent(&self.demand.of_ends);
-        self.of_filters = self.of_filters * MEMORY_OF_DEMAND + recent(&self.demand.of_filters);
-    }
-
-    fn candidates(&self, runs: &[Arc<Run>], layer: usize) -> Vec<Candidate> {
-        let resident = runs[runs.len() / 2].resident.load();
-        let candidate = |is_ends, demand: f64, saving: f64, bytes: u64, is_resident: bool| {
-            let bonus = if is_resident { INCUMBENCY } else { 1.0 };
-            let worth = demand.max(IDLE_DEMAND) * saving * bonus / bytes as f64;
-            Candidate { worth, bytes, is_in_demand: demand >= 1.0, layer, is_ends }
-        };
-        let bytes = runs.iter().map(|run| run.meta().plane_bytes()).sum();
-        let plane = |plane: usize| {
-            let saving = 0.5f64.powi(plane as i32 + 1);
-            candidate(false, self.of_filters, saving, bytes, plane < resident.planes.len())
-        };
-        let mut candidates = Vec::from_iter((0..PLANES).map(plane));
-        let bytes: u64 = runs.iter().map(|run| run.meta().ends_bytes).sum();
-        // Until the ends are here, the look-ups that they would settle go to the filters.
-        let demand =
-            self.of_ends + if resident.ends.is_none() { self.of_filters / 64.0 } else { 0.0 };
-        candidates.extend(
-            (bytes > 0).then(|| candidate(true, demand, 1.0, bytes, resident.ends.is_some())),
-        );
-        candidates
+impl Decision {
+    fn about(run: &Arc<Run>) -> Self {
+        let mut has = Allowance::of(&run.resident.load());
+        has.ends |= run.meta().ends_bytes == 0;
+        Self { run: run.clone(), has, allowance: Allowance::default(), urgency: 0.0 }
     }
 }
 
@@ -162,13 +281,28 @@ impl Store {
         self.cache().set_capacity(bytes.saturating_sub(self.residency().resident_bytes()));
     }
 
+    pub fn memory(&self) -> u64 {
+        self.residency().memory_bytes.load(Relaxed)
+    }
+
+    /// Whether more memory would spare many of the look-ups a read.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.residency().is_short.load(Relaxed)
+    }
+
     pub(crate) async fn keep_filters_resident(self) {
+        let (runtime, interval) = (self.runtime(), self.settings().residency_interval);
+        let mut pause = interval;
         loop {
-            self.runtime().sleep(self.settings().residency_interval).await;
+            runtime.sleep(pause).await;
             let mut decisions = self.residency().decide();
-            decisions.retain(|(run, allowance)| run.shed(*allowance));
-            self.set_memory(self.residency().memory_bytes.load(Relaxed));
-            load_all(decisions).await;
+            decisions.iter().for_each(|it| it.run.shed(it.allowance));
+            self.set_memory(self.memory());
+            decisions.retain(|it| it.urgency > 0.0);
+            decisions.sort_by(|one, other| other.urgency.total_cmp(&one.urgency));
+            let deadline = runtime.now() + interval * INTERVALS_OF_LOADING;
+            load_all(decisions.into_iter().take_while(|_| runtime.now() < deadline)).await;
+            pause = if runtime.now() < deadline { interval } else { interval / 8 };
         }
     }
 }
@@ -179,11 +313,7 @@ impl Levels {
         let (levels, mut trees) = (Arc::downgrade(self), self.store.residency().trees.lock());
         match trees.iter_mut().find(|tree| Arc::ptr_eq(&tree.demand, &self.demand)) {
             Some(tree) => tree.levels = levels,
-            None => {
-                let (demand, (of_ends, of_filters, worth_threshold)) =
-                    (self.demand.clone(), Default::default());
-                trees.push(Tree { levels, demand, of_ends, of_filters, worth_threshold });
-            }
+            None => trees.push(Tree { levels, demand: self.demand.clone() }),
         }
     }
 
@@ -191,35 +321,28 @@ impl Levels {
     /// read once they are in use.
     pub async fn warm(&self, before: &Self) {
         let known = std::collections::BTreeSet::from_iter(before.runs().map(|it| it.1.meta().id));
-        let mut decisions = Vec::new();
+        let (mut layers, mut candidates) = (Vec::new(), Vec::new());
         for layer in &self.layers {
-            let allowance = self.allowance_of(layer);
             let new = layer.iter().filter(|run| !known.contains(&run.meta().id));
-            decisions.extend(new.map(|run| (run.clone(), allowance)));
-        }
-        load_all(decisions).await;
-    }
-
-    fn allowance_of(&self, layer: &[Arc<Run>]) -> Allowance {
-        let trees = self.store.residency().trees.lock();
-        let Some(tree) = trees.iter().find(|tree| Arc::ptr_eq(&tree.demand, &self.demand)) else {
-            return Allowance::default();
-        };
-        let memory = self.store.residency().memory_bytes.load(Relaxed);
-        let (mut allowance, mut used) = (Allowance::default(), 0);
-        for candidate in tree.candidates(layer, 0) {
-            let is_worthy = candidate.worth * INCUMBENCY > tree.worth_threshold;
-            if is_worthy && (used + candidate.bytes) as f64 <= memory as f64 * SHARE_IN_DEMAND {
-                used += candidate.bytes;
-                allowance.grant(&candidate);
+            let new = Vec::from_iter(new.map(Decision::about));
+            if !new.is_empty() {
+                candidates.extend(self.demand.candidates(layer, layers.len()));
+                layers.push(new);
             }
         }
-        allowance
+        let refused = f64::from_bits(self.store.residency().worth_refused.load(Relaxed));
+        candidates.retain(|it| it.worth > refused);
+        candidates.sort_by(|one, other| other.worth.total_cmp(&one.worth));
+        let (limit, mut used) = ((self.store.memory() as f64 * SHARE_OF_NEW_RUNS) as u64, 0);
+        for candidate in candidates {
+            candidate.grant(&mut layers[candidate.layer], &mut used, limit);
+        }
+        load_all(layers.into_iter().flatten()).await;
     }
 }
 
-async fn load_all(decisions: Vec<(Arc<Run>, Allowance)>) {
-    let load = |(run, allowance): (Arc<Run>, Allowance)| async move {
+async fn load_all(decisions: impl Iterator<Item = Decision>) {
+    let load = |Decision { run, allowance, .. }| async move {
         // Without them a look-up reads the run itself, and meets the same error if it matters.
         if let Err(error) = run.load(allowance).await {
             tracing::debug!(%error, "a run's filter was not loaded");
@@ -229,27 +352,45 @@ async fn load_all(decisions: Vec<(Arc<Run>, Allowance)>) {
 }
 
 impl Run {
-    /// Drops what is beyond the allowance. Returns whether anything within it is missing.
-    fn shed(&self, allowance: Allowance) -> bool {
-        let resident = self.resident.load();
-        if resident.planes.len() > allowance.planes || (resident.ends.is_some() && !allowance.ends)
-        {
-            let planes = resident.planes.iter().take(allowance.planes).cloned().collect();
-            let ends = resident.ends.clone().filter(|_| allowance.ends);
-            self.resident.store(Arc::new(Resident { ends, planes }));
-        }
-        resident.planes.len() < allowance.planes || self.lacks_ends(&resident, allowance)
+    /// The memory for a part, with what the allocator loses by rounding.
+    fn bytes_of(&self, part: Part) -> u64 {
+        let bytes = match part {
+            Part::Ends => self.meta().ends_bytes,
+            Part::Indexes => self.index_bytes(),
+            Part::Plane(_) => self.meta().plane_bytes(),
+        };
+        bytes + bytes / 8
     }
 
-    fn lacks_ends(&self, resident: &Resident, allowance: Allowance) -> bool {
-        allowance.ends && resident.ends.is_none() && self.meta().ends_bytes > 0
+    fn segment_count(&self) -> u64 {
+        self.meta().blocks.div_ceil(self.store.settings().segment_blocks as u64)
+    }
+
+    /// Drops what is beyond the allowance.
+    fn shed(&self, allowance: Allowance) {
+        let resident = self.resident.load();
+        let has = Allowance::of(&resident);
+        if has.planes > allowance.planes
+            || (has.ends && !allowance.ends)
+            || (has.indexes && !allowance.indexes)
+        {
+            self.resident.store(Arc::new(Resident {
+                ends: resident.ends.clone().filter(|_| allowance.ends),
+                indexes: resident.indexes.clone().filter(|_| allowance.indexes),
+                planes: resident.planes.iter().take(allowance.planes).cloned().collect(),
+            }));
+        }
     }
 
     async fn load(&self, allowance: Allowance) -> Result<()> {
         let segments = &self.directory().await?.segments;
         let mut resident = Resident::clone(&self.resident.load());
-        if self.lacks_ends(&resident, allowance) {
+        if allowance.ends && resident.ends.is_none() && self.meta().ends_bytes > 0 {
             resident.ends = Some(self.read_parts(Segment::ends).await?.into());
+        }
+        if allowance.indexes && resident.indexes.is_none() {
+            let indexes = self.read_parts(Segment::index).await?;
+            resident.indexes = Some(indexes.into_iter().map(Into::into).collect());
         }
         let missing = resident.planes.len()..allowance.planes;
         if !missing.is_empty() {

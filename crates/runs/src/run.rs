@@ -15,7 +15,11 @@ use crate::file::{PAYLOAD_SIZE, RunFile};
 use crate::filter::{self, KeyHash};
 use crate::layout::{RunMeta, Section, Segment};
 use crate::list::{List, Malformed};
+use crate::residency::Fading;
 use crate::{Error, Result, Store, ends};
+
+/// What a block typically adds to its segment's index.
+const INDEX_BYTES_PER_BLOCK: u64 = 8;
 
 /// A run as one instance has it. Nothing is read until it is needed.
 pub struct Run {
@@ -23,20 +27,24 @@ pub struct Run {
     pub(crate) store: Store,
     directory: OnceCell<Directory>,
     pub(crate) resident: ArcSwap<Resident>,
+    /// How often a reader has needed one of its block indexes.
+    pub(crate) index_demand: Fading,
 }
 
 pub(crate) struct Directory {
     pub file: RunFile,
     pub segments: Vec<Segment>,
+    index_bytes: u64,
 }
 
 /// The same part of every segment.
 pub(crate) type Parts = Arc<[Box<[u8]>]>;
 
-/// What of a run's filter and prefix ends is in memory.
+/// What of a run's filter, prefix ends and block indexes is in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Resident {
     pub ends: Option<Parts>,
+    pub indexes: Option<Arc<[Bytes]>>,
     pub planes: Vec<Parts>,
 }
 
@@ -51,8 +59,8 @@ pub(crate) enum Probe {
 
 impl Run {
     pub(crate) fn new(store: &Store, meta: RunMeta) -> Arc<Self> {
-        let (directory, resident) = Default::default();
-        Arc::new(Self { meta, store: store.clone(), directory, resident })
+        let (directory, resident, index_demand) = Default::default();
+        Arc::new(Self { meta, store: store.clone(), directory, resident, index_demand })
     }
 
     pub fn meta(&self) -> &RunMeta {
@@ -66,6 +74,16 @@ impl Run {
         }
     }
 
+    /// The memory that its directory takes.
+    pub(crate) fn directory_bytes(&self) -> u64 {
+        self.directory.get().map_or(0, |it| size_of_val(&it.segments[..]) as u64)
+    }
+
+    /// A guess, until the directory has been read.
+    pub(crate) fn index_bytes(&self) -> u64 {
+        self.directory.get().map_or(self.meta.blocks * INDEX_BYTES_PER_BLOCK, |it| it.index_bytes)
+    }
+
     pub(crate) async fn open_file(&self) -> Result<RunFile> {
         self.store.open_file(self.meta.id).await
     }
@@ -73,8 +91,10 @@ impl Run {
     async fn read_directory(&self) -> Result<Directory> {
         let file = self.open_file().await?;
         let bytes = self.read_section(&file, self.meta.directory, Priority::Read).await?;
-        let segments = codec::decode(&bytes).map_err(|_| self.malformed(Malformed))?;
-        Ok(Directory { file, segments })
+        let segments: Vec<Segment> =
+            codec::decode(&bytes).map_err(|_| self.malformed(Malformed))?;
+        let index_bytes = segments.iter().map(|it| u64::from(it.index_bytes)).sum();
+        Ok(Directory { file, segments, index_bytes })
     }
 
     pub(crate) fn malformed(&self, _: Malformed) -> Error {
@@ -101,9 +121,9 @@ impl Run {
     pub(crate) async fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
         let directory = self.directory().await?;
         let Some(segment) = directory.segment_of(key) else { return Ok(None) };
-        let segment = &directory.segments[segment];
         let index = self.index(directory, segment, Priority::Read).await?;
-        let block = self.block(directory, self.block_of(segment, &index, key)?).await?;
+        let place = self.block_of(&directory.segments[segment], &index, key)?;
+        let block = self.block(directory, place).await?;
         let row = List::of_rows(&block).and_then(|rows| rows.row(key));
         let row = row.map_err(|it| self.malformed(it))?;
         if row.is_none() {
@@ -136,27 +156,38 @@ impl Run {
     pub(crate) async fn index(
         &self,
         directory: &Directory,
-        segment: &Segment,
+        segment: usize,
         priority: Priority,
-    ) -> Result<Arc<[u8]>> {
+    ) -> Result<Bytes> {
+        let is_for_reader = priority != Priority::Background;
+        if is_for_reader {
+            self.index_demand.count();
+        }
+        if let Some(indexes) = &self.resident.load().indexes {
+            return Ok(indexes[segment].clone());
+        }
+        let segment = &directory.segments[segment];
         let key = (self.meta.id.number, segment.blocks.end);
         if let Some(index) = self.store.cache().get(&key) {
             return Ok(index);
         }
         let index = self.read_section(&directory.file, segment.index(), priority).await?;
-        let index = Arc::<[u8]>::from(index);
-        self.store.cache().insert(key, index.clone());
+        let index = Bytes::from(index);
+        if is_for_reader {
+            self.store.cache().insert(key, index.clone());
+        }
         Ok(index)
     }
 
     /// One block of rows, through the cache.
-    pub(crate) async fn block(&self, directory: &Directory, place: u64) -> Result<Arc<[u8]>> {
+    pub(crate) async fn block(&self, directory: &Directory, place: u64) -> Result<Bytes> {
         let key = (self.meta.id.number, place);
         if let Some(block) = self.store.cache().get(&key) {
             return Ok(block);
         }
         let bytes = self.read(directory, place..place + 1, Priority::Read).await?;
-        let block = Arc::<[u8]>::from(&bytes[..PAYLOAD_SIZE]);
+        // It takes just the memory of a page, so either can have what the other has freed.
+        let block = Bytes::copy_from_slice(&bytes[..PAYLOAD_SIZE]);
         self.store.cache().insert(key, block.clone());
         Ok(block)
     }

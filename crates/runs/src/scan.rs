@@ -277,8 +277,8 @@ impl Reader {
             self.rest.advance_to(run.meta().keys.end(self.direction), self.direction);
             return Ok(());
         };
-        let segment = &directory.segments[segment];
         let index = run.index(directory, segment, self.priority).await?;
+        let segment = &directory.segments[segment];
         let index = List::of_keys(&index).map_err(|it| run.malformed(it))?;
         let chosen = self.choose_blocks(index).map_err(|it| run.malformed(it))?;
         let first = segment.blocks.start;

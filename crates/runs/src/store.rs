@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use conclave_runtime::Runtime;
-use conclave_storage::{DiskGroup, Priority};
+use conclave_storage::{DiskGroup, Priority, RUN_FILE_PREFIX};
 use conclave_types::Member;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -21,20 +21,20 @@ use crate::residency::Residency;
 use crate::{Error, Result, Settings};
 
 /// What the cache itself takes for each entry.
-const CACHE_ENTRY_BYTES: u64 = 96;
+const CACHE_ENTRY_BYTES: u64 = 160;
 
 /// How many blocks of every copy are compared at once.
 const MENDED_BLOCKS: usize = 256;
 
 /// A run's number, and the first block of what is cached: a block of rows, or a block index.
 pub(crate) type BlockKey = (u64, u64);
-pub(crate) type BlockCache = Cache<BlockKey, Arc<[u8]>, BySize, FxBuildHasher>;
+pub(crate) type BlockCache = Cache<BlockKey, Bytes, BySize, FxBuildHasher>;
 
 #[derive(Clone)]
 pub(crate) struct BySize;
 
-impl quick_cache::Weighter<BlockKey, Arc<[u8]>> for BySize {
-    fn weight(&self, _: &BlockKey, bytes: &Arc<[u8]>) -> u64 {
+impl quick_cache::Weighter<BlockKey, Bytes> for BySize {
+    fn weight(&self, _: &BlockKey, bytes: &Bytes) -> u64 {
         bytes.len() as u64 + CACHE_ENTRY_BYTES
     }
 }
@@ -91,7 +91,7 @@ pub struct Statistics {
     pub written_bytes: u64,
     /// Looks into a block for a key that was not there.
     pub false_positives: u64,
-    /// Filter planes and prefix ends.
+    /// Filter planes, prefix ends and block indexes.
     pub resident_bytes: u64,
     pub cached_bytes: u64,
 }
@@ -137,8 +137,17 @@ impl Store {
 
     /// Every run that has a file, listed or not.
     pub async fn files(&self) -> Result<Vec<RunId>> {
-        let files = self.0.group.list().await.map_err(Error::Storage)?;
-        Ok(files.iter().filter_map(|file| RunId::of_file(&file.name)).collect())
+        self.files_named(RUN_FILE_PREFIX).await
+    }
+
+    /// Those of them that this member has made.
+    pub async fn own_files(&self) -> Result<Vec<RunId>> {
+        self.files_named(&RunId::file_prefix(self.0.me)).await
+    }
+
+    async fn files_named(&self, prefix: &str) -> Result<Vec<RunId>> {
+        let names = self.0.group.names(prefix).await.map_err(Error::Storage)?;
+        Ok(names.iter().filter_map(|name| RunId::of_file(name)).collect())
     }
 
     /// Frees a run that is not listed and never will be. It may have been freed already. One that is

@@ -33,7 +33,11 @@ async fn start(world: &World, settings: Settings) -> (Cluster, Tree) {
 
 impl Tree {
     async fn flush(&mut self, entries: Entries) {
-        let mut writer = self.store.writer(prefixer(), 0);
+        self.flush_with(prefixer(), entries).await;
+    }
+
+    async fn flush_with(&mut self, prefixer: Option<Prefixer>, entries: Entries) {
+        let mut writer = self.store.writer(prefixer, 0);
         for (key, value) in &entries {
             writer.push(key, value.as_deref());
             writer.drain().await.unwrap();
@@ -170,6 +174,44 @@ fn a_next_entry_costs_no_read_and_the_last_ones_only_their_own_layer() {
         assert_eq!(tree.store.statistics().reads, reads);
         assert_eq!(tree.scan(account, Direction::Backward, 10).await.len(), 10);
         assert_eq!(tree.store.statistics().reads, reads + 2, "an index and a block");
+    });
+}
+
+/// Keys in no order, such as those of payments.
+fn scattered(numbers: std::ops::Range<u32>) -> Entries {
+    let key = |number: u32| number.wrapping_mul(0x9E37_79B9).to_be_bytes().to_vec();
+    numbers.map(|number| (key(number), Some(vec![7; 8]))).collect()
+}
+
+#[test]
+fn filters_that_do_not_fit_are_loaded_in_part_and_then_stay() {
+    simulate(0..1, |world| async move {
+        // All planes would take 250 KB.
+        let memory = 128 << 10;
+        let settings = Settings { memory_bytes: memory, segment_blocks: 64, ..Settings::default() };
+        let (_cluster, mut tree) = start(&world, settings).await;
+        for numbers in [0..180_000, 180_000..200_000] {
+            let entries = Vec::from_iter(scattered(numbers));
+            for part in entries.chunks(entries.len() / 10) {
+                tree.flush_with(None, part.iter().cloned().collect()).await;
+            }
+        }
+        let mut last = (0, 0);
+        for round in 0..60 {
+            tree.store.set_memory(memory + (round % 2) * memory / 16);
+            let first = 1_000_000 + 500 * round as u32;
+            for key in scattered(first..first + 500).keys() {
+                assert_eq!(tree.levels.get(key).await, Ok(None));
+            }
+            let reads = tree.store.statistics().reads;
+            world.sleep(Duration::from_millis(500)).await;
+            let now = tree.store.statistics();
+            assert!(now.resident_bytes + now.cached_bytes <= tree.store.memory());
+            assert!(round < 40 || now.reads == reads, "filters were read again in round {round}");
+            assert!(round < 40 || now.reads - last.0 < 100, "{} reads", now.reads - last.0);
+            last = (now.reads, now.resident_bytes);
+        }
+        assert!(last.1 > memory / 2 && tree.store.is_short_of_memory());
     });
 }
 

@@ -144,6 +144,11 @@ impl DiskGroup {
         self.node.ask_control(ControlRequest::List).await
     }
 
+    /// The names that begin with `prefix`, in order. Among thousands of files, it costs far less than [`Self::list`].
+    pub async fn names(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        self.node.ask_control(ControlRequest::Names(prefix.to_owned())).await
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.node.ask_control(ControlRequest::Status).await
     }

@@ -28,6 +28,8 @@ pub(crate) enum ControlRequest {
     FindId(FileId),
     /// `Vec<Arc<FileMap>>`.
     List,
+    /// Those that begin so.
+    Names(String),
     /// [`Status`].
     Status,
     /// `Vec<Problem>`: what is wrong with the metadata.

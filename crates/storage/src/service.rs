@@ -103,6 +103,7 @@ async fn answer_as_control(
         ControlRequest::FindName(name) => reply(control.find_name(&name)),
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
         ControlRequest::Reshape(request) => reply(control.reshape(request).await),
+        ControlRequest::Names(prefix) => reply(Ok(control.names(&prefix))),
         ControlRequest::List => reply(Ok(control.list())),
         ControlRequest::Status => reply(control.status()),
         ControlRequest::Check { repair } => reply(control.check(repair).await),

@@ -2,13 +2,14 @@
 
 use conclave_pages::{Mode, PageId};
 use conclave_tree::{Side, TreeId, Want};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::rows::end_of_prefix;
 use crate::{Direction, KeyBuffer};
 
 /// Whether the transaction expects to write what it reads. Only a hint: it saves a second fetch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
     Read,
     Write,
@@ -30,7 +31,7 @@ pub struct AccessSet {
     touches: SmallVec<[Touch; 6]>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Touch {
     pub tree: TreeId,
     pub key: KeyBuffer,
@@ -40,7 +41,7 @@ pub(crate) struct Touch {
 }
 
 /// What is read at the place of a touch, and so what the runs should be asked for.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Extent {
     Unread,
     Row,

@@ -20,6 +20,7 @@ use crate::manifest::Manifests;
 use crate::memory::Budget;
 use crate::patch::Patching;
 use crate::proof::Proofs;
+use crate::proxy::Proxies;
 use crate::queue::Queues;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub patching: Patching,
     pub clutter: ClutterMeter,
     pub lookups: LookupMeter,
+    pub proxies: Proxies,
     pub counters: Counters,
     unique_keys: AtomicU64,
 }
@@ -123,11 +125,13 @@ impl Database {
             patching: Patching::default(),
             clutter: ClutterMeter::default(),
             lookups: LookupMeter::default(),
+            proxies: Proxies::default(),
             counters: Counters::default(),
             unique_keys: AtomicU64::new(0),
             settings,
         }));
         database.serve_notices();
+        database.serve_as_proxy();
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().spill_before_images());
         runtime.spawn(database.clone().stop_keeping_last_writes());

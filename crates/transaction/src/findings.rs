@@ -117,15 +117,16 @@ impl Transaction {
         if database.0.manifests.is_empty() || self.is_on_snapshot() {
             return;
         }
+        let has_proxies = database.0.proxies.are_wanted();
         for touch in access_set.touches().take(TOUCHES_MAX) {
             if matches!(touch.extent, Extent::Row) && database.0.lookups.is_warm(touch.tree) {
                 continue;
             }
-            let settle = |it: &Manifest| settle_in_memory(it, touch, &mut self.findings);
-            let is_settled = database.0.manifests.with_known(touch.tree, settle).unwrap_or(true);
+            let lack = self.findings.settle(database, touch);
+            let is_open = lack == Lack::Read || (lack == Lack::Ends && has_proxies);
             // A row that is both checked as a parent and updated is read once.
             let is_twin = |other: &&Touch| touch.is_same_row_as(other);
-            if !is_settled && !unsettled.iter().any(is_twin) && !database.is_decided_here(touch) {
+            if is_open && !unsettled.iter().any(is_twin) && !database.is_decided_here(touch) {
                 unsettled.push(touch);
             }
         }
@@ -133,14 +134,11 @@ impl Transaction {
             return;
         }
         let _waiting = self.stopwatch.wait(Wait::DiskRead);
-        let reads = Vec::from_iter(unsettled.iter().map(|touch| database.read_ahead_of(touch)));
-        // Whoever needs what could not be read will meet the error itself.
-        for (touch, found) in unsettled.iter().zip(join_all(reads).await) {
-            if let Some((cold, range)) = found {
-                let high = if range.high == key_after(&range.low) { &[] } else { &range.high[..] };
-                self.findings.add(touch.tree, (&range.low, high), &cold);
-            }
+        if has_proxies && let Some(found) = Box::pin(database.ask_proxy(&unsettled)).await {
+            return self.findings.0.extend_from_slice(&found);
         }
+        unsettled.retain(|touch| !matches!(touch.extent, Extent::Tail { .. }));
+        self.findings.read(database, &unsettled).await;
     }
 
     /// The same for many rows that will be read right here. It only brings their blocks into the cache.
@@ -168,23 +166,52 @@ impl Transaction {
     }
 }
 
-/// Returns whether that is all that is to be done for the touch.
-fn settle_in_memory(manifest: &Manifest, touch: &Touch, findings: &mut Findings) -> bool {
-    let nothing = Cold { generation: manifest.generation(), rows: Rows::default() };
-    match &touch.extent {
-        Extent::Unread => {}
-        Extent::Row if manifest.levels.excludes(&touch.key) => {
-            findings.add(touch.tree, (&touch.key, &[]), &nothing);
-        }
-        Extent::Tail { prefix } => {
-            let tail = manifest.levels.empty_tail(&KeyRange::new(prefix, &touch.key));
-            if !tail.is_empty() {
-                findings.add(touch.tree, (&tail.low, &tail.high), &nothing);
+/// What a touch still needs, after all that memory says of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lack {
+    Nothing,
+    /// Prefix ends that are not here. It is not worth a read, as the filters may yet settle its key.
+    Ends,
+    Read,
+}
+
+impl Findings {
+    pub fn settle(&mut self, database: &Database, touch: &Touch) -> Lack {
+        let settle = |manifest: &Manifest| {
+            let nothing = Cold { generation: manifest.generation(), rows: Rows::default() };
+            match &touch.extent {
+                Extent::Unread => {}
+                Extent::Row if manifest.levels.excludes(&touch.key) => {
+                    self.add(touch.tree, (&touch.key, &[]), &nothing);
+                }
+                Extent::Tail { prefix } => {
+                    let tail = manifest.levels.empty_tail(&KeyRange::new(prefix, &touch.key));
+                    if tail.is_empty() {
+                        return Lack::Ends;
+                    }
+                    self.add(touch.tree, (&tail.low, &tail.high), &nothing);
+                }
+                Extent::Row | Extent::Rows { .. } => return Lack::Read,
+            }
+            Lack::Nothing
+        };
+        database.0.manifests.with_known(touch.tree, settle).unwrap_or(Lack::Nothing)
+    }
+
+    /// Whoever needs what could not be read will meet the error itself.
+    pub async fn read(&mut self, database: &Database, touches: &[&Touch]) {
+        let reads = Vec::from_iter(touches.iter().map(|touch| database.read_ahead_of(touch)));
+        for (touch, found) in touches.iter().zip(join_all(reads).await) {
+            if let Some((cold, range)) = found {
+                let high = if range.high == key_after(&range.low) { &[] } else { &range.high[..] };
+                self.add(touch.tree, (&range.low, high), &cold);
             }
         }
-        Extent::Row | Extent::Rows { .. } => return false,
     }
-    true
+
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0
+    }
 }
 
 impl Database {

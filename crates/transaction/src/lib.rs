@@ -15,7 +15,7 @@
 //! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
-//! | `manifest`, `cold`, `findings`, `growth` | the immutable runs beneath a tree, and reading them ahead |
+//! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
@@ -67,6 +67,7 @@ mod memory;
 mod overflow;
 mod patch;
 mod proof;
+mod proxy;
 mod queue;
 mod reads;
 mod rows;

@@ -19,7 +19,8 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Database, Direction, Error, Intent, Patch, Result, Transaction};
+use crate::rows::end_of_prefix;
+use crate::{Cursor, Database, Direction, Error, Intent, KeyRange, Patch, Result, Transaction};
 
 /// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
 macro_rules! transact {
@@ -183,7 +184,7 @@ impl Database {
     /// Every manifest at some instant during the call.
     pub async fn read_manifests(&self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
         let before = self.known_manifests();
-        let all = transact!(self, |transaction| transaction.manifests(b"m").await);
+        let all = transact!(self, |transaction| transaction.all_manifests().await);
         all.iter().for_each(|(&tree, manifest)| self.0.manifests.install(tree, manifest));
         self.0.manifests.forget(|tree| before.contains_key(&tree) && !all.contains_key(&tree));
         Ok(all)
@@ -355,37 +356,39 @@ impl Transaction {
         if header.map_or(Header::default(), |(header, _)| header) == known.header {
             return Ok(known);
         }
-        let empty = Manifest { header: Header::default(), levels: known.levels.replaced_by([]) };
-        Ok(self.manifests(&key).await?.remove(&tree).unwrap_or_else(|| empty.into()))
-    }
-
-    /// The manifests whose keys begin with `prefix`.
-    async fn manifests(&mut self, prefix: &[u8]) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
-        let mut cursor =
-            Cursor::prefix(TreeId::MANIFESTS, prefix, Direction::Forward, Intent::Read);
-        let mut found = BTreeMap::<TreeId, (Header, Vec<Listed>)>::new();
+        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Read);
+        let (mut header, mut runs) = (Header::default(), Vec::new());
         loop {
             let rows = self.scan(&mut cursor, usize::MAX).await?;
             if rows.is_empty() {
                 break;
             }
-            for (key, value) in rows.iter() {
-                let ((_, tree), run): ((u8, TreeId), _) = decode(key)?;
-                let (header, runs) = found.entry(tree).or_default();
-                match run {
-                    [] => *header = decode(value)?.0,
-                    _ => runs.push(decode(value)?.0),
+            for (its_key, value) in rows.iter() {
+                match its_key == key {
+                    true => header = decode(value)?.0,
+                    false => runs.push(decode(value)?.0),
                 }
             }
         }
         // Rows of two revisions together might not make levels at all.
         self.confirm().await?;
-        let assemble = |(tree, (header, runs))| {
-            let known = self.database.0.manifests.known_or_empty(tree);
-            let newer = || Manifest { header, levels: known.levels.replaced_by(runs) }.into();
-            (tree, if known.header == header { known.clone() } else { newer() })
-        };
-        Ok(found.into_iter().map(assemble).collect())
+        let known = self.database.0.manifests.known_or_empty(tree);
+        let newer = || Manifest { header, levels: known.levels.replaced_by(runs) }.into();
+        Ok(if known.header == header { known.clone() } else { newer() })
+    }
+
+    /// It steps from header to header, and reads the runs only of those that have changed.
+    async fn all_manifests(&mut self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
+        let (mut all, mut rest) = (BTreeMap::new(), KeyRange::new(b"m", &end_of_prefix(b"m")));
+        loop {
+            let mut cursor =
+                Cursor::over(TreeId::MANIFESTS, rest.clone(), Direction::Forward, Intent::Read);
+            let rows = self.scan(&mut cursor, 1).await?;
+            let Some((key, _)) = rows.get(0) else { return Ok(all) };
+            let ((_, tree), _): ((u8, TreeId), _) = decode(key)?;
+            all.insert(tree, self.manifest(tree).await?);
+            rest.low = end_of_prefix(&header_key(tree));
+        }
     }
 
     async fn edit(

@@ -35,6 +35,8 @@ pub struct Settings {
     pub reclaim_interval: Duration,
     /// How long an edit of a manifest waits for every member to be ready for its runs.
     pub notice_patience: Duration,
+    /// How long a member waits for another to look into the runs for it, before it does so itself.
+    pub proxy_patience: Duration,
     /// One small commit in so many is measured for how it makes its trees grow.
     pub growth_sampling: u64,
     pub runs: conclave_runs::Settings,
@@ -58,6 +60,7 @@ impl Default for Settings {
             queue_check_interval: Duration::from_millis(200),
             reclaim_interval: Duration::from_secs(10),
             notice_patience: Duration::from_millis(500),
+            proxy_patience: Duration::from_millis(30),
             growth_sampling: 31,
             runs: conclave_runs::Settings::default(),
         }

@@ -45,7 +45,7 @@ impl<'a> Key<'a> {
 }
 
 /// Which leaf a key asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Side {
     /// The leaf whose range holds the key.
     At,

@@ -158,6 +158,10 @@ impl Control {
         files
     }
 
+    pub fn names(&self, prefix: &str) -> Vec<String> {
+        self.catalog.read(|catalog| catalog.names(prefix).cloned().collect())
+    }
+
     pub fn status(&self) -> Result<Status, Error> {
         let geometry = self.geometry()?;
         let (extent_size, capacity) = (geometry.extent_size, geometry.capacity_bytes().max(1));

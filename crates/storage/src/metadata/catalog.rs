@@ -172,6 +172,11 @@ impl Catalog {
         self.file(*self.names.get(name)?)
     }
 
+    pub fn names(&self, prefix: &str) -> impl Iterator<Item = &String> {
+        let names = self.names.range(prefix.to_owned()..).map(|(name, _)| name);
+        names.take_while(move |name| name.starts_with(prefix))
+    }
+
     pub fn moving_file(&self) -> Option<&Arc<FileMap>> {
         self.contents.files.values().find(|file| file.moving.is_some())
     }
