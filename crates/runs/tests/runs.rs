@@ -179,7 +179,7 @@ fn a_next_entry_costs_no_read_and_the_last_ones_only_their_own_layer() {
 
 /// Keys in no order, such as those of payments.
 fn scattered(numbers: std::ops::Range<u32>) -> Entries {
-    let key = |number: u32| number.wrapping_mul(0x9E37_79B9).to_be_bytes().to_vec();
+    let key = |number: u32| (number.wrapping_mul(0x9E37_79B9) >> 1).to_be_bytes().to_vec();
     numbers.map(|number| (key(number), Some(vec![7; 8]))).collect()
 }
 
