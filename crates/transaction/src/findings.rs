@@ -8,7 +8,7 @@ use conclave_pages::Mode;
 use conclave_profile::Wait;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::{Direction, KeyRange, codec, key_after};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::access_set::{Extent, Touch};
@@ -134,11 +134,7 @@ impl Transaction {
             return;
         }
         let _waiting = self.stopwatch.wait(Wait::DiskRead);
-        if has_proxies && let Some(found) = Box::pin(database.ask_proxy(&unsettled)).await {
-            return self.findings.0.extend_from_slice(&found);
-        }
-        unsettled.retain(|touch| !matches!(touch.extent, Extent::Tail { .. }));
-        self.findings.read(database, &unsettled).await;
+        self.findings.fetch(database, unsettled).await;
     }
 
     /// The same for many rows that will be read right here. It only brings their blocks into the cache.
@@ -196,6 +192,21 @@ impl Findings {
             Lack::Nothing
         };
         database.0.manifests.with_known(touch.tree, settle).unwrap_or(Lack::Nothing)
+    }
+
+    /// From a proxy, or else from the disks. Boxed, as most transactions never come to it.
+    fn fetch<'a>(
+        &'a mut self,
+        database: &'a Database,
+        mut touches: Vec<&'a Touch>,
+    ) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            if let Some(found) = database.ask_proxy(&touches).await {
+                return self.0.extend_from_slice(&found);
+            }
+            touches.retain(|touch| !matches!(touch.extent, Extent::Tail { .. }));
+            self.read(database, &touches).await;
+        })
     }
 
     /// Whoever needs what could not be read will meet the error itself.

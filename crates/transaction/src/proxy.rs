@@ -34,7 +34,7 @@ impl Database {
         let (runtime, proxies) = (&self.0.runtime, &self.0.proxies.0);
         let proxy = {
             let proxies = proxies.read();
-            proxies[(runtime.random() as usize).checked_rem(proxies.len())?]
+            proxies[(!proxies.is_empty()).then(|| runtime.random() as usize % proxies.len())?]
         };
         let call = self.0.membership.mesh().call(proxy, Channel::Lookups, &codec::encode(&touches));
         let findings = runtime.timeout(self.0.settings.proxy_patience, call).await;
