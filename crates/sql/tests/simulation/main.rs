@@ -1,6 +1,8 @@
 //! Sessions on whole clusters in the simulator. What single statements answer is compared with
 //! PostgreSQL elsewhere; these tests are about time, concurrency and failure.
 
+#![recursion_limit = "256"] // A session's future nests those of all the layers below.
+
 mod activity;
 mod check;
 mod connection;
