@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 
 use conclave_runs::RunId;
+use conclave_runtime::{Bug, Runtime};
 
 use crate::manifest::{self, DRAFT, MANIFEST, Manifest};
 use crate::part::Part;
@@ -49,13 +50,21 @@ impl Series {
     }
 
     /// Makes `manifest` the latest, and removes whatever no backup needs.
-    pub(crate) async fn append(mut self, store: &dyn Store, manifest: &Manifest) -> Result<()> {
+    pub(crate) async fn append(
+        mut self,
+        runtime: &Runtime,
+        store: &dyn Store,
+        manifest: &Manifest,
+    ) -> Result<()> {
         if let Some(latest) = self.latest() {
             store.put(name_of_earlier(latest.number), manifest::encode(latest)).await?;
         }
         store.put(MANIFEST.into(), manifest::encode(manifest)).await?;
         self.0.insert(manifest.number, manifest.clone());
-        let needs = Needs::of(self.backups());
+        let mut needs = Needs::of(self.backups());
+        if runtime.planted(Bug::BackupRemovesEarlierRuns) {
+            needs.runs = Needs::of([manifest]).runs;
+        }
         remove_where(store, |name| !needs.includes(name)).await
     }
 

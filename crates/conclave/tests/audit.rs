@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Mutex;
 
-use conclave_audit::{Claim, Fault, Round, Verdict};
+use conclave_audit::{Claim, Fault, Load, Round, Verdict};
 use conclave_runtime::Bug;
 
 /// A round keeps a small machine busy, so they take turns.
@@ -41,7 +41,11 @@ fn every_promise_holds_while_runs_are_written_and_freed() {
 
 /// Whether a bug does harm in one round is a matter of timing, so it is given a few.
 fn assert_caught(bug: Bug, faults: &[Fault], claim: Claim) {
-    let round = |seed| Round { bugs: vec![bug], seed, ..Round::new(faults) };
+    assert_caught_in(&Round::new(faults), bug, claim);
+}
+
+fn assert_caught_in(template: &Round, bug: Bug, claim: Claim) {
+    let round = |seed| Round { bugs: vec![bug], seed, ..template.clone() };
     assert!(
         (0..6).any(|seed| run(&round(seed)).findings.broken().contains(&claim)),
         "{bug:?} went unseen"
@@ -57,4 +61,30 @@ fn answering_reads_without_being_a_member_is_caught() {
 #[ignore = "`make audit` runs it: giving up on a ruined cluster takes minutes"]
 fn acknowledging_before_the_flush_is_caught() {
     assert_caught(Bug::AcknowledgeBeforeDurable, &[Fault::KillWithRedoUnwritten], Claim::Durable);
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
+fn bugs_in_payments_and_backups_are_caught() {
+    assert_caught(Bug::EndsHideRowsBackwards, &[Fault::KillOne], Claim::History);
+    assert_caught(Bug::OverlookDeadHubsCommits, &[Fault::KillHub; 3], Claim::Once);
+    assert_caught(Bug::BackupRemovesEarlierRuns, &[Fault::BackUpIncrementally], Claim::Backup);
+    assert_caught(Bug::BackupSharesChangedPages, &[Fault::BackUpIncrementally], Claim::Backup);
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
+fn bugs_beside_the_back_office_are_caught() {
+    let load = Load { back_office: true, ..Load::default() };
+    let round = Round { load, ..Round::new(&[Fault::PauseOne, Fault::IsolateOne]) };
+    for (bug, claim) in [
+        (Bug::HubSkipsDeferredTriggers, Claim::Triggers),
+        (Bug::AdvisoryLocksAreLocal, Claim::Exclusive),
+        (Bug::SessionsOutliveTheirLocks, Claim::Exclusive),
+        (Bug::IndexBuildKeepsOldEntries, Claim::Sound),
+        (Bug::ConstraintIgnoresLateRows, Claim::LargeWork),
+        (Bug::PatchIgnoresLateKeys, Claim::LargeWork),
+    ] {
+        assert_caught_in(&round, bug, claim);
+    }
 }

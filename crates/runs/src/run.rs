@@ -148,6 +148,11 @@ impl Run {
         };
         rest.advance_to(directory.segments[segment].keys.start(direction), direction);
         if let Some(ends) = &self.resident.load().ends {
+            if direction == Direction::Backward
+                && self.store.runtime().planted(Bug::EndsHideRowsBackwards)
+            {
+                return rest.exhaust(direction);
+            }
             // Ends that make no sense skip nothing.
             let _ = ends::skip_gap(&ends[segment], rest, direction);
         }

@@ -51,6 +51,8 @@ bugs! {
     DamagedRunReadsAsEmpty,
     /// A filter that is not in memory says "absent".
     MissingFilterSaysAbsent,
+    /// A scan backwards takes a run for empty once it has the ends of its prefixes in memory.
+    EndsHideRowsBackwards,
 
     // Redo.
     /// A log position is reported durable before its write has finished.
@@ -97,10 +99,18 @@ bugs! {
     NoMembershipCheckOnReads,
     /// A hub replies to a batch of forwarded reads before what they saw is durable.
     ReplyToReadsEarly,
+    /// An origin finds no commit in a dead hub's log, and so runs its transactions again.
+    OverlookDeadHubsCommits,
 
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.
     ReuseLoadByTables,
+    /// Deferred triggers do not fire in a transaction that runs on another instance than its client's.
+    HubSkipsDeferredTriggers,
+    /// An advisory lock excludes only the sessions of the same instance.
+    AdvisoryLocksAreLocal,
+    /// A session goes on after an eviction has cost it an advisory lock.
+    SessionsOutliveTheirLocks,
 
     // Large work.
     /// A draft commits although what it read has changed.
@@ -113,6 +123,12 @@ bugs! {
     IgnorePatches,
     /// A snapshot from before a patch reads it.
     SnapshotsIgnorePatches,
+    /// An index that is being built keeps the entries of rows that change meanwhile.
+    IndexBuildKeepsOldEntries,
+    /// A new constraint is not checked against rows that are written while it is added.
+    ConstraintIgnoresLateRows,
+    /// A load is committed although another has inserted one of its keys meanwhile.
+    PatchIgnoresLateKeys,
 
     // Flushes and compactions.
     /// A flush trims its leaves before its run is published.
@@ -127,6 +143,10 @@ bugs! {
     BackupEndsRaggedly,
     /// A backup follows the logs from their ends, and misses what was not yet in the pages on disk.
     BackupStartsLate,
+    /// A backup removes the runs that only earlier backups need.
+    BackupRemovesEarlierRuns,
+    /// A backup shares a page with the one before although it has changed.
+    BackupSharesChangedPages,
 }
 
 impl Bug {

@@ -5,7 +5,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `claims` | what is promised |
-//! | `clients`, `session`, `record` | the work, and what is written down about it |
+//! | `clients`, `session`, `record`, `deeds` | the work, and what is written down about it |
 //! | `faults`, `draws`, `stage`, [`scenarios`] | what is done to the cluster meanwhile |
 //! | `judge` | what the record proves |
 //!
@@ -26,6 +26,7 @@
 
 mod claims;
 mod clients;
+mod deeds;
 mod draws;
 mod faults;
 mod judge;
@@ -52,6 +53,7 @@ use conclave_testbed::Options;
 pub use self::claims::{Claim, Findings};
 use self::clients::Crowd;
 pub use self::clients::Load;
+use self::deeds::JOB_KINDS;
 pub use self::faults::Fault;
 use self::judge::Faults;
 use self::judge::stalls::Stalls;
@@ -95,12 +97,18 @@ impl Round {
     }
 
     pub fn run(&self, program: &Path) -> Verdict {
-        stage::perform(program, self.cluster(), self.load, |stage| {
+        let needs_office = self.faults.iter().any(|it| Fault::OF_THE_OFFICE.contains(it));
+        let load = Load { back_office: self.load.back_office || needs_office, ..self.load };
+        stage::perform(program, self.cluster(), load, |stage| {
             stage.remarks.push(format!("The faults were drawn from seed {}.", self.seed));
             for (position, fault) in self.faults.iter().enumerate() {
                 draws::begin(self.seed, position);
                 stage.await_placement(self.placement);
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
+            }
+            for count in (1..=JOB_KINDS).filter(|_| load.back_office) {
+                let is_done = || (stage.crowd.jobs_done() >= count).then_some(());
+                stage.cluster.await_until(&format!("{count} large jobs are done"), is_done);
             }
             let paths = BTreeSet::from_iter(stage.cluster.trail());
             if !paths.contains("sql: an interactive transaction moved to the hub") {
@@ -143,6 +151,7 @@ impl Round {
                 Fault::DeadlockedHub,
                 Fault::KillWhileFlushing,
                 Fault::KillWhileCompacting,
+                Fault::KillInLargeWork,
             ]
             .into_iter()
             .any(has),
@@ -158,7 +167,7 @@ impl Round {
 pub fn observe(
     (target, deployment): (Target, Option<Deployment>),
     load: Load,
-    duration: Duration,
+    (duration, checks): (Duration, bool),
     evidence: &Path,
 ) -> Result<Verdict> {
     let instances = 1..=target.hosts.len() as u16;
@@ -173,7 +182,7 @@ pub fn observe(
         }
     });
     let mut record = crowd.finish();
-    if let Some(deployment) = &deployment {
+    if let Some(deployment) = deployment.as_ref().filter(|_| checks) {
         let check = async |runtime: Runtime| {
             Session::attach(&runtime, deployment, None).await?.check(false).await
         };
@@ -182,7 +191,8 @@ pub fn observe(
             other => record.findings.note(Claim::Sound, format!("{other:?}")),
         }
     }
-    let mut verdict = Verdict::on(&record, Faults::Outside, Vec::new());
+    let remarks = (!checks).then(|| "`conclave check` was not run.".to_owned());
+    let mut verdict = Verdict::on(&record, Faults::Outside, Vec::from_iter(remarks));
     if !verdict.findings.is_empty() {
         verdict.keep(&record, evidence);
     }

@@ -62,6 +62,9 @@ enum Command {
         /// When a client gives up on a silent connection
         #[arg(long, default_value = "15s", value_parser = parse_duration)]
         patience: Duration,
+        /// Leave out the final `conclave check`, which reads the whole database
+        #[arg(long)]
+        no_check: bool,
         /// Where the record goes if a promise was broken
         #[arg(long, default_value = "audit-record.txt")]
         record: PathBuf,
@@ -80,11 +83,17 @@ struct LoadArguments {
     /// The average time that each leaves between two transactions
     #[arg(long, default_value = "5ms", value_parser = parse_duration)]
     thinking: Duration,
+    /// Also run large jobs, triggers and advisory locks
+    #[arg(long)]
+    back_office: bool,
+    /// Load so many payments first. Each takes about 80 bytes of the disks, and 1 KB of this program's memory
+    #[arg(long, default_value_t = 0)]
+    history: u64,
 }
 
 impl From<LoadArguments> for Load {
-    fn from(LoadArguments { clients, thinking }: LoadArguments) -> Self {
-        Self { clients, thinking, ..Self::default() }
+    fn from(LoadArguments { clients, thinking, back_office, history }: LoadArguments) -> Self {
+        Self { clients, thinking, back_office, history, ..Self::default() }
     }
 }
 
@@ -105,7 +114,7 @@ fn main() -> Result<ExitCode> {
             };
             rounds.iter().filter(|round| !announce(&round.run(&program))).count() == 0
         }
-        Command::Observe { dir, url, duration, patience, record, load } => {
+        Command::Observe { dir, url, duration, patience, no_check, record, load } => {
             let cluster = match url {
                 Some(target) => (target, None),
                 None => conclave_audit::reach(&Directory::new(dir))
@@ -114,7 +123,7 @@ fn main() -> Result<ExitCode> {
             announce(&conclave_audit::observe(
                 cluster,
                 Load { patience, ..load.into() },
-                duration,
+                (duration, !no_check),
                 &record,
             )?)
         }
@@ -124,10 +133,11 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Every fault once, and those that matter most to a hub and its standby again.
+/// Every fault once, and those that matter most to a hub, its standby and the back office again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     use Fault::*;
-    let apart = [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_STANDBY].concat();
+    let apart =
+        [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE].concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
         faults.shuffle(&mut rand::rng());
@@ -139,7 +149,14 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let groups = plain.chunks(FAULTS_PER_ROUND).chain([Fault::SLOWING, Fault::RESHAPING]);
     let again = [KillHub, PauseHub, KillOne, PauseOne, Mute, DrainHub, KillDuringRecovery];
     let of_the_standby = [&again, Fault::OF_THE_STANDBY].concat();
-    let aimed = [(&again[..], Placement::Spread), (&of_the_standby, Placement::Gathered)];
+    let beside = [KillHub, PauseHub, IsolateOne, Split, KillEverything, RollingRestart, BackUp];
+    let of_the_office = [&beside, Fault::OF_THE_OFFICE].concat();
+    let aimed = [
+        (&again[..], Placement::Spread),
+        (&of_the_standby, Placement::Gathered),
+        (&of_the_office, Placement::Spread),
+        (&of_the_office, Placement::Gathered),
+    ];
     let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
     let round = |(faults, placement)| Round {
         faults: shuffled(faults),

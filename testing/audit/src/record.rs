@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use crate::Findings;
+use crate::deeds::{Deed, Office, Survey};
 
 /// The time since the run began, on the one clock that all its clients share.
 pub type Moment = Duration;
@@ -25,6 +26,10 @@ pub const DISKS_FULL: &str = "53100";
 #[derive(Debug, Default)]
 pub struct Record {
     pub exchanges: Vec<Exchange>,
+    /// The payments that were loaded before the run, as if settled at its first moment.
+    pub past: Vec<Exchange>,
+    /// What was sent to a list under each grant of its advisory lock.
+    pub tenures: Vec<(List, Vec<Item>)>,
     pub episodes: Vec<Episode>,
     pub filings: Vec<Filing>,
     pub backups: Vec<Backup>,
@@ -58,6 +63,8 @@ pub enum Form {
     Message,
     /// `BEGIN` to `COMMIT`, with a round trip for each statement.
     Interactive,
+    /// The same, with a long wait before the `COMMIT`.
+    Dawdling,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +89,10 @@ pub enum Work {
     Transfer(Transfer),
     Report(Option<Totals>),
     Recall(Option<Recollection>),
+    Deed(Deed),
+    Survey(Option<Box<Survey>>),
+    /// Taking an advisory lock, or releasing it.
+    Lock,
     /// A change to a row that only this instance ever touches.
     OwnRow,
     /// A login, or a look at whether the instance serves.
@@ -112,14 +123,19 @@ pub enum Shape {
     Keyless,
     /// In one row, which each append deletes and inserts again under another key.
     Moving,
+    /// In one row, to which a trigger on another table appends.
+    Triggered,
+    /// In one row of a table that only these two instances use: one reads, and the other writes.
+    Private(u16, u16),
 }
 
 impl Shape {
-    pub const ALL: [Self; 6] =
+    /// Those of ordinary transactions.
+    pub const COMMON: [Self; 6] =
         [Self::Text, Self::Wide, Self::Ranged, Self::Indexed, Self::Keyless, Self::Moving];
 
     pub fn is_one_row(self) -> bool {
-        matches!(self, Self::Text | Self::Wide | Self::Moving)
+        !matches!(self, Self::Ranged | Self::Indexed | Self::Keyless)
     }
 }
 
@@ -161,6 +177,7 @@ pub struct Remains {
     pub transfers: Vec<Transfer>,
     /// Each with its entries, in the order of their numbers.
     pub accounts: BTreeMap<i64, Account>,
+    pub office: Option<Office>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -280,6 +297,9 @@ impl Record {
         self.exchanges.iter().try_for_each(|exchange| writeln!(file, "{exchange}"))?;
         for (list, items) in self.remains.iter().flat_map(|remains| &remains.lists) {
             writeln!(file, "at the end {list:?} held {items:?}")?;
+        }
+        for office in self.remains.iter().flat_map(|remains| &remains.office) {
+            writeln!(file, "at the end there was {office:?}")?;
         }
         for Backup { began, ended, restored } in &self.backups {
             writeln!(file, "from {began:?} to {ended:?} a backup took {restored:?}")?;

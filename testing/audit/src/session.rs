@@ -6,7 +6,14 @@ use std::time::Duration;
 use conclave_bench::{Connection, Dialer, Failure};
 use conclave_runtime::Runtime;
 
+use rand::random_range;
+
 use crate::record::{DRAINED, Form, NOT_SERVING, Outcome};
+
+/// Long enough for several flushes.
+const DAWDLE_MAX: Duration = Duration::from_secs(2);
+
+const COPY_MESSAGE_BYTES: usize = 1 << 16;
 
 /// A result, as text.
 pub type Rows = Vec<Vec<String>>;
@@ -53,11 +60,22 @@ pub struct Request {
     pub rolls_back: bool,
     /// Makes it `READ ONLY`, and has it wait so long between two statements.
     pub dwell: Option<Duration>,
+    /// What is sent when a `COPY` asks for it.
+    pub input: String,
+    /// It is a large job, or may wait for one.
+    pub is_long: bool,
 }
 
 impl Request {
     pub fn new(form: Form, statements: Vec<Statement>) -> Self {
-        Self { form, statements, rolls_back: false, dwell: None }
+        Self {
+            form,
+            statements,
+            rolls_back: false,
+            dwell: None,
+            input: String::new(),
+            is_long: false,
+        }
     }
 
     pub fn script(sql: impl Into<String>) -> Self {
@@ -143,20 +161,23 @@ impl Session {
                 statements.iter().for_each(|statement| self.bind_and_execute(statement));
                 self.connection.send(Some(b'S'), |_| ());
                 self.may_commit = true;
-                self.round_trip().await
+                self.round_trip("").await
             }
             Form::Message => {
                 let texts: Vec<_> = statements.iter().map(Statement::with_literals).collect();
                 self.may_commit = true;
-                self.query(&texts.join("; ")).await
+                self.query(&texts.join("; "), &request.input).await
             }
-            Form::Interactive => {
+            Form::Interactive | Form::Dawdling => {
                 self.control(request.dwell.map_or("BEGIN", |_| "BEGIN READ ONLY")).await?;
                 for (index, statement) in statements.iter().enumerate() {
                     if let Some(dwell) = request.dwell.filter(|_| index > 0) {
                         runtime.sleep(dwell).await;
                     }
-                    self.query(&statement.with_literals()).await?;
+                    self.query(&statement.with_literals(), &request.input).await?;
+                }
+                if request.form == Form::Dawdling {
+                    runtime.sleep(random_range(Duration::ZERO..DAWDLE_MAX)).await;
                 }
                 self.may_commit = !request.rolls_back;
                 self.control(if request.rolls_back { "ROLLBACK" } else { "COMMIT" }).await
@@ -164,15 +185,15 @@ impl Session {
         }
     }
 
-    async fn query(&mut self, sql: &str) -> Result<(), Mishap> {
+    async fn query(&mut self, sql: &str, input: &str) -> Result<(), Mishap> {
         self.connection.query(|body| body.extend(sql.bytes()));
-        self.round_trip().await
+        self.round_trip(input).await
     }
 
     /// A statement whose result is not one of the request's.
     async fn control(&mut self, sql: &str) -> Result<(), Mishap> {
         let count = self.results.len();
-        let outcome = self.query(sql).await;
+        let outcome = self.query(sql, "").await;
         self.results.truncate(count);
         outcome
     }
@@ -183,7 +204,7 @@ impl Session {
             self.connection.send(Some(b'P'), |body| body.extend(message.bytes()));
             self.connection.send(Some(b'S'), |_| ());
             // After a failure it is not known whether the name is taken.
-            self.round_trip().await.inspect_err(|_| self.is_lost = true)?;
+            self.round_trip("").await.inspect_err(|_| self.is_lost = true)?;
             self.prepared.push(sql.to_owned());
         }
         Ok(())
@@ -208,7 +229,7 @@ impl Session {
         self.connection.send(Some(b'E'), |body| body.extend([0; 5]));
     }
 
-    async fn round_trip(&mut self) -> Result<(), Mishap> {
+    async fn round_trip(&mut self, input: &str) -> Result<(), Mishap> {
         let (mut rows, mut outcome) = (Rows::new(), Ok(()));
         if self.connection.flush().await.is_ok() {
             while let Ok((tag, body)) = self.connection.receive().await {
@@ -216,6 +237,15 @@ impl Session {
                     b'D' => rows.push(columns(body)),
                     b'C' => self.results.push(std::mem::take(&mut rows)),
                     b'E' => outcome = outcome.and(Err(mishap(body))),
+                    b'G' => {
+                        for piece in input.as_bytes().chunks(COPY_MESSAGE_BYTES) {
+                            self.connection.send(Some(b'd'), |body| body.extend(piece));
+                        }
+                        self.connection.send(Some(b'c'), |_| ());
+                        if self.connection.flush().await.is_err() {
+                            break;
+                        }
+                    }
                     b'Z' => {
                         self.in_block = body != b"I";
                         return outcome;

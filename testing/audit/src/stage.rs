@@ -1,8 +1,7 @@
 //! A cluster with clients at work on it, and the notes of what is done to it.
 
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -15,7 +14,7 @@ use conclave_storage::FileMap;
 use conclave_testbed::{Options, Process, Testbed};
 
 use crate::clients::{Crowd, Load};
-use crate::faults::restore;
+use crate::faults::Taken;
 use crate::judge::Faults;
 use crate::record::{Episode, Moment, Outcome};
 use crate::{Claim, Placement, Verdict};
@@ -44,8 +43,8 @@ pub struct Stage<'a> {
     /// The length of the cluster's trail when the last fault came.
     trail_mark: usize,
     last_disk: u16,
-    /// Where each backup is, and when it was taken. They are restored after the last fault.
-    pub backups: Vec<(PathBuf, Range<Moment>)>,
+    /// They are restored after the last fault.
+    pub backups: Vec<Taken>,
     /// Measurements for the verdict.
     pub remarks: Vec<String>,
 }
@@ -106,10 +105,8 @@ pub fn perform_on(
     stage.check();
     guarded(Claim::Reclaimed, &mut || await_reclaim(cluster));
     let mut backups = Vec::new();
-    for (path, span) in &stage.backups {
-        guarded(Claim::Backup, &mut || {
-            backups.push(restore(cluster.program(), path, span.clone()))
-        });
+    for backup in &stage.backups {
+        guarded(Claim::Backup, &mut || backups.push(backup.restore(cluster.program(), &crowd)));
     }
     let mut record = crowd.finish();
     record.backups = backups;

@@ -299,7 +299,7 @@ impl Attempt {
             runs: instant.runs,
         };
         self.job.read_back(&manifest).await?;
-        series.append(&**store, &manifest).await?;
+        series.append(&self.job.runtime, &**store, &manifest).await?;
         Ok(manifest)
     }
 
@@ -328,7 +328,9 @@ impl Attempt {
         let (mut pending, mut saving) = (Pending::new(&self.job), Behind::default());
         while let Some((pages, images)) = answers.next().await {
             let (next_page, (lacking, shared)) = (pages.end, base.lacking(pages, &images?).await?);
-            pending.push(&lacking);
+            if shared == 0 || !self.job.runtime.planted(Bug::BackupSharesChangedPages) {
+                pending.push(&lacking);
+            }
             progress.update(|it| {
                 (it.done_pages, it.shared_pages) = (next_page, it.shared_pages + shared)
             });

@@ -282,7 +282,9 @@ impl Forwarder {
         for note in notes {
             let ((origin, number), reply): ((Member, u64), _) =
                 codec::decode_prefix(&note).expect("every note is an id and a reply");
-            if origin != self.membership.me() {
+            if origin != self.membership.me()
+                || self.runtime.planted(conclave_runtime::Bug::OverlookDeadHubsCommits)
+            {
                 continue;
             }
             assert!(committed.insert(number), "invariant 1: a request commits at most once");

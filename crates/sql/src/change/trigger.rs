@@ -4,6 +4,7 @@
 //! that fire before a change are called at once, and the others after the statement's foreign keys
 //! have been checked.
 
+use conclave_runtime::Bug;
 use conclave_value::{Type, Value};
 
 use super::Changer;
@@ -177,6 +178,11 @@ impl Changer<'_, '_> {
     /// After `SET CONSTRAINTS`, or before a commit.
     pub(crate) async fn discharge_deferred(&mut self, is_last_chance: bool) -> Flow<()> {
         self.executor.work.read_catalog(self.executor.engine).await?;
+        if self.executor.origin.is_none()
+            && self.executor.engine.runtime().planted(Bug::HubSkipsDeferredTriggers)
+        {
+            self.executor.work.deferred.take();
+        }
         loop {
             for duty in self.executor.work.deferred.take() {
                 self.discharge(duty, is_last_chance).await?;

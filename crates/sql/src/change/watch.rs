@@ -44,6 +44,7 @@ impl Changer<'_, '_> {
 
     async fn stands(&mut self, Watch { table, concern }: &Watch, round: &Round) -> Flow<bool> {
         let (mut changes, mut deferred) = (round.changes(table.tree), Vec::new());
+        let runtime = self.executor.engine.runtime();
         while let Some(Changed { before, after, .. }) =
             self.executor.await_workers(changes.next()).await??
         {
@@ -54,6 +55,7 @@ impl Changer<'_, '_> {
                         decode_all(table, &before)?.into_iter().chain(decode_all(table, &after)?);
                     !rows.any(|row| condition.may_pass(table, row, &mut slots))
                 }
+                Concern::Checks if runtime.planted(Bug::ConstraintIgnoresLateRows) => true,
                 Concern::Checks => {
                     let context = &self.executor.work.context;
                     decode_all(table, &after)?
@@ -67,11 +69,14 @@ impl Changer<'_, '_> {
                 }
                 Concern::Index(position, tree) => {
                     // A row for which the entry cannot be worked out fails the next run.
-                    let Ok(entries) =
+                    let Ok(mut entries) =
                         entry_changes(table, &table.indexes[*position], &before, &after)
                     else {
                         return Ok(false);
                     };
+                    if runtime.planted(Bug::IndexBuildKeepsOldEntries) {
+                        entries.retain(|(_, value)| value.is_some());
+                    }
                     let fits = entries.iter().all(|(key, _)| key.len() <= KEY_LENGTH_MAX);
                     fits && {
                         deferred.extend(self.write_entries(tree.id(), &entries).await?);

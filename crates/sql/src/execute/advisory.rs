@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use conclave_runtime::Bug;
 use conclave_transaction::{Error, Intent, TreeId};
 use conclave_types::{Member, codec};
 use conclave_value::{Type, Value};
@@ -151,7 +152,10 @@ impl AdvisoryLocks {
 
     /// For a session whose incarnation has ended. Returns whether it believes that it has a lock.
     pub fn forfeit(&self) -> bool {
-        std::mem::take(&mut *self.0.lock()).iter().any(|grant| !grant.ends_with_transaction)
+        std::mem::take(&mut *self.0.lock()).iter().any(|grant| {
+            !grant.ends_with_transaction
+                && !grant.engine.runtime().planted(Bug::SessionsOutliveTheirLocks)
+        })
     }
 }
 
@@ -209,7 +213,10 @@ impl Executor<'_> {
         let take = |holders: &mut Vec<Holder>| {
             let excludes =
                 |it: &&Holder| (it.member, it.pid) != (member, pid) && !(it.is_shared && is_shared);
-            let rival = holders.iter().find(excludes).map(|it| it.pid);
+            let is_seen = |it: &&Holder| {
+                it.member == member || !engine.runtime().planted(Bug::AdvisoryLocksAreLocal)
+            };
+            let rival = holders.iter().filter(is_seen).find(excludes).map(|it| it.pid);
             holders.extend(rival.is_none().then_some(holder));
             rival
         };

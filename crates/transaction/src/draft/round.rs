@@ -107,7 +107,9 @@ impl Transaction {
                 return Ok(false);
             }
             for claim in &claims {
-                if claim.patch.has_any(&self.database, &keys).await? {
+                if claim.patch.has_any(&self.database, &keys).await?
+                    && !self.database.0.runtime.planted(Bug::PatchIgnoresLateKeys)
+                {
                     return Ok(false);
                 }
             }

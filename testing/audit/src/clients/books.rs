@@ -7,11 +7,11 @@ use rand::{random_bool, random_range};
 
 use super::{Client, any_form, any_of, only_row};
 use crate::Claim;
-use crate::record::{Form, OPENING_BALANCE, Outcome, Totals, Transfer, Work};
+use crate::record::{Form, Moment, OPENING_BALANCE, Outcome, Totals, Transfer, TransferKey, Work};
 use crate::session::{Request, Rows, Statement};
 
 pub const ACCOUNTS: i64 = 40_000;
-const HOT_ACCOUNTS: i64 = 8;
+pub const HOT_ACCOUNTS: i64 = 8;
 
 /// Well within the time that a drain allows an open transaction.
 const DWELL_MAX: Duration = Duration::from_secs(3);
@@ -25,8 +25,7 @@ pub async fn settle(mut client: Client, is_hot: bool) {
     let mut reference = 0;
     while client.rest(crowd.load.thinking).await {
         reference += 1;
-        // A few keys are sent by many clients, on all instances, at about the same time.
-        let contested = (0, (crowd.now().as_millis() / 50) as i64);
+        let contested = contested_key(crowd.now());
         let key =
             if is_hot && random_bool(0.1) { contested } else { (client.id.into(), reference) };
         let (payer, payee) = (account(), account());
@@ -46,8 +45,29 @@ pub async fn settle(mut client: Client, is_hot: bool) {
     }
 }
 
-pub fn request_for(Transfer { key: (bank, reference), payer, payee, amount }: Transfer) -> Request {
-    let (form, all) = (any_form(), [bank, reference, payer, payee, amount]);
+/// A few keys are sent by many clients, on all instances, at about the same time.
+fn contested_key(at: Moment) -> TransferKey {
+    (0, (at.as_millis() / 50) as i64)
+}
+
+/// Finds a key free just before others send it, and commits when theirs may have been flushed.
+pub async fn dawdle(mut client: Client) {
+    while client.rest(Duration::from_millis(50)).await {
+        let key = contested_key(client.crowd.now() + Duration::from_millis(200));
+        let (payer, amount) =
+            (random_range(HOT_ACCOUNTS..ACCOUNTS - 1), random_range(1..1_000_000));
+        let transfer = Transfer { key, payer, payee: payer + 1, amount };
+        client.ask(&request_in(Form::Dawdling, transfer), |_| Work::Transfer(transfer)).await;
+    }
+}
+
+pub fn request_for(transfer: Transfer) -> Request {
+    request_in(any_form(), transfer)
+}
+
+fn request_in(form: Form, transfer: Transfer) -> Request {
+    let Transfer { key: (bank, reference), payer, payee, amount } = transfer;
+    let all = [bank, reference, payer, payee, amount];
     if form == Form::Routine {
         return Request::new(
             form,

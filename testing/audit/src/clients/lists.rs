@@ -22,6 +22,9 @@ const FIRST_BUSY: i64 = 1 << 40;
 const BUSY_WINDOW: i64 = 3;
 const STEPS_PER_SLIDE: i64 = 160;
 
+/// Lists from here on are guarded by the advisory locks of their numbers.
+pub const FIRST_GUARDED: i64 = 1 << 50;
+
 /// Every change of schema appends to this list, in the same transaction.
 pub const SCHEMA_LIST: List = List(Shape::Text, -1);
 
@@ -41,7 +44,7 @@ impl Shared {
         Step::Append(list, self.next_item())
     }
 
-    fn next_item(&self) -> Item {
+    pub fn next_item(&self) -> Item {
         self.items.fetch_add(1, Ordering::Relaxed) + 1
     }
 
@@ -59,7 +62,7 @@ pub fn first_watched(home: u16, away: u16) -> i64 {
 }
 
 /// Sends random transactions. A hot client's also touch cold lists, which ties the two together.
-pub async fn transact(mut client: Client, is_hot: bool) {
+pub async fn transact(mut client: Client, shapes: &[Shape], is_hot: bool) {
     let crowd = client.crowd.clone();
     let pick = |shape| crowd.lists.pick(shape, is_hot && random_bool(0.8));
     while client.rest(crowd.load.thinking).await {
@@ -73,7 +76,7 @@ pub async fn transact(mut client: Client, is_hot: bool) {
             (Request::new(form, vec![call.and_text(format!(" {item}"))]), steps)
         } else {
             let step = |_| {
-                let list = pick(if random_bool(0.2) { Shape::Text } else { any_of(&Shape::ALL) });
+                let list = pick(if random_bool(0.2) { Shape::Text } else { any_of(shapes) });
                 if random_bool(0.5) {
                     crowd.lists.append_to(list)
                 } else {
@@ -91,14 +94,15 @@ pub async fn transact(mut client: Client, is_hot: bool) {
 
 /// Lays a trap for stale reads. One instance is left with a page in its cache. Its row is changed
 /// through another, which may have to wait for the first to be evicted, and at once read there.
-pub async fn watch(mut home: Client, mut away: Client) {
+/// Only a private table keeps its page to itself: flushes take away the rows that part the others.
+pub async fn watch(mut home: Client, mut away: Client, shape: Shape) {
     let (crowd, first) = (home.crowd.clone(), first_watched(home.instance, away.instance));
     let perform = async |client: &mut Client, step: Step| {
         let request =
             request_for(any_of(&[Form::Pipeline, Form::Message]), std::slice::from_ref(&step));
         client.ask(&request, |results| answered(&crowd, vec![step], results)).await
     };
-    for list in (first..).map(|number| List(Shape::Text, number)) {
+    for list in (first..).map(|number| List(shape, number)) {
         perform(&mut home, Step::Read(list, Vec::new())).await;
         for _ in 0..64 {
             if !home.rest(Duration::from_millis(300)).await {
@@ -157,18 +161,21 @@ fn replace_schema(generation: Item) -> [String; 4] {
     ]
 }
 
-pub fn table_of(shape: Shape) -> &'static str {
-    match shape {
+pub fn table_of(shape: Shape) -> String {
+    let table = match shape {
+        Shape::Private(home, away) => return format!("audit_private_{home}_{away}"),
+        Shape::Triggered => "audit_triggered",
         Shape::Text => "audit_texts",
         Shape::Wide => "audit_wide",
         Shape::Ranged => "audit_ranged",
         Shape::Indexed => "audit_indexed",
         Shape::Keyless => "audit_keyless",
         Shape::Moving => "audit_moving",
-    }
+    };
+    table.to_owned()
 }
 
-fn request_for(form: Form, steps: &[Step]) -> Request {
+pub fn request_for(form: Form, steps: &[Step]) -> Request {
     let statement = |step: &Step| match *step {
         Step::Read(List(shape, list), _) if shape.is_one_row() => {
             let lock =
@@ -185,7 +192,10 @@ fn request_for(form: Form, steps: &[Step]) -> Request {
                 &[list],
             )
         }
-        Step::Append(List(shape @ (Shape::Text | Shape::Wide), list), item) => {
+        Step::Append(
+            List(shape @ (Shape::Text | Shape::Wide | Shape::Private(..)), list),
+            item,
+        ) => {
             let table = table_of(shape);
             let sql = format!(
                 "INSERT INTO {table} (list, items) VALUES ($1, $2) \
@@ -193,6 +203,9 @@ fn request_for(form: Form, steps: &[Step]) -> Request {
             );
             let digits = if shape == Shape::Wide { WIDE_ITEM_DIGITS } else { 0 };
             Statement::new(sql, &[list]).and_text(format!(" {item:0digits$}"))
+        }
+        Step::Append(List(Shape::Triggered, list), item) => {
+            Statement::new("INSERT INTO audit_causes VALUES ($1, $2)", &[list, -i64::from(item)])
         }
         Step::Append(List(Shape::Moving, list), item) => {
             Statement::new("SELECT audit_move($1, $2, $3)", &[list, item.into()])

@@ -7,6 +7,9 @@ mod books;
 mod files;
 mod history;
 mod lists;
+mod locks;
+mod office;
+mod past;
 mod tables;
 
 use std::sync::Arc;
@@ -23,7 +26,8 @@ use parking_lot::Mutex;
 use rand::random_range;
 
 pub use self::books::ACCOUNTS;
-use crate::record::{Exchange, Form, Moment, Outcome, Record, Transfer, Work};
+use crate::deeds::CLERKS;
+use crate::record::{Exchange, Form, Moment, Outcome, Record, Shape, Transfer, Work};
 use crate::session::{Request, Rows, Session};
 use crate::{Claim, alongside};
 
@@ -44,10 +48,14 @@ pub struct Load {
     pub clients: u32,
     /// The average time that one of those leaves between two transactions.
     pub thinking: Duration,
-    /// When a client gives up on an answer.
+    /// When a client gives up on an answer. Large work has four times as long.
     pub patience: Duration,
     /// Each change recalls the catalog from all instances, so all work then needs every one of them.
     pub changes_schema: bool,
+    /// Adds large jobs, triggers and advisory locks, and payments that wait before they commit.
+    pub back_office: bool,
+    /// So many payments are in the ledger at the start.
+    pub history: u64,
 }
 
 impl Default for Load {
@@ -58,6 +66,8 @@ impl Default for Load {
             thinking: Duration::from_millis(5),
             patience: Duration::from_secs(45),
             changes_schema: true,
+            back_office: false,
+            history: 0,
         }
     }
 }
@@ -77,6 +87,7 @@ pub struct Crowd {
     /// All of those, oldest first.
     paid: Mutex<Vec<Transfer>>,
     lists: lists::Shared,
+    office: office::Shared,
 }
 
 impl Crowd {
@@ -91,8 +102,7 @@ impl Crowd {
         Ok(crowd)
     }
 
-    /// For a database that has the tables already.
-    pub fn new(target: Target, deployment: Option<Deployment>, load: Load) -> Result<Arc<Self>> {
+    fn new(target: Target, deployment: Option<Deployment>, load: Load) -> Result<Arc<Self>> {
         let instances = target.hosts.len() as u16;
         Ok(Arc::new(Self {
             dialer: Arc::new(Dialer::new(target)?),
@@ -105,6 +115,7 @@ impl Crowd {
             settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
             paid: Mutex::default(),
             lists: lists::Shared::default(),
+            office: office::Shared::default(),
         }))
     }
 
@@ -127,7 +138,7 @@ impl Crowd {
 
     /// Gives up the record of the work, with the database as that left it.
     pub fn finish(self: &Arc<Self>) -> Record {
-        let mut record = self.read_back();
+        let mut record = self.read_back(self);
         let changes = record.remains.as_ref().and_then(|it| it.lists.get(&lists::SCHEMA_LIST));
         if self.load.changes_schema && changes.map_or(0, Vec::len) < CHANGES_MIN {
             record.findings.note(Claim::Exercised, "the schema hardly changed");
@@ -139,9 +150,16 @@ impl Crowd {
         record
     }
 
-    /// Reads the whole database through the first and the last instance.
-    pub fn read_back(self: &Arc<Self>) -> Record {
-        let read = |instance| self.as_client(instance, tables::read_back);
+    /// Reads a copy of this crowd's database, which lies in another cluster.
+    pub fn read_copy(&self, target: Target) -> Result<Record> {
+        Ok(Self::new(target, None, self.load)?.read_back(self))
+    }
+
+    /// Reads all that `maker` made, through the first and the last instance.
+    fn read_back(self: &Arc<Self>, maker: &Self) -> Record {
+        let shapes = maker.shapes();
+        let read =
+            |instance| self.as_client(instance, async |it| tables::read_back(it, &shapes).await);
         match read(1).and_then(|first| Ok((read(self.instances())? == first, first))) {
             Ok((agree, remains)) => {
                 if !agree {
@@ -167,6 +185,15 @@ impl Crowd {
         self.as_client(instance, report)
     }
 
+    /// Has large jobs run on this instance, or on any.
+    pub fn seat_manager(&self, instance: Option<u16>) {
+        self.office.seat.store(instance.unwrap_or(0), Ordering::Relaxed);
+    }
+
+    pub fn jobs_done(&self) -> usize {
+        self.office.jobs_done.load(Ordering::Relaxed)
+    }
+
     pub fn now(&self) -> Moment {
         self.origin.elapsed()
     }
@@ -181,6 +208,13 @@ impl Crowd {
 
     fn instances(&self) -> u16 {
         self.settled.len() as u16
+    }
+
+    fn shapes(&self) -> Vec<Shape> {
+        let all = || 1..=self.instances();
+        let private = all().flat_map(|home| all().map(move |away| Shape::Private(home, away)));
+        let triggered = self.load.back_office.then_some(Shape::Triggered);
+        Shape::COMMON.into_iter().chain(private).chain(triggered).collect()
     }
 
     fn is_working(&self) -> bool {
@@ -207,11 +241,13 @@ impl Crowd {
             let client = || self.client(runtime, home);
             for index in 0..self.load.clients {
                 let is_hot = index % 2 == 0;
-                roles.push(lists::transact(client(), is_hot).boxed());
+                roles.push(lists::transact(client(), &Shape::COMMON, is_hot).boxed());
                 roles.push(books::settle(client(), is_hot).boxed());
             }
             for away in 1..=self.instances() {
-                roles.push(lists::watch(client(), self.client(runtime, away)).boxed());
+                for shape in [Shape::Text, Shape::Private(home, away)] {
+                    roles.push(lists::watch(client(), self.client(runtime, away), shape).boxed());
+                }
             }
             roles.extend([client(), client()].map(|it| history::revisit(it).boxed()));
             roles.push(lists::shift_schema(client()).boxed());
@@ -219,8 +255,26 @@ impl Crowd {
             roles.push(tables::change_own_row(client()).boxed());
             roles.push(tables::knock(client()).boxed());
         }
+        if self.load.back_office {
+            roles.extend(self.office_roles(runtime));
+        }
         let deployment = self.deployment.clone();
         roles.extend(deployment.map(|it| files::churn(self.clone(), runtime.clone(), it).boxed()));
+        roles
+    }
+
+    fn office_roles(self: &Arc<Self>, runtime: &Runtime) -> Vec<BoxFuture<'static, ()>> {
+        let at = |number: u16| self.client(runtime, (number - 1) % self.instances() + 1);
+        let mut roles = vec![office::manage(at(1)).boxed()];
+        roles.extend((1..=CLERKS).map(|clerk| office::assist(at(clerk as u16), clerk).boxed()));
+        for home in 1..=self.instances() {
+            roles.extend(
+                [false, true].map(|is_thorough| office::survey(at(home), is_thorough).boxed()),
+            );
+            roles.extend([home, home + 1].map(|id| locks::contend(at(id), home).boxed()));
+            roles.push(lists::transact(at(home), &[Shape::Triggered], true).boxed());
+            roles.push(books::dawdle(at(home)).boxed());
+        }
         roles
     }
 }
@@ -239,7 +293,8 @@ impl Client {
         let sent = self.crowd.now();
         let (outcome, work) = match self.log_in().await {
             Ok(()) => {
-                let (outcome, results) = self.attempt(request, self.crowd.load.patience).await;
+                let patience = self.crowd.load.patience * if request.is_long { 4 } else { 1 };
+                let (outcome, results) = self.attempt(request, patience).await;
                 (outcome, describe(&results))
             }
             Err(outcome) => (outcome, Work::Knock),

@@ -1,23 +1,32 @@
 //! Making the tables before a run, and reading them back after it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use super::lists::{COLD_LISTS, GENERATIONS, SCHEMA_LIST, first_watched, items_of, table_of};
-use super::{ACCOUNTS, Client, numbers, only_row};
+use super::{ACCOUNTS, Client, Load, numbers, office, only_row, past};
 use crate::Claim;
-use crate::record::{Account, Entry, List, OPENING_BALANCE, Remains, Shape, Transfer, Work};
+use crate::record::{Account, Entry, Item, List, Remains, Shape, Transfer, Work};
 use crate::session::{Request, Rows};
 
 const ROWS_PER_INSERT: usize = 2000;
+
+/// A large ledger is read back in pieces of about so many transfers.
+const TRANSFERS_PER_READ: u64 = 200_000;
+
 const KNOCK_PATIENCE: Duration = Duration::from_millis(200);
 
 pub async fn create(client: &mut Client) -> Result<()> {
     client.chore(include_str!("schema.sql").into()).await.context("cannot make the tables")?;
     let (narrow, wide) = ("x".repeat(150), "x".repeat(1100));
-    let accounts = (0..ACCOUNTS).map(|id| format!("({id}, '{narrow}', {OPENING_BALANCE}, 0)"));
+    if client.crowd.load.back_office {
+        client.chore(include_str!("office.sql").into()).await.context("cannot make the office")?;
+    }
+    let accounts = past::load(client).await?.into_iter().enumerate();
+    let accounts =
+        accounts.map(|(id, (balance, count))| format!("({id}, '{narrow}', {balance}, {count})"));
     insert(client, "audit_accounts", accounts.collect()).await?;
     let mut texts: Vec<_> =
         (0..COLD_LISTS).map(|list| format!("({list}, '', '{narrow}')")).collect();
@@ -33,7 +42,10 @@ pub async fn create(client: &mut Client) -> Result<()> {
             "DROP TABLE IF EXISTS {table}; CREATE TABLE {table} (id int PRIMARY KEY, changes bigint); \
              INSERT INTO {table} VALUES (1, 0)"
         );
-        client.chore(sql).await?;
+        let private = (1..=instances).map(|away| table_of(Shape::Private(home, away))).map(|table| {
+            format!("; DROP TABLE IF EXISTS {table}; CREATE TABLE {table} (list bigint PRIMARY KEY, items text)")
+        });
+        client.chore(sql + &String::from_iter(private)).await?;
     }
     insert(client, "audit_texts", texts).await
 }
@@ -73,9 +85,9 @@ pub async fn knock(mut client: Client) {
     }
 }
 
-pub async fn read_back(client: &mut Client) -> Result<Remains> {
+pub async fn read_back(client: &mut Client, shapes: &[Shape]) -> Result<Remains> {
     let mut remains = Remains::default();
-    for shape in Shape::ALL {
+    for &shape in shapes {
         let columns = if shape.is_one_row() { "items" } else { "place, item" };
         let mut lists: BTreeMap<i64, Rows> = BTreeMap::new();
         for mut row in select(client, &format!("list, {columns} FROM {}", table_of(shape))).await? {
@@ -95,25 +107,66 @@ pub async fn read_back(client: &mut Client) -> Result<Remains> {
     if only_row(&schema) != Some([last, last]) {
         client.crowd.object(Claim::Schema, format!("change {last} ended beside {schema:?}"));
     }
-    for row in select(client, "id, balance, entries FROM audit_accounts").await? {
-        let [id, balance, entry_count] = numbers(&row).context("an account is garbled")?;
-        remains.accounts.insert(id, Account { balance, entry_count, entries: Vec::new() });
-    }
-    for row in select(client, "* FROM audit_transfers ORDER BY bank, reference").await? {
-        let [bank, reference, payer, payee, amount] =
-            numbers(&row).context("a transfer is garbled")?;
-        remains.transfers.push(Transfer { key: (bank, reference), payer, payee, amount });
-    }
-    for row in select(client, "* FROM audit_entries ORDER BY account, number").await? {
-        let [account, number, bank, reference, amount, balance] =
-            numbers(&row).context("an entry is garbled")?;
-        let entry = Entry { number, key: (bank, reference), amount, balance };
-        remains.accounts.entry(account).or_default().entries.push(entry);
+    read_books(client, &mut remains).await?;
+    if client.crowd.load.back_office {
+        remains.office = Some(office::read_back(client).await?);
+        compare_triggers(client, &remains).await?;
     }
     Ok(remains)
 }
 
-async fn select(client: &mut Client, what: &str) -> Result<Rows> {
+/// Each cause must have had both its effects, and nothing else any.
+async fn compare_triggers(client: &mut Client, remains: &Remains) -> Result<()> {
+    let lists = remains.lists.iter().filter(|(list, _)| list.0 == Shape::Triggered);
+    let appended = BTreeSet::from_iter(lists.flat_map(|(_, items)| items).copied());
+    for table in ["audit_causes", "audit_deferred"] {
+        let rows = select(client, &format!("item FROM {table}")).await?;
+        let items = rows.iter().map(|row| numbers(row).map_or(0, |[item]| item as Item));
+        for item in appended.symmetric_difference(&items.collect()) {
+            client.crowd.object(Claim::Triggers, format!("the lists and {table} differ in {item}"));
+        }
+    }
+    Ok(())
+}
+
+/// Conditions that cut a column, whose values are mostly below `end`, into rising ranges.
+fn pieces(column: &str, end: i64, load: Load) -> Vec<String> {
+    let count = (load.history / TRANSFERS_PER_READ) as i64 + 1;
+    let bound = |piece| match piece {
+        _ if piece == count => i64::MAX,
+        0 => -i64::MAX,
+        _ => end * piece / count,
+    };
+    let range = |piece| format!("{column} >= {} AND {column} < {}", bound(piece), bound(piece + 1));
+    (0..count).map(range).collect()
+}
+
+async fn read_books(client: &mut Client, remains: &mut Remains) -> Result<()> {
+    for row in select(client, "id, balance, entries FROM audit_accounts").await? {
+        let [id, balance, entry_count] = numbers(&row).context("an account is garbled")?;
+        remains.accounts.insert(id, Account { balance, entry_count, entries: Vec::new() });
+    }
+    for piece in pieces("bank", past::BANKS, client.crowd.load) {
+        let query = format!("* FROM audit_transfers WHERE {piece} ORDER BY bank, reference");
+        for row in select(client, &query).await? {
+            let [bank, reference, payer, payee, amount] =
+                numbers(&row).context("a transfer is garbled")?;
+            remains.transfers.push(Transfer { key: (bank, reference), payer, payee, amount });
+        }
+    }
+    for piece in pieces("account", ACCOUNTS, client.crowd.load) {
+        let query = format!("* FROM audit_entries WHERE {piece} ORDER BY account, number");
+        for row in select(client, &query).await? {
+            let [account, number, bank, reference, amount, balance] =
+                numbers(&row).context("an entry is garbled")?;
+            let entry = Entry { number, key: (bank, reference), amount, balance };
+            remains.accounts.entry(account).or_default().entries.push(entry);
+        }
+    }
+    Ok(())
+}
+
+pub async fn select(client: &mut Client, what: &str) -> Result<Rows> {
     let results = client.chore(format!("SELECT {what}")).await;
     results.with_context(|| format!("SELECT {what}"))?.pop().context("a query gave no result")
 }

@@ -13,12 +13,19 @@ use super::{instances, sleep_up_to};
 use crate::clients::Crowd;
 use crate::record::{Backup, Moment};
 use crate::stage::Stage;
-use crate::{Claim, Load, MIB};
+use crate::{Claim, MIB};
 
 /// Bytes a second at which a backup lasts through a failure.
 const SLOWLY: u64 = 4 * MIB;
 
 const SLOW_LINK: Duration = Duration::from_millis(40);
+
+/// Where a backup is, and when its command ran.
+pub struct Taken {
+    path: PathBuf,
+    number: u64,
+    span: Range<Moment>,
+}
 
 fn next_path(stage: &Stage) -> PathBuf {
     stage.cluster.scratch_path(&format!("backup-{}", stage.backups.len()))
@@ -34,7 +41,7 @@ pub fn back_up(stage: &mut Stage) {
     stage.plan(&[]);
     stage.cluster.back_up(&path);
     stage.repair();
-    stage.backups.push((path, began..stage.crowd.now()));
+    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
 }
 
 /// The hub is asked for the end of its log long after the others, and commits go on meanwhile.
@@ -47,7 +54,7 @@ pub fn back_up_over_slow_link(stage: &mut Stage, hub: u16) {
     cluster.succeed([OsStr::new("backup"), path.as_os_str(), through.as_ref()]);
     stage.repair();
     cluster.heal();
-    stage.backups.push((path, began..stage.crowd.now()));
+    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
 }
 
 pub fn back_up_through_failures(stage: &mut Stage, hub: u16, disk: u16) {
@@ -65,24 +72,63 @@ pub fn back_up_through_failures(stage: &mut Stage, hub: u16, disk: u16) {
     instances::kill(stage, &[hub]);
     let output = command.wait_with_output().expect("a child can be waited for");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    stage.backups.push((path, began..stage.crowd.now()));
+    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
 }
 
-/// Restores into a cluster of another shape, at the second attempt, and reads all of it.
-pub fn restore(program: &Path, path: &Path, taken: Range<Moment>) -> Backup {
-    let cluster = Testbed::new(program, Options { instances: 2, disks: 4, ..Options::default() });
-    cluster.verify_backup(path).unwrap_or_else(|why| panic!("{why}"));
-    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
-    let mut command = cluster.command([OsStr::new("restore"), path.as_os_str()]);
-    command.stdout(Stdio::null()).stderr(Stdio::null());
-    kill_soon(command.spawn().expect("the program can be run"));
-    if cluster.status().formatted != Some(true) {
-        cluster.try_restore(path).unwrap_or_else(|why| panic!("{why}"));
+/// Each builds on the one before, once runs have been replaced and redo has been cut. The second is
+/// removed, which must harm none of the others.
+pub fn back_up_incrementally(stage: &mut Stage) {
+    let (cluster, path) = (stage.cluster, next_path(stage));
+    for number in 1..=4 {
+        if number > 1 {
+            stage.repeat();
+            stage.await_probe("compaction: a run was deleted");
+            stage.await_probe("pages: a section was coalesced");
+        }
+        let began = stage.crowd.now();
+        if number == 3 {
+            kill_soon(cluster.start_backup(&path, SLOWLY / 4));
+            instances::kill(stage, &[stage.hub()]);
+        }
+        let output = cluster.run([OsStr::new("backup"), path.as_os_str()], &[]);
+        if !output.status.success() {
+            stage.crowd.object(Claim::Backup, String::from_utf8_lossy(&output.stderr));
+        }
+        if number != 3 {
+            stage.repair();
+        }
+        if number != 2 {
+            stage.backups.push(Taken {
+                path: path.clone(),
+                number,
+                span: began..stage.crowd.now(),
+            });
+        }
     }
-    cluster.restart_everything();
-    cluster.succeed(["check"]);
-    let (target, _) = crate::reach(&Directory::new(cluster.directory())).expect("a directory");
-    let record = Crowd::new(target, None, Load::default()).expect("a target").read_back();
-    assert!(record.findings.is_empty(), "in the restored database:\n{}", record.findings);
-    Backup { began: taken.start, ended: taken.end, restored: record.remains.expect("it was read") }
+    cluster.succeed([OsStr::new("backups"), path.as_os_str(), "--remove=2".as_ref()]);
+}
+
+impl Taken {
+    /// Restores into a cluster of another shape, at the second attempt, and reads all of it.
+    pub fn restore(&self, program: &Path, maker: &Crowd) -> Backup {
+        let cluster =
+            Testbed::new(program, Options { instances: 2, disks: 4, ..Options::default() });
+        let number = format!("--number={}", self.number);
+        let arguments = |command| [OsStr::new(command), self.path.as_os_str(), number.as_ref()];
+        cluster.succeed(arguments("verify-backup"));
+        cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+        let mut command = cluster.command(arguments("restore"));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        kill_soon(command.spawn().expect("the program can be run"));
+        if cluster.status().formatted != Some(true) {
+            cluster.succeed(arguments("restore"));
+        }
+        cluster.restart_everything();
+        cluster.succeed(["check"]);
+        let (target, _) = crate::reach(&Directory::new(cluster.directory())).expect("a directory");
+        let record = maker.read_copy(target).expect("a target");
+        assert!(record.findings.is_empty(), "in the restored database:\n{}", record.findings);
+        let Range { start: began, end: ended } = self.span;
+        Backup { began, ended, restored: record.remains.expect("it was read") }
+    }
 }

@@ -7,6 +7,7 @@ mod drains;
 mod instances;
 mod limits;
 mod logs;
+mod office;
 mod reshaping;
 mod runs;
 mod slow;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 
-pub use self::backups::restore;
+pub use self::backups::Taken;
 use self::disks::Return;
 use self::reshaping::Mishap;
 use crate::draws::random_range;
@@ -46,6 +47,10 @@ pub enum Fault {
     KillWhileFlushing,
     /// Another instance dies at each step of a compaction in turn
     KillWhileCompacting,
+    /// An instance dies at each step of a large job in turn
+    KillInLargeWork,
+    /// An instance pauses in the middle of a large change
+    PauseInLargeWork,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
     /// The hub gets SIGTERM
@@ -79,6 +84,10 @@ pub enum Fault {
     PauseBriefly,
     /// The hub runs for 20 ms in every 920
     LimpingHub,
+    /// The same for another instance
+    LimpingOne,
+    /// Every link between instances is 30 ms late, so nobody is to blame
+    SlowLinksOfAll,
     /// All that the hub sends or is sent is 30 ms late
     SlowLinkOfHub,
     /// One thread of the hub stops in the middle of a task
@@ -157,6 +166,8 @@ pub enum Fault {
     BackUpThroughFailures,
     /// The same while one link between instances is slow
     BackUpOverSlowLink,
+    /// Four backups share a directory while the command and the hub die, and one is removed
+    BackUpIncrementally,
     /// A report stays open until the before-images that it needs have been spilled
     LongReport,
     /// Blocks of a running disk are overwritten, and the control node dies during the scrub
@@ -199,6 +210,9 @@ impl Fault {
     pub const OF_THE_STANDBY: &[Self] =
         &[Self::KillStandby, Self::KillHubAndStandby, Self::KillHubAheadOfStandby];
 
+    /// These bring the back office into their round.
+    pub const OF_THE_OFFICE: &[Self] = &[Self::KillInLargeWork, Self::PauseInLargeWork];
+
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
@@ -226,6 +240,8 @@ impl Fault {
             Self::KillWhileCompacting => {
                 runs::kill_at_each(stage, runs::STEPS_OF_A_COMPACTION, |it| it.ordinary())
             }
+            Self::KillInLargeWork => office::kill_at_each_step(stage),
+            Self::PauseInLargeWork => office::pause_manager(stage, any(&[one, hub])),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),
             Self::InterruptHub => drains::interrupt(stage, hub),
@@ -245,6 +261,8 @@ impl Fault {
             Self::PauseReadingRuns => runs::pause_until_its_runs_are_reused(stage, one),
             Self::PauseBriefly => instances::pause_briefly(stage),
             Self::LimpingHub => slow::limp(stage, hub),
+            Self::LimpingOne => slow::limp(stage, one),
+            Self::SlowLinksOfAll => slow::slow_all_links(stage),
             Self::SlowLinkOfHub => slow::slow_link(stage, hub),
             Self::DeadlockedHub => slow::deadlock(stage, hub),
             Self::KillDuringRecovery => instances::kill_during_recovery(stage, hub),
@@ -298,6 +316,7 @@ impl Fault {
             Self::BackUpOverSlowLink => backups::back_up_over_slow_link(stage, hub),
             Self::BackUp => backups::back_up(stage),
             Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
+            Self::BackUpIncrementally => backups::back_up_incrementally(stage),
             Self::LongReport => limits::outgrow_snapshot_memory(stage),
             Self::Scrub => damage::scrub(stage, any(&[plain_disk, vote_disk])),
             Self::CorruptBlocks => damage::corrupt(stage, vote_disk),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use conclave_testbed::Process;
 
 use super::LINGER;
+use crate::Claim;
 use crate::stage::Stage;
 
 /// 3 s for the eviction, and then a recovery.
@@ -49,6 +50,23 @@ pub fn slow_link(stage: &mut Stage, victim: u16) {
         cluster.delay(other, process, Duration::from_millis(30));
     }
     outlast(stage, victim);
+    cluster.heal();
+}
+
+/// Nobody may be evicted, and the hub must stay where it is.
+pub fn slow_all_links(stage: &mut Stage) {
+    let roles = |stage: &Stage| (stage.cluster.status().epoch, stage.hub());
+    let (cluster, before) = (stage.cluster, roles(stage));
+    stage.strike(&[], None);
+    for from in cluster.instances() {
+        let others = cluster.instances().into_iter().filter(|&to| to != from);
+        others.for_each(|to| cluster.delay(from, to, Duration::from_millis(30)));
+    }
+    sleep(Duration::from_secs(2 * STALL_BOUND_SECONDS));
+    if roles(stage) != before {
+        stage.crowd.object(Claim::Recovers, "roles changed, though all were equally slow");
+    }
+    stage.repair();
     cluster.heal();
 }
 

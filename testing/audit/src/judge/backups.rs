@@ -123,7 +123,7 @@ mod tests {
     fn holding(x: &[Item], y: &[Item]) -> Remains {
         let opened = Account { balance: OPENING_BALANCE, ..Account::default() };
         let accounts = (0..ACCOUNTS).map(|id| (id, opened.clone())).collect();
-        Remains { lists: [(X, x.to_vec()), (Y, y.to_vec())].into(), accounts, transfers: vec![] }
+        Remains { lists: [(X, x.to_vec()), (Y, y.to_vec())].into(), accounts, ..Remains::default() }
     }
 
     /// Judges a backup that ran from 10 s to 20 s, and holds `x` and `y`.

@@ -54,7 +54,7 @@ pub fn check_answers<'a>(
     findings: &mut Findings,
 ) -> Vec<&'a Exchange> {
     let mut attempts: BTreeMap<TransferKey, Vec<(&Exchange, &Transfer)>> = BTreeMap::new();
-    for exchange in &record.exchanges {
+    for exchange in record.past.iter().chain(&record.exchanges) {
         if let Work::Transfer(transfer) = &exchange.work {
             attempts.entry(transfer.key).or_default().push((exchange, transfer));
         }

@@ -6,6 +6,8 @@ mod books;
 mod fixture;
 mod history;
 mod lists;
+mod locks;
+mod office;
 mod order;
 mod service;
 pub mod stalls;
@@ -26,6 +28,8 @@ pub fn judge(record: &Record, faults: Faults) -> Findings {
     let mut findings = record.findings.clone();
     lists::check(record, &mut findings);
     books::check(record, &mut findings);
+    office::check(record, &mut findings);
+    locks::check(record, &mut findings);
     backups::check(record, &mut findings);
     service::check(record, faults, &mut findings);
     service::check_amount_of_work(record, &mut findings);

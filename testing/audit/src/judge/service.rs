@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use conclave_instance::admin::Error;
 
 use super::Faults;
+use crate::deeds::{JOB_KINDS, MANAGER};
 use crate::record::{
     CHECK_VIOLATED, DRAINED, DUPLICATE_KEY, Exchange, Filing, Form, NOT_SERVING, Outcome, Record,
     Step, Work,
@@ -19,7 +20,7 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
     for exchange in &record.exchanges {
         let is_earned = match (&exchange.outcome, &exchange.work) {
             (Outcome::Unanswered, _) => faults == Faults::Outside,
-            (outcome, Work::Transfer(_))
+            (outcome, Work::Transfer(_) | Work::Deed(_))
                 if matches!(outcome.code(), Some(DUPLICATE_KEY | CHECK_VIOLATED)) =>
             {
                 true
@@ -87,7 +88,7 @@ fn was_served(exchange: &Exchange) -> bool {
     let has_read = |steps: &[Step]| steps.iter().any(|step| matches!(step, Step::Read(..)));
     !exchange.outcome.is_inconclusive()
         || matches!(&exchange.work, Work::Lists(steps) if has_read(steps))
-        || matches!(exchange.work, Work::Recall(Some(_)))
+        || matches!(exchange.work, Work::Recall(Some(_)) | Work::Survey(Some(_)))
 }
 
 pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
@@ -98,6 +99,10 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
             Work::Transfer(_) => ("transfers", Some(exchange.form)),
             Work::Report(_) => ("reports", None),
             Work::Recall(_) => ("reads of old payments", None),
+            Work::Deed(deed) if deed.task.clerk() == MANAGER => ("large jobs", None),
+            Work::Deed(_) => ("changes beside large jobs", None),
+            Work::Survey(_) => ("surveys", None),
+            Work::Lock => ("advisory locks", None),
             Work::OwnRow | Work::Knock => continue,
         };
         *counts.entry(kind).or_default() += 1;
@@ -106,9 +111,14 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
     let kinds =
         forms.into_iter().flat_map(|form| [("transactions on lists", form), ("transfers", form)]);
     let kinds = kinds.chain([("reads of old payments", None)]);
-    for (kind, least) in
-        kinds.map(|kind| (kind, COMMITS_MIN)).chain([(("reports", None), REPORTS_MIN)])
-    {
+    let mut floors = Vec::from_iter(kinds.map(|kind| (kind, COMMITS_MIN)));
+    floors.push((("reports", None), REPORTS_MIN));
+    if record.remains.as_ref().is_some_and(|remains| remains.office.is_some()) {
+        let small = ["changes beside large jobs", "surveys", "advisory locks"];
+        floors.extend(small.map(|kind| ((kind, None), COMMITS_MIN)));
+        floors.push((("large jobs", None), JOB_KINDS));
+    }
+    for (kind, least) in floors {
         let count = counts.get(&kind).copied().unwrap_or(0);
         if count < least {
             findings.note(Claim::Exercised, format!("only {count} of {kind:?} committed"));

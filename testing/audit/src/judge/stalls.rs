@@ -6,7 +6,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::record::{Episode, Exchange, Moment, NOT_SERVING, Outcome, Record, Work};
+use crate::record::{Episode, Exchange, Form, Moment, NOT_SERVING, Outcome, Record, Work};
 
 const REJOIN_BOUND: Duration = Duration::from_secs(10);
 
@@ -24,7 +24,9 @@ struct Gap {
 fn gaps(record: &Record, is_of_kind: impl Fn(&Work) -> bool) -> Vec<Gap> {
     let mut waiting_since = BTreeMap::new();
     let mut gaps = Vec::new();
-    for exchange in record.exchanges.iter().filter(|exchange| is_of_kind(&exchange.work)) {
+    for exchange in
+        record.exchanges.iter().filter(|it| is_of_kind(&it.work) && it.form != Form::Dawdling)
+    {
         let start = *waiting_since.entry(exchange.client).or_insert(exchange.sent);
         if !exchange.outcome.is_inconclusive() {
             gaps.push(Gap { instance: exchange.instance, span: start..exchange.answered });
@@ -92,7 +94,11 @@ impl Stall {
         let exchanges = || record.exchanges.iter().filter(|it| it.answered > began);
         let is_excused = |instance| episode.victims_sleep && victims.contains(&instance);
         let answers = exchanges().filter(|it| !is_excused(it.instance) && it.sent < repaired);
-        let answers = answers.filter(|it| !matches!(it.work, Work::Report(_)));
+        let is_long = |it: &Exchange| {
+            matches!(it.work, Work::Report(_) | Work::Deed(_) | Work::Survey(_) | Work::Lock)
+                || it.form == Form::Dawdling
+        };
+        let answers = answers.filter(|it| !is_long(it));
         let refusals =
             exchanges().filter(|it| victims.contains(&it.instance) && it.answered < repaired);
         let refusals = refusals.filter(|it| it.outcome.code() == Some(NOT_SERVING));
