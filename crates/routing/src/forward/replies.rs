@@ -17,7 +17,8 @@ use tokio::sync::{Notify, oneshot};
 use super::{Forwarder, RequestId};
 
 /// The longest that readers are left to pile up while the vote disks are asked for earlier ones.
-const LONGEST_BATCHING: Duration = Duration::from_millis(20);
+/// Any longer, and between machines they would wait for three round trips, the earlier two in vain.
+const LONGEST_BATCHING: Duration = Duration::from_millis(1);
 
 pub(crate) struct Replies {
     database: Database,
