@@ -207,8 +207,9 @@ impl Demand {
         };
         let of_filters = self.of_filters.get();
         let plane = |it| candidate(Part::Plane(it), of_filters, 0.5f64.powi(it as i32 + 1));
-        // Until the ends are here, the look-ups that they would settle go to the filters.
-        let of_ends = self.of_ends.get() + if has.ends { 0.0 } else { of_filters / 64.0 };
+        // Until the ends are here, the look-ups that they would settle go to the filters. If this were
+        // left out once they are, ends that settle nothing would be dropped and read again for ever.
+        let of_ends = self.of_ends.get() + of_filters / 64.0;
         // A few indexes are better left to the block cache than all of them read.
         let of_indexes: f64 = runs.iter().map(|run| run.index_demand.get()).sum();
         let repays = of_indexes * if has.indexes { 64.0 } else { 4.0 } > segments as f64 + 64.0;
