@@ -62,16 +62,14 @@ def ask(connection, sql, data=""):
     timer = threading.Timer(PATIENCE, connection.get_cancel().cancel)
     timer.start()
     try:
-        result, copied = connection.exec_(sql.encode()), []
-        while result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
+        connection.send_query(sql.encode())
+        copied = []
+        for result in iter(connection.get_result, None):
             if result.status == pq.ExecStatus.COPY_IN:
                 connection.put_copy_data(data.encode())
                 connection.put_copy_end()
-            else:
-                copied = sorted(iter(lambda: bytes(connection.get_copy_data(0)[1]), b""))
-            *_, result = iter(connection.get_result, None)
-            if result.status == pq.ExecStatus.COPY_OUT:
-                break
+            elif result.status == pq.ExecStatus.COPY_OUT:
+                copied += sorted(iter(lambda: bytes(connection.get_copy_data(0)[1]), b""))
     except OperationalError as error:
         return Answer("lost", str(error))
     finally:

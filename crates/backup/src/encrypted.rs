@@ -1,23 +1,25 @@
-//! A store whose files are encrypted and authenticated, with AES-256-GCM.
+//! A store whose files are encrypted and authenticated, by STREAM (Hoang, Reyhanitabar, Rogaway and
+//! Vizár, 2015) over AES-256-GCM. The `aead-stream` crate makes the nonces and marks the last chunk.
 //!
 //! ```text
 //! file: salt:32 length:u64 chunk...
-//! chunk: up to 16 KiB of the contents, and a tag of 16 bytes
+//! chunk: up to 16 KiB of the contents, and a tag of 16 bytes. There is at least one.
 //! ```
 //!
-//! Each writing of a file has a key of its own, derived by HKDF-SHA-256 from the backup's key, a random
-//! salt, the length and the file's name. A chunk's nonce is its number. So no nonce repeats, any part can
-//! be read by itself, and no chunk can be moved. Names and lengths are not hidden.
+//! As in Tink's streaming AEAD, each writing of a file has a key of its own, derived by HKDF-SHA-256 from the
+//! backup's key and a random salt, with the length and the file's name as its context. Any part can
+//! be read by itself. Names and lengths are not hidden.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use aead_stream::{NewStream, StreamBE32, StreamPrimitive};
+use aes_gcm::Aes256Gcm;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, Salt};
 use ring::rand::{SecureRandom, SystemRandom};
 
@@ -28,7 +30,7 @@ pub type Key = [u8; 32];
 
 /// This file says that the others are encrypted, and shows whether a key is theirs.
 const MARKER: &str = "encrypted";
-const SCHEME: &[u8] = b"conclave backup, AES-256-GCM, 1";
+const SCHEME: &[u8] = b"conclave backup, STREAM of AES-256-GCM, 2";
 
 const SALT_BYTES: usize = 32;
 const HEADER_BYTES: u64 = SALT_BYTES as u64 + 8;
@@ -65,10 +67,8 @@ struct Encrypted {
     key: Key,
 }
 
-fn nonce_of(chunk: u64) -> Nonce {
-    let mut nonce = [0; NONCE_LEN];
-    nonce[..8].copy_from_slice(&chunk.to_le_bytes());
-    Nonce::assume_unique_for_key(nonce)
+fn last_chunk(length: u64) -> u64 {
+    length.saturating_sub(1) / CHUNK_BYTES
 }
 
 fn length_of_contents(file_bytes: u64) -> u64 {
@@ -77,28 +77,26 @@ fn length_of_contents(file_bytes: u64) -> u64 {
 }
 
 impl Encrypted {
-    fn key_of(&self, name: &str, header: &[u8]) -> LessSafeKey {
+    fn stream_of(&self, name: &str, header: &[u8]) -> StreamBE32<Aes256Gcm> {
         let (salt, length) = header.split_at(SALT_BYTES);
-        let info = [SCHEME, length, name.as_bytes()];
+        let (info, mut key) = ([SCHEME, length, name.as_bytes()], Key::default());
         let secret = Salt::new(HKDF_SHA256, salt).extract(&self.key);
-        LessSafeKey::new(UnboundKey::from(
-            secret.expand(&info, &AES_256_GCM).expect("a key is short"),
-        ))
+        secret.expand(&info, HKDF_SHA256).and_then(|it| it.fill(&mut key)).expect("a key is short");
+        // No other stream has this key, so the nonces need no prefix.
+        StreamBE32::new(&key.into(), &Default::default())
     }
 
     fn seal(&self, name: &str, contents: &[u8]) -> io::Result<Bytes> {
-        let chunks = contents.chunks(CHUNK_BYTES as usize);
-        let mut file = vec![0; SALT_BYTES];
+        let (length, mut file) = (contents.len() as u64, vec![0; SALT_BYTES]);
         SystemRandom::new().fill(&mut file).map_err(|_| io::Error::other("no random bytes"))?;
-        file.extend((contents.len() as u64).to_le_bytes());
-        file.reserve_exact(contents.len() + chunks.len() * TAG_BYTES as usize);
-        let key = self.key_of(name, &file);
-        for (number, chunk) in (0..).zip(chunks) {
-            let start = file.len();
-            file.extend_from_slice(chunk);
-            let tag =
-                key.seal_in_place_separate_tag(nonce_of(number), Aad::empty(), &mut file[start..]);
-            file.extend_from_slice(tag.expect("a chunk is short").as_ref());
+        file.extend(length.to_le_bytes());
+        let last = u32::try_from(last_chunk(length)).map_err(io::Error::other)?;
+        file.reserve_exact(contents.len() + (last as usize + 1) * TAG_BYTES as usize);
+        let (stream, mut chunks) =
+            (self.stream_of(name, &file), contents.chunks(CHUNK_BYTES as usize));
+        for number in 0..=last {
+            let sealed = stream.encrypt(number, number == last, chunks.next().unwrap_or_default());
+            file.extend(sealed.expect("a chunk is short"));
         }
         Ok(file.into())
     }
@@ -112,19 +110,21 @@ impl Encrypted {
         };
         let header = read(0..HEADER_BYTES).await?;
         let length = u64::from_le_bytes(header[SALT_BYTES..].try_into().expect("eight bytes"));
+        let last = u32::try_from(last_chunk(length)).map_err(|_| damaged())?;
         if range.end > length {
             return Err(damaged());
         }
-        let chunks = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
+        // Even a read of nothing opens a chunk, which proves the length.
+        let first = last_chunk(length).min(range.start / CHUNK_BYTES);
+        let chunks = first..range.end.div_ceil(CHUNK_BYTES).max(first + 1);
         let end = length.min(chunks.end * CHUNK_BYTES) + chunks.end * TAG_BYTES;
-        let mut sealed =
-            Vec::from(read(HEADER_BYTES + chunks.start * SEALED_BYTES..HEADER_BYTES + end).await?);
-        let (key, mut contents) = (self.key_of(name, &header), Vec::with_capacity(sealed.len()));
-        for (number, chunk) in chunks.zip(sealed.chunks_mut(SEALED_BYTES as usize)) {
-            let opened = key.open_in_place(nonce_of(number), Aad::empty(), chunk);
-            contents.extend_from_slice(opened.map_err(|_| damaged())?);
+        let sealed = read(HEADER_BYTES + first * SEALED_BYTES..HEADER_BYTES + end).await?;
+        let (stream, mut contents) =
+            (self.stream_of(name, &header), Vec::with_capacity(sealed.len()));
+        for (number, chunk) in (first as u32..=last).zip(sealed.chunks(SEALED_BYTES as usize)) {
+            contents.extend(stream.decrypt(number, number == last, chunk).map_err(|_| damaged())?);
         }
-        let skipped = (range.start % CHUNK_BYTES) as usize;
+        let skipped = (range.start - first * CHUNK_BYTES) as usize;
         Ok(Bytes::from(contents).slice(skipped..skipped + (range.end - range.start) as usize))
     }
 }

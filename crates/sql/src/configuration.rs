@@ -7,7 +7,7 @@ use std::time::Duration;
 use conclave_value::{Context, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{SearchPath, parse_search_path};
+use crate::catalog::{PUBLIC, SearchPath, parse_search_path};
 use crate::stop::{error, fail, unsupported};
 use crate::{Severity, User};
 
@@ -104,6 +104,7 @@ pub(crate) struct Configuration {
     shown: BTreeMap<String, String>,
     pub zone: TimeZone,
     pub path: SearchPath,
+    temporary_schema: Option<Arc<str>>,
     /// Whose grants apply. Absent for the administrator.
     pub role: Option<Arc<str>>,
     pub is_read_only: bool,
@@ -192,6 +193,13 @@ impl Configuration {
             None if name.contains('.') => Err(unrecognized(name)),
             None => Ok((name, default)),
         }
+    }
+
+    /// The same, with the session's temporary schema in the search path.
+    pub fn with_temporary_schema(&self, schema: Option<&str>) -> Self {
+        let text = self.shown.get("search_path").map_or(PUBLIC, String::as_str);
+        let (path, temporary_schema) = (parse_search_path(text, schema), schema.map(Arc::from));
+        Self { path, temporary_schema, ..self.clone() }
     }
 
     pub fn application(&self) -> &str {
@@ -295,7 +303,7 @@ impl Configuration {
                 (is_level || lower.starts_with("debug")).then_some(lower)
             }
             "search_path" => {
-                self.path = parse_search_path(value);
+                self.path = parse_search_path(value, self.temporary_schema.as_deref());
                 Some(value.to_owned())
             }
             _ if value == "none" || value == &*user.name => {

@@ -12,10 +12,10 @@ use tokio::sync::Semaphore;
 use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
-use crate::execute::Stocks;
+use crate::execute::{Stocks, Tenancies};
 use crate::memory::Budget;
 use crate::plan::Samples;
-use crate::session::HostedSessions;
+use crate::session::{HostedSessions, sweep_temporary_schemas};
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
 
@@ -112,6 +112,7 @@ struct Shared {
     sessions: Arc<Sessions>,
     statements: StatementCache,
     stocks: Stocks,
+    tenancies: Arc<Tenancies>,
     hosted_sessions: HostedSessions,
     batch_turns: Semaphore,
     pulse: Pulse,
@@ -141,6 +142,7 @@ impl Engine {
                 sessions: Arc::default(),
                 statements,
                 stocks,
+                tenancies: Arc::default(),
                 hosted_sessions,
                 batch_turns,
             }),
@@ -149,7 +151,10 @@ impl Engine {
         // The router keeps the handler, so a strong reference would keep both for ever.
         let shared = Arc::downgrade(&engine.0);
         let own = shared.clone();
-        crate::activity::serve(&engine, move || own.upgrade().map(|shared| Self(shared, None)));
+        let upgrade = move || own.upgrade().map(|shared| Self(shared, None));
+        crate::activity::serve(&engine, upgrade.clone());
+        let (runtime, tenancies) = (engine.runtime().clone(), engine.tenancies().clone());
+        engine.runtime().spawn(sweep_temporary_schemas(runtime, tenancies, upgrade));
         engine
             .runtime()
             .spawn(Self::expire_hosted_sessions(engine.runtime().clone(), shared.clone()));
@@ -260,6 +265,10 @@ impl Engine {
     /// For one query. Two are of use even on one thread, since each waits for pages.
     pub(crate) fn worker_count(&self) -> usize {
         (self.runtime().parallelism() / 2).clamp(2, 8)
+    }
+
+    pub(crate) fn tenancies(&self) -> &Arc<Tenancies> {
+        &self.0.tenancies
     }
 
     pub(crate) fn stocks(&self) -> &Stocks {

@@ -92,6 +92,7 @@ impl Statement {
                     | Reset(_)
                     | Show(_)
                     | DiscardAll
+                    | DiscardTemporary
                     | Prepare { .. }
                     | Execute { .. }
                     | Deallocate(_)

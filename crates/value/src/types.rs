@@ -278,6 +278,8 @@ pub enum Modifier {
     },
     /// Digits after the seconds' point, for timestamps.
     Fraction(u8),
+    /// The identifier of a domain over the type. Only the catalog knows what that demands.
+    Domain(u32),
 }
 
 impl DeclaredType {
@@ -299,13 +301,26 @@ impl DeclaredType {
 
     /// An array's modifier is that of its elements.
     pub fn element(self) -> Option<Self> {
-        Some(Self { base: self.base.element()?, ..self })
+        Some(Self { base: self.base.element()?, ..self.without_domain() })
+    }
+
+    pub fn domain(self) -> Option<u32> {
+        if let Some(Modifier::Domain(oid)) = self.modifier { Some(oid) } else { None }
+    }
+
+    pub fn without_domain(self) -> Self {
+        if self.domain().is_some() { self.base.into() } else { self }
+    }
+
+    /// As the catalog has it. A row description gives that of a domain's base.
+    pub fn oid(self) -> u32 {
+        self.domain().unwrap_or(self.base.oid())
     }
 
     /// The modifier as a row description gives it.
     pub fn wire_modifier(self) -> i32 {
         match self.modifier {
-            None => -1,
+            None | Some(Modifier::Domain(_)) => -1,
             Some(Modifier::Length(length)) => length as i32 + 4,
             Some(Modifier::Numeric { precision, scale }) => {
                 ((i32::from(precision) << 16) | (i32::from(scale) & 0x7ff)) + 4
@@ -325,7 +340,7 @@ impl fmt::Display for DeclaredType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.base;
         match self.modifier {
-            None => name.fmt(formatter),
+            None | Some(Modifier::Domain(_)) => name.fmt(formatter),
             Some(_) if let Some(element) = self.element() => write!(formatter, "{element}[]"),
             Some(Modifier::Length(length)) => write!(formatter, "{name}({length})"),
             Some(Modifier::Numeric { precision, scale }) => {

@@ -243,6 +243,30 @@ fn frameworks_reflect_and_migrate() {
     }
 }
 
+/// Two migrators race, from two instances. An advisory lock lets each migration run once.
+#[tokio::test]
+async fn sqlx_migrates_and_reverts() {
+    let cluster = start_cluster(false);
+    let pool = async |instance| {
+        let [user, password] = ["PGUSER", "PGPASSWORD"].map(|name| variable(&cluster, name));
+        let url = format!("postgres://{user}:{password}@{}/any", cluster.sql_address(instance));
+        sqlx::PgPool::connect(&url).await.unwrap()
+    };
+    let (first, second) = (pool(1).await, pool(2).await);
+    let directory =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/compatibility/drivers/migrations");
+    let migrator = sqlx::migrate::Migrator::new(directory).await.unwrap();
+    tokio::try_join!(migrator.run(&first), migrator.run(&second)).unwrap();
+    let query = sqlx::query_as("insert into cards (limits) values ($1) returning id, kind::text");
+    let row: (i64, String) = query.bind(&[1, 2][..]).fetch_one(&second).await.unwrap();
+    assert_eq!(row, (1, "debit".to_owned()));
+    migrator.undo(&first, 0).await.unwrap();
+    assert_eq!(
+        psql(&cluster, 2, "select to_regclass('cards'), count(*) from _sqlx_migrations"),
+        "|0"
+    );
+}
+
 #[test]
 fn jdbc_finds_the_metadata_that_postgresql_gives() {
     let printed =

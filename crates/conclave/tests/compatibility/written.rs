@@ -1,6 +1,11 @@
 //! The scripts in `cases/`. Each line is one message, unless it ends inside `$$`.
 
-use crate::Comparison;
+use std::time::{Duration, Instant};
+
+use conclave_testbed::{PATIENCE, Process};
+
+use crate::peer::Peer;
+use crate::{Comparison, start_cluster};
 
 fn compare(script: &str) {
     compare_in(Comparison::start(), script);
@@ -77,4 +82,40 @@ fn objects() {
     let mut comparison = Comparison::start();
     comparison.statement(include_str!("drivers/bank.sql"));
     compare_in(comparison, include_str!("cases/objects.sql"));
+}
+
+#[test]
+fn temporary() {
+    compare(include_str!("cases/temporary.sql"));
+}
+
+#[test]
+fn domains() {
+    compare(include_str!("cases/domains.sql"));
+}
+
+/// Another session sees that the table is there and no more. It goes with its session, or its instance.
+#[test]
+fn a_temporary_table_is_private_and_ends_with_its_session() {
+    let cluster = start_cluster(false);
+    let [mut watcher, mut leaver, mut victim] = [1, 1, 2].map(|it| Peer::log_in(&cluster, it));
+    for (peer, row) in [(&mut leaver, "row '1'"), (&mut victim, "row '2'")] {
+        let create = format!("create temp table own as select {}::int n", &row[4..]);
+        assert!(!peer.query(&create).is_error() && peer.query("table own").has(row));
+    }
+    assert!(watcher.query("table own").has("ERROR 42P01"));
+    let peek = "do $$ begin execute (select 'table ' || min(oid::regclass::text) from pg_class where relname = 'own'); end $$";
+    assert!(watcher.query(peek).is_refusal());
+    let mut await_count = |count: usize| {
+        let (began, row) = (Instant::now(), format!("row '{count}'"));
+        while !watcher.query("select count(*) from pg_class where relname = 'own'").has(&row) {
+            assert!(began.elapsed() < PATIENCE, "there are not {count} tables");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    await_count(2);
+    drop(leaver);
+    await_count(1);
+    cluster.kill(Process::Instance(2));
+    await_count(0);
 }

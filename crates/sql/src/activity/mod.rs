@@ -59,7 +59,7 @@ pub struct Report {
     pub blockage: Option<Blockage>,
     pub blocked_by: Vec<Pid>,
     /// The token of the holds that its transaction has on tables.
-    hold: Option<u64>,
+    pub(crate) hold: Option<u64>,
     // How long ago each began.
     pub session_age: Duration,
     pub transaction_age: Option<Duration>,

@@ -116,7 +116,10 @@ impl Binder<'_> {
         }
         match (name, &types[..]) {
             ("pg_typeof", [base]) => {
-                let base = Value::labeled(base.oid().into(), base.to_string());
+                let domain = self.catalog.domain_of(arguments[0].declared);
+                let name =
+                    domain.map_or_else(|| base.to_string(), |it| self.catalog.spell(&it.name));
+                let base = Value::labeled(arguments[0].declared.oid().into(), name);
                 return Ok(Called::Value(Expression::constant(base, Type::RegType)));
             }
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
@@ -269,19 +272,19 @@ impl Binder<'_> {
                 arguments[position] = Some(argument);
             }
         }
-        let complete =
-            routine.parameters.iter().zip(arguments).map(|(parameter, argument)| {
-                match (argument, &parameter.default) {
-                    (Some(argument), _) if parameter.is_input => {
-                        self.widen(argument, parameter.base)
-                    }
-                    (None, Some(text)) => {
-                        let default = self.stored_expression(text, parameter.base)?;
-                        self.convert(default, parameter.base, Coercion::Assignment)
-                    }
-                    _ => Ok(Expression::null(parameter.base)),
+        let complete = routine.declared_parameters().zip(arguments).map(
+            |((parameter, declared), argument)| match (argument, &parameter.default) {
+                (Some(argument), _) if parameter.is_input && declared.domain().is_some() => {
+                    self.convert(argument, declared, Coercion::Assignment)
                 }
-            });
+                (Some(argument), _) if parameter.is_input => self.widen(argument, parameter.base),
+                (None, Some(text)) => {
+                    let default = self.stored_expression(text, parameter.base)?;
+                    self.convert(default, declared, Coercion::Assignment)
+                }
+                _ => Ok(Expression::null(parameter.base)),
+            },
+        );
         let arguments = complete.collect::<Result<_>>()?;
         self.need(Object::Routine(routine.clone()), Privilege::Execute);
         self.uses.routines.push(routine.id);
@@ -310,10 +313,11 @@ impl Binder<'_> {
             unsupported!("calling a trigger function but as a trigger");
         }
         let call = self.routine_call(&candidate, given)?;
-        let results = routine.results();
+        let (results, declarations) = (routine.results(), routine.result_declarations());
         if let (false, [(name, base)]) = (routine.returns_set, &results[..]) {
             let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
             let value = self.task(task, call.arguments, *base);
+            let value = self.convert(value, declarations[0], Coercion::Assignment)?;
             return Ok(match routine.names_its_result() {
                 true => Called::Named(name.clone(), value),
                 false => Called::Value(value),
@@ -321,8 +325,11 @@ impl Binder<'_> {
         }
         self.volatile_count += usize::from(routine.volatile);
         let slots = self.allocate(results.len());
-        let column = |((name, base), slot)| (name, Expression::slot(slot, base));
-        let columns = results.into_iter().zip(slots.clone()).map(column).collect();
+        let column = |(((name, base), declared), slot)| {
+            Ok((name, self.convert(Expression::slot(slot, base), declared, Coercion::Assignment)?))
+        };
+        let columns = results.into_iter().zip(declarations).zip(slots.clone()).map(column);
+        let columns = columns.collect::<Result<_>>()?;
         Ok(Called::Rows(Node::Routine { call, slots }, columns))
     }
 

@@ -199,6 +199,9 @@ impl Binder<'_> {
             _ => {}
         }
         let object = catalog.relation(&key)?;
+        if !self.is_in_view {
+            catalog.require_own(&key)?;
+        }
         self.need(object.clone(), Privilege::Select);
         if locking.is_some() {
             self.need(object.clone(), Privilege::Update);

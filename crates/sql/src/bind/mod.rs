@@ -78,12 +78,29 @@ pub(crate) fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Type]
     Binder::new(catalog, parameters.to_vec()).plan(statement)
 }
 
-/// The columns of a query that is to define a view or a table.
+/// The insert of the rows of `query`, which is part of `plan`, into a table made for them.
+pub(crate) fn bind_filling(
+    catalog: &Catalog,
+    (plan, query): (&Plan, &Query),
+    table: Arc<Table>,
+) -> Result<Plan> {
+    let (slot_count, uses) = (plan.slot_count, plan.uses.clone());
+    let mut binder = Binder { slot_count, uses, ..Binder::new(catalog, Vec::new()) };
+    let (columns, Query { node, outputs }) =
+        (Vec::from_iter(0..table.columns.len()), query.clone());
+    let modify = binder.insertion(table, &columns, (node, outputs))?;
+    let mut filling = Plan::new(Body::Modify(Box::new(modify)), None);
+    filling.parameters.clone_from(&plan.parameters);
+    (filling.slot_count, filling.uses) = binder.finish();
+    Ok(filling)
+}
+
+/// The columns of a query that is to define a view.
 pub(crate) fn bind_view(catalog: &Catalog, query: &ast::Query) -> Result<Vec<Field>> {
     let mut binder = Binder::new(catalog, Vec::new());
     let (_, fields) = binder.result(query)?;
     if !binder.preludes.is_empty() {
-        unsupported!("a data-modifying WITH in the definition of a view or a table");
+        unsupported!("a data-modifying WITH in the definition of a view");
     }
     Ok(fields)
 }
@@ -249,6 +266,18 @@ impl<'a> Binder<'a> {
                 CopyDirection::In { table, columns } => {
                     (Body::Modify(Box::new(self.copy_in(table, columns, &copy.options)?)), None)
                 }
+                CopyDirection::OutOfTable(query, name) => {
+                    let (mut query, mut fields) = self.result(query)?;
+                    if let Ok(table) = self.catalog.table(&self.catalog.resolve(name)) {
+                        let columns = Vec::from_iter(table.live_columns().map(|(_, it)| it));
+                        for at in
+                            (0..columns.len()).rev().filter(|&at| columns[at].formula().is_some())
+                        {
+                            drop((query.outputs.remove(at), fields.remove(at)));
+                        }
+                    }
+                    (Body::CopyOut(query, copy.options.clone()), Some(fields))
+                }
                 CopyDirection::Out(query) => {
                     let (query, fields) = self.result(query)?;
                     (Body::CopyOut(query, copy.options.clone()), Some(fields))
@@ -259,7 +288,14 @@ impl<'a> Binder<'a> {
                 explained.preludes = std::mem::take(&mut self.preludes);
                 (Body::Explain(explained.explain(None)), Some(plan_fields()))
             }
-            definition => (Body::Define(Box::new(definition.clone())), None),
+            Statement::CreateTableAs { query, .. } => {
+                let source = self.result(query)?;
+                if !self.preludes.is_empty() {
+                    unsupported!("a data-modifying WITH in the definition of a table");
+                }
+                (Body::Define(Box::new(statement.clone()), Some(source)), None)
+            }
+            definition => (Body::Define(Box::new(definition.clone()), None), None),
         })
     }
 

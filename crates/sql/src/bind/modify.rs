@@ -8,7 +8,7 @@ use conclave_syntax::ast::{
 };
 use conclave_transaction::Intent;
 use conclave_value::copy::CopyOptions;
-use conclave_value::{Coercion, Result, Type, Value};
+use conclave_value::{Coercion, DeclaredType, Result, Type, Value};
 
 use super::scope::{Names, Scope};
 use super::{Binder, fields_of};
@@ -54,6 +54,7 @@ impl Binder<'_> {
             unsupported!("changing rows through a view");
         }
         let table = self.catalog.table(name)?;
+        self.catalog.require_own(name)?;
         self.need(Object::Table(table.clone()), privilege);
         Ok(table.clone())
     }
@@ -83,7 +84,12 @@ impl Binder<'_> {
             vec![Expression::constant(name, Type::Text)]
         };
         let value = match &column.default {
-            None => Expression::default(),
+            None => match self.catalog.default_of(column.declared) {
+                Some(text) => self.stored_expression(text, column.declared.base)?,
+                None => Expression::default(),
+            },
+            // Its value comes once the rest of the row is known.
+            Some(ColumnDefault::Generated(_)) => return Ok(Expression::null(column.declared)),
             Some(ColumnDefault::Text(text)) => {
                 self.stored_expression(text, column.declared.base)?
             }
@@ -131,7 +137,7 @@ impl Binder<'_> {
         Ok((modify, fields))
     }
 
-    fn insertion(
+    pub(super) fn insertion(
         &mut self,
         table: Arc<Table>,
         columns: &[usize],
@@ -165,9 +171,9 @@ impl Binder<'_> {
             if given.len() < insert.columns.len() {
                 fail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
             }
-            let explicit = targets()
-                .zip(given)
-                .filter(|(_, given)| **given && !insert.overriding_system_value);
+            let is_overridden =
+                |it: &Column| insert.overriding_system_value && it.formula().is_none();
+            let explicit = targets().zip(given).filter(|(it, given)| **given && !is_overridden(it));
             explicit.into_iter().try_for_each(|(column, _)| refuse_generated(column))
         };
         let is_bare = query.with.is_none() && query.order_by.is_empty();
@@ -210,14 +216,22 @@ impl Binder<'_> {
         options: &CopyOptions,
     ) -> Result<Modify> {
         let table = self.target(name, Privilege::Insert)?;
-        let positions = listed_columns(&table, names)?;
-        let column = |&at: &usize| (table.columns[at].name.clone(), table.columns[at].declared);
+        let mut positions = listed_columns(&table, names)?;
+        let count = positions.len();
+        positions.retain(|&at| table.columns[at].formula().is_none());
+        if positions.len() < count && !names.is_empty() {
+            fail!(INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
+        }
+        let column = |&at: &usize| {
+            (table.columns[at].name.clone(), self.catalog.underlying(table.columns[at].declared))
+        };
         let columns: Vec<_> = positions.iter().map(column).collect();
         let slots = self.allocate(columns.len());
-        let value = |(slot, (_, declared)): (_, &(_, conclave_value::DeclaredType))| {
-            Expression::slot(slot, *declared)
+        let value = |((slot, (_, declared)), &at): ((_, &(_, DeclaredType)), &usize)| {
+            self.assigned(Expression::slot(slot, *declared), &table.columns[at])
         };
-        let values = slots.clone().zip(&columns).map(value).collect();
+        let values =
+            slots.clone().zip(&columns).zip(&positions).map(value).collect::<Result<_>>()?;
         let copy = CopyIn { options: options.clone(), table: table.name.clone(), columns, slots };
         self.insertion(table, &positions, (Node::CopyIn(Box::new(copy)), values))
     }
@@ -259,6 +273,13 @@ impl Binder<'_> {
                 refuse_generated(&table.columns[position])?;
             }
             bound.push((position, self.value_for(value, &table.columns[position])?));
+        }
+        // Whoever asks which columns may change must find these too.
+        for (position, column) in table.live_columns() {
+            let is_stale = |it: &Formula| bound.iter().any(|(other, _)| it.reads(*other));
+            if column.formula().is_some_and(is_stale) && bound.iter().all(|it| it.0 != position) {
+                bound.push((position, self.default_of(column)?));
+            }
         }
         Ok(bound)
     }
@@ -365,6 +386,8 @@ fn refuse_generated(column: &Column) -> Result<()> {
             "column \"{}\" is an identity column defined as GENERATED ALWAYS",
             column.name
         );
+    } else if column.formula().is_some() {
+        fail!(GENERATED_ALWAYS, "column \"{}\" is a generated column", column.name);
     }
     Ok(())
 }

@@ -64,7 +64,7 @@ fn listed(array: &Expression) -> Option<Vec<Expression>> {
 
 fn array_type(element: DeclaredType) -> Result<DeclaredType> {
     match element.base.array() {
-        Some(base) => Ok(DeclaredType { base, ..element }),
+        Some(base) => Ok(DeclaredType { base, ..element.without_domain() }),
         None => unsupported!("an array of {element}"),
     }
 }

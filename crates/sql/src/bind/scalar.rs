@@ -134,7 +134,11 @@ impl Binder<'_> {
             }
             value.declared = (*parameter).into();
         }
-        if value.declared == target {
+        if let Some(domain) = self.catalog.domain_of(target) {
+            let check =
+                |value| Expression::new(Operation::Check(domain.clone()), vec![value], target);
+            return Ok(self.try_convert(value, domain.over, coercion)?.map(check));
+        } else if value.declared == target {
             return Ok(Some(value));
         }
         if target.base.is_reference() {

@@ -17,8 +17,9 @@ pub(crate) struct Basis {
     names: BTreeMap<String, Option<Arc<Named>>>,
     /// There was no lookup but by name.
     is_complete: bool,
-    /// Absent if it has a search path of its own.
+    /// Absent if it has a search path of its own, to which only `temporary_schema` is added.
     path: Option<SearchPath>,
+    temporary_schema: Option<String>,
     /// One more than the newest committed version in which it is known to hold.
     holds_before: AtomicU64,
 }
@@ -31,8 +32,11 @@ impl Basis {
             self.note_in(catalog);
         }
         let is_known = self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0;
-        self.path.as_ref().is_none_or(|path| *path == catalog.path)
-            && ((is_known && !catalog.is_private) || self.compare(catalog))
+        let has_path = match &self.path {
+            Some(path) => *path == catalog.path,
+            None => self.temporary_schema.as_deref() == catalog.temporary_schema(),
+        };
+        has_path && ((is_known && !catalog.is_private) || self.compare(catalog))
     }
 
     #[cold]
@@ -77,6 +81,7 @@ impl Catalog {
         let witness = Some(Mutex::new(Basis {
             is_complete: true,
             path: Some(self.path.clone()),
+            temporary_schema: self.temporary_schema().map(str::to_owned),
             ..Basis::default()
         }));
         let watched = Self { witness, ..self.with_path(self.path.clone()) };

@@ -123,6 +123,7 @@ impl Object {
             Self::Routine(it) => Arc::as_ptr(it).addr(),
             Self::Role(it) => Arc::as_ptr(it).addr(),
             Self::Schema(it) => Arc::as_ptr(it).addr(),
+            Self::Domain(it) => Arc::as_ptr(it).addr(),
             Self::Comment(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
             Self::Hold(_) => return None,

@@ -4,6 +4,7 @@
 //! A change therefore costs time and memory in proportion to itself, not to the schema.
 
 mod basis;
+mod domain;
 mod loader;
 mod lookups;
 mod names;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 pub(crate) use basis::Basis;
+pub(crate) use domain::Domain;
 pub(crate) use loader::Loader;
 pub(crate) use lookups::Change;
 pub(crate) use names::*;
@@ -295,6 +297,14 @@ impl Catalog {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.note_listing();
         self.whole().objects.values()
+    }
+
+    /// The schemas, relations and types whose keys begin so. A draft does not depend on the answer.
+    pub fn relations_from<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a Object> {
+        let entries = self.whole().objects.range(ObjectKey::Relation(prefix.to_owned())..);
+        let has_prefix =
+            move |key: &_| matches!(key, ObjectKey::Relation(it) if it.starts_with(prefix));
+        entries.take_while(move |(key, _)| has_prefix(key)).map(|(_, object)| object)
     }
 
     /// A table, a view or a sequence.

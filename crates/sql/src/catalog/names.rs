@@ -7,14 +7,15 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use conclave_syntax::ast::{TypeName, qualified, schema_of, unqualified};
+use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualified};
 use conclave_syntax::{Referent, quote_identifier};
 use conclave_value::{DeclaredType, Result, Type};
 
 use super::{Catalog, Named, Object, Routine, Schema};
-use crate::stop::{error, fail};
+use crate::stop::{error, fail, unsupported};
 
 pub(crate) const PUBLIC: &str = "public";
+pub(crate) const TEMPORARY_PREFIX: &str = "pg_temp_";
 
 /// The schemas in which names are looked for. Absent for just `public`.
 pub(crate) type SearchPath = Option<Arc<[String]>>;
@@ -36,10 +37,19 @@ fn split_names(text: &str, separator: char) -> Vec<String> {
     names
 }
 
-pub(crate) fn parse_search_path(text: &str) -> SearchPath {
+/// The session's `temporary` schema comes first, unless the text gives it a place.
+pub(crate) fn parse_search_path(text: &str, temporary: Option<&str>) -> SearchPath {
     let mut schemas = split_names(text, ',');
-    schemas.retain(|schema| !matches!(&**schema, "" | "$user" | "pg_catalog" | "pg_temp"));
+    schemas.retain(|it| !matches!(&**it, "" | "$user" | "pg_catalog") && !is_temporary(it));
+    let place = schemas.iter().position(|schema| schema == TEMPORARY);
+    schemas.retain(|schema| schema != TEMPORARY);
+    temporary.inspect(|own| schemas.insert(place.unwrap_or(0), (*own).to_owned()));
     (schemas != [PUBLIC]).then(|| schemas.into())
+}
+
+/// Whether this is the name of some session's temporary schema.
+pub(crate) fn is_temporary(schema: &str) -> bool {
+    schema.starts_with(TEMPORARY_PREFIX)
 }
 
 /// The name that a text such as `public."Orders"` spells.
@@ -79,34 +89,66 @@ impl Catalog {
     /// The keys that a name could stand for, the likeliest first.
     fn candidates<'n>(&'n self, name: &'n str) -> impl Iterator<Item = Cow<'n, str>> {
         let searched = self.path.as_deref().filter(|_| schema_of(name).is_none());
-        let only = searched.is_none().then(|| key_in(schema_name(name), unqualified(name)));
+        let schema = || self.unaliased(schema_name(name));
+        let only = searched.is_none().then(|| key_in(schema(), unqualified(name)));
         searched.into_iter().flatten().map(|schema| key_in(schema, name)).chain(only)
     }
 
-    fn resolve_as<'n>(&'n self, name: &'n str, is_meant: fn(&Named) -> bool) -> Cow<'n, str> {
+    /// A temporary routine is found only by its full name.
+    fn lasting_candidates<'n>(&'n self, name: &'n str) -> impl Iterator<Item = Cow<'n, str>> {
+        let is_lasting = |key: &Cow<str>| !is_temporary(schema_name(key));
+        self.candidates(name).filter(move |key| schema_of(name).is_some() || is_lasting(key))
+    }
+
+    /// That of the session, if it has come to need one.
+    pub fn temporary_schema(&self) -> Option<&str> {
+        self.path.as_deref()?.iter().map(String::as_str).find(|schema| is_temporary(schema))
+    }
+
+    fn unaliased<'n>(&'n self, schema: &'n str) -> &'n str {
+        self.temporary_schema().filter(|_| schema == TEMPORARY).unwrap_or(schema)
+    }
+
+    /// Only its own session may use a temporary object.
+    pub fn require_own(&self, key: &str) -> Result<()> {
+        match schema_of(key).filter(|schema| is_temporary(schema)) {
+            Some(schema) if self.temporary_schema() != Some(schema) => {
+                fail!(FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn resolve_as<'n>(
+        &'n self,
+        name: &'n str,
+        mut candidates: impl Iterator<Item = Cow<'n, str>>,
+        is_meant: fn(&Named) -> bool,
+    ) -> Cow<'n, str> {
         if self.path.is_none() && schema_of(name).is_none() {
             return name.into();
         }
-        let found = self.candidates(name).find(|key| self.named(key).is_some_and(is_meant));
+        let found = candidates.find(|key| self.named(key).is_some_and(is_meant));
         found
-            .or_else(|| self.candidates(name).next())
+            .or_else(|| self.lasting_candidates(name).next())
             .unwrap_or_else(|| qualified("pg_catalog", name).into())
     }
 
     /// The key of the relation, index or type that a client's name means; or, if there is none, a
     /// key that has nothing.
     pub fn resolve<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
-        self.resolve_as(name, |named| named.relation.is_some() || named.indexed.is_some())
+        let is_meant = |named: &Named| named.relation.is_some() || named.indexed.is_some();
+        self.resolve_as(name, self.candidates(name), is_meant)
     }
 
     pub fn resolve_routine<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
-        self.resolve_as(name, |named| !named.overloads.is_empty())
+        self.resolve_as(name, self.lasting_candidates(name), |named| !named.overloads.is_empty())
     }
 
     /// All that a call could mean. One in an earlier schema hides those with the same arguments.
     pub fn visible_routines(&self, name: &str) -> Vec<&Arc<Routine>> {
         let mut visible: Vec<&Arc<Routine>> = Vec::new();
-        for routine in self.candidates(name).flat_map(|key| self.overloads(&key)) {
+        for routine in self.lasting_candidates(name).flat_map(|key| self.overloads(&key)) {
             let hides = |it: &&Arc<Routine>| {
                 it.name != routine.name && it.input_types() == routine.input_types()
             };
@@ -125,16 +167,22 @@ impl Catalog {
         }
     }
 
-    /// Those of the search path that exist.
+    /// Those of the search path that exist, but for the temporary one.
     pub fn searched_schemas(&self) -> impl Iterator<Item = &str> {
         let listed = self.path.iter().flat_map(|path| path.iter().map(String::as_str));
         let all = listed.chain(self.path.is_none().then_some(PUBLIC));
-        all.filter(|schema| *schema == PUBLIC || self.schema(schema).is_some())
+        all.filter(|schema| {
+            *schema == PUBLIC || (!is_temporary(schema) && self.schema(schema).is_some())
+        })
     }
 
     /// The key for a new object.
     pub fn place(&self, name: &str) -> Result<String> {
-        match schema_of(name).or_else(|| self.searched_schemas().next()) {
+        self.require_own(name)?;
+        match schema_of(name)
+            .map(|it| self.unaliased(it))
+            .or_else(|| self.searched_schemas().next())
+        {
             None => fail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
             Some(schema) if schema != PUBLIC && self.schema(schema).is_none() => {
                 fail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")
@@ -157,7 +205,11 @@ impl Catalog {
             TypeName::BuiltIn(declared) => return Ok(*declared),
             TypeName::Named { name, is_array } => (name, *is_array),
         };
-        let base = self.relation(&self.resolve(name)).ok().and_then(Object::own_type);
+        let base = match self.relation(&self.resolve(name)) {
+            Ok(Object::Domain(_)) if is_array => unsupported!("an array of a domain"),
+            Ok(Object::Domain(domain)) => return Ok(domain.declared()),
+            object => object.ok().and_then(Object::own_type),
+        };
         let base = if is_array { base.and_then(Type::array) } else { base };
         Ok(base.ok_or_else(|| error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))?.into())
     }

@@ -1,4 +1,5 @@
-//! What the catalog holds, besides tables. All of it is stored by the position of its fields.
+//! What the catalog holds, besides tables. All of it is stored by the position of its fields, and
+//! `store` says how one is added.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,10 +7,10 @@ use std::sync::Arc;
 use conclave_syntax::ast::{self, Privilege};
 use conclave_transaction::TreeId;
 use conclave_types::{Member, number_type};
-use conclave_value::{DeclaredType, Shape, Type, UserType};
+use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
-use super::Table;
+use super::{Domain, Table};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Object {
@@ -23,6 +24,7 @@ pub(crate) enum Object {
     Type(Type),
     Schema(Arc<Schema>),
     Comment(Arc<Comment>),
+    Domain(Arc<Domain>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub(crate) struct Schema {
     pub oid: Oid,
     pub name: String,
     pub grants: Grants,
+    /// The instance of the session whose temporary objects it holds.
+    pub host: Option<Member>,
 }
 
 impl Schema {
@@ -75,6 +79,7 @@ impl Object {
             Self::Role(role) => ObjectKey::Role(role.name.clone()),
             Self::Hold(hold) => ObjectKey::Hold(hold.tree),
             Self::Type(base) => ObjectKey::Relation(base.internal_name().to_owned()),
+            Self::Domain(domain) => ObjectKey::Relation(domain.name.clone()),
             Self::Schema(schema) => ObjectKey::Relation(Schema::key(&schema.name)),
             Self::Comment(comment) => ObjectKey::Comment(comment.oid, comment.column),
         }
@@ -88,6 +93,7 @@ impl Object {
             Self::Routine(routine) => &routine.name,
             Self::Role(role) => &role.name,
             Self::Type(base) => base.internal_name(),
+            Self::Domain(domain) => &domain.name,
             Self::Schema(schema) => &schema.name,
             Self::Hold(_) | Self::Comment(_) => "",
         }
@@ -106,14 +112,21 @@ impl Object {
     }
 
     /// Those of its columns, fields or parameters.
-    pub fn types(&self) -> Vec<Type> {
+    pub fn declarations(&self) -> Vec<DeclaredType> {
         match self {
-            Self::Table(table) => table.live_columns().map(|(_, it)| it.declared.base).collect(),
-            Self::View(view) => view.columns.iter().map(|it| it.declared.base).collect(),
-            Self::Routine(it) => it.parameters.iter().map(|it| it.base).chain(it.returns).collect(),
-            Self::Type(base) => base.fields().into_iter().flatten().map(|it| it.1.base).collect(),
+            Self::Table(table) => table.live_columns().map(|(_, it)| it.declared).collect(),
+            Self::View(view) => view.columns.iter().map(|it| it.declared).collect(),
+            Self::Routine(it) => {
+                it.declared_parameters().map(|it| it.1).chain(it.result_declarations()).collect()
+            }
+            Self::Type(base) => base.fields().into_iter().flatten().map(|it| it.1).collect(),
+            Self::Domain(domain) => vec![domain.over],
             _ => Vec::new(),
         }
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.declarations().into_iter().map(|it| it.base).collect()
     }
 
     /// The type that has its name.
@@ -147,6 +160,7 @@ impl Object {
             Self::View(it) => {
                 Arc::make_mut(it).columns.iter_mut().for_each(|it| renew(&mut it.declared.base))
             }
+            Self::Domain(domain) => renew(&mut Arc::make_mut(domain).over.base),
             Self::Routine(routine) => {
                 let Routine { parameters, returns, .. } = Arc::make_mut(routine);
                 parameters.iter_mut().map(|it| &mut it.base).chain(returns).for_each(renew);
@@ -169,6 +183,7 @@ impl Object {
             Self::Sequence(sequence) => sequence.oid,
             Self::Routine(routine) => routine.oid,
             Self::Role(role) => role.oid,
+            Self::Domain(domain) => domain.oid,
             Self::Schema(schema) => schema.oid,
             Self::Type(base) => base.oid() - 1,
             Self::Hold(_) | Self::Comment(_) => NEW_OID,
@@ -179,6 +194,7 @@ impl Object {
     pub fn oids(&self) -> Vec<Oid> {
         match self {
             Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
+            Self::Domain(it) => it.checks.iter().map(|check| check.oid).chain([it.oid]).collect(),
             Self::Hold(_) | Self::Comment(_) => Vec::new(),
             _ => vec![self.oid()],
         }
@@ -187,6 +203,10 @@ impl Object {
     pub(super) fn oids_mut(&mut self) -> Vec<&mut Oid> {
         vec![match self {
             Self::Table(table) => return Arc::make_mut(table).oids_mut().collect(),
+            Self::Domain(domain) => {
+                let Domain { oid, checks, .. } = Arc::make_mut(domain);
+                return [oid].into_iter().chain(checks.iter_mut().map(|it| &mut it.oid)).collect();
+            }
             Self::View(view) => &mut Arc::make_mut(view).oid,
             Self::Sequence(sequence) => &mut Arc::make_mut(sequence).oid,
             Self::Routine(routine) => &mut Arc::make_mut(routine).oid,
@@ -206,6 +226,7 @@ impl Object {
             Self::Role(role) => format!("role {}", role.name),
             Self::Hold(hold) => format!("hold of instance {}", hold.member),
             Self::Type(base) => format!("type {base}"),
+            Self::Domain(domain) => format!("type {}", domain.name),
             Self::Schema(schema) => format!("schema {}", schema.name),
             Self::Comment(_) => "a comment".to_owned(),
         }
@@ -352,6 +373,8 @@ pub(crate) struct Routine {
     /// As `SET search_path` gave it.
     pub search_path: Option<String>,
     pub grants: Grants,
+    /// Those of the parameters, by their positions. That of the result follows them.
+    pub domains: BTreeMap<usize, Oid>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -367,6 +390,24 @@ pub(crate) struct Parameter {
 }
 
 impl Routine {
+    fn declared_at(&self, position: usize, base: Type) -> DeclaredType {
+        DeclaredType { base, modifier: self.domains.get(&position).copied().map(Modifier::Domain) }
+    }
+
+    pub fn declared_parameters(&self) -> impl Iterator<Item = (&Parameter, DeclaredType)> {
+        self.parameters.iter().enumerate().map(|(at, it)| (it, self.declared_at(at, it.base)))
+    }
+
+    /// For each of [`Routine::results`].
+    pub fn result_declarations(&self) -> Vec<DeclaredType> {
+        let outputs =
+            Vec::from_iter(self.declared_parameters().filter(|it| it.0.is_output).map(|it| it.1));
+        match self.returns {
+            Some(base) if outputs.is_empty() => vec![self.declared_at(self.parameters.len(), base)],
+            _ => outputs,
+        }
+    }
+
     pub fn kind(&self) -> &'static str {
         if self.is_procedure { "procedure" } else { "function" }
     }

@@ -6,6 +6,9 @@
 //! | `1`, an [`ObjectKey`] | an [`Object`] |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
+//!
+//! An older format is read as it is. So a new field goes at the very end of its object, and a zero
+//! byte must decode as what it was before it existed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,7 +19,8 @@ use conclave_types::codec;
 use super::{Catalog, Contents, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion};
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
+const OLDEST_FORMAT: u8 = 5;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
@@ -40,21 +44,22 @@ fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Flow<T> {
 }
 
 fn decode_object(bytes: &[u8]) -> Flow<Object> {
-    let mut object = decode(bytes)?;
+    // No object has gained more than one field.
+    let mut object = decode(bytes).or_else(|_| decode(&[bytes, &[0]].concat()))?;
     prepare(&mut object).map(|()| object)
 }
 
 pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
     match transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await? {
         None => Ok(SchemaVersion::default()),
-        Some([FORMAT, rest @ ..])
+        Some([OLDEST_FORMAT..=FORMAT, rest @ ..])
             if let Some((version, [_, _, _, _])) = rest.split_first_chunk() =>
         {
             Ok(SchemaVersion(u64::from_le_bytes(*version)))
         }
-        Some([format, ..]) if *format != FORMAT => fail!(
+        Some([format, ..]) if !(OLDEST_FORMAT..=FORMAT).contains(format) => fail!(
             DATA_CORRUPTED,
-            "the catalog has format {format}, and this program knows only format {FORMAT}"
+            "the catalog has format {format}, and this program knows only formats {OLDEST_FORMAT} to {FORMAT}"
         ),
         Some(_) => fail!(DATA_CORRUPTED, "the catalog's version is damaged"),
     }
@@ -169,8 +174,10 @@ pub(crate) async fn write_change(
 }
 
 fn prepare(object: &mut Object) -> Flow<()> {
-    if let Object::Table(table) = object {
-        Arc::make_mut(table).bind_formulas()?;
+    match object {
+        Object::Table(table) => Arc::make_mut(table).bind_formulas()?,
+        Object::Domain(domain) => Arc::make_mut(domain).bind_formulas()?,
+        _ => {}
     }
     Ok(())
 }

@@ -10,13 +10,13 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{Deferral, ReferentialAction, unqualified};
+use conclave_syntax::ast::{Deferral, OnCommit, ReferentialAction, unqualified};
 use conclave_transaction::{Prefixer, TreeId};
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
-use super::{Grants, Oid, RoutineId, beside};
-use crate::bind::bind_formula;
+use super::{Catalog, Grants, Oid, RoutineId, beside};
+use crate::bind::{Binder, bind_formula};
 use crate::plan::Expression;
 use crate::stop::{error, fail};
 
@@ -39,6 +39,19 @@ pub(crate) struct Table {
     /// In the order of their names, which is that in which they fire.
     pub triggers: Vec<Trigger>,
     pub grants: Grants,
+    #[serde(with = "StoredOnCommit")]
+    pub on_commit: OnCommit,
+    /// The generated columns, with their formulas converted to their types.
+    #[serde(skip)]
+    pub generated: Vec<(usize, Expression)>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "OnCommit")]
+enum StoredOnCommit {
+    PreserveRows,
+    DeleteRows,
+    Drop,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,8 +70,25 @@ pub(crate) struct Column {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ColumnDefault {
     Text(String),
-    Serial { sequence: String },
-    Identity { sequence: String, always: bool },
+    Serial {
+        sequence: String,
+    },
+    Identity {
+        sequence: String,
+        always: bool,
+    },
+    /// The column always has this value, which reads no other such column.
+    Generated(Formula),
+}
+
+impl Column {
+    pub fn formula(&self) -> Option<&Formula> {
+        if let Some(ColumnDefault::Generated(formula)) = &self.default {
+            Some(formula)
+        } else {
+            None
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,7 +119,7 @@ pub(crate) struct Check {
 }
 
 /// An expression of one row.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Formula {
     pub text: String,
     /// The columns that the text names, by the names they had then.
@@ -343,9 +373,33 @@ impl Table {
             Ok(())
         };
         self.checks.iter_mut().try_for_each(|check| bind(&mut check.condition, true))?;
+        self.generated.clear();
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            if let Some(ColumnDefault::Generated(formula)) = &mut column.default {
+                bind(formula, false)?;
+                let (value, catalog) = (formula.bound.clone(), Catalog::default());
+                let value = Binder::new(&catalog, Vec::new()).assigned(value, column)?;
+                self.generated.push((position, value));
+            }
+        }
         for index in &mut self.indexes {
             index.predicate.iter_mut().try_for_each(|predicate| bind(predicate, true))?;
             index.expressions.iter_mut().try_for_each(|part| bind(part, false))?;
+        }
+        Ok(())
+    }
+
+    /// The first generated column that reads this one.
+    pub fn generated_from(&self, column: usize) -> Option<(usize, &Column)> {
+        self.live_columns().find(|(_, it)| it.formula().is_some_and(|it| it.reads(column)))
+    }
+
+    /// Gives the generated columns their values.
+    #[inline]
+    pub fn generate(&self, row: &mut [Value]) -> Result<()> {
+        for (column, value) in &self.generated {
+            // The formulas are immutable, so no context can matter.
+            row[*column] = value.evaluate(row, &Context::default())?;
         }
         Ok(())
     }

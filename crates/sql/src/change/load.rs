@@ -409,6 +409,8 @@ impl Changer<'_, '_> {
                 row.resize(new.columns.len(), Value::Null);
                 row[*column] = self.executor.value(value, frame).await?;
             }
+            row.resize(new.columns.len(), Value::Null);
+            new.generate(&mut row)?;
             if new.key.is_empty() {
                 row.push(opaque_key.unwrap_or_else(|| {
                     Value::Bytes(self.executor.engine.database().unique_key()[..].into())

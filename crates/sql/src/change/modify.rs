@@ -238,7 +238,13 @@ impl Changer<'_, '_> {
                     frame.slots[modify.new + column] = self.executor.value(value, frame).await?;
                 }
             }
-            Action::Delete { .. } => {}
+            Action::Delete { .. } => return Ok(()),
+        }
+        // A trigger may yet change what they are made from, and `apply` sees to that.
+        if !modify.table.generated.is_empty()
+            && !modify.table.triggers.iter().any(|it| it.is_enabled)
+        {
+            modify.table.generate(&mut frame.slots[modify.new..])?;
         }
         Ok(())
     }
@@ -434,6 +440,7 @@ impl Changer<'_, '_> {
         let row =
             self.assigned_row(modify.before_image(frame).to_vec(), assignments, frame).await?;
         frame.restore(modify.new.., &row);
+        modify.table.generate(&mut frame.slots[modify.new..])?;
         Ok(Some(true))
     }
 

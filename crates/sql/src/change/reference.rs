@@ -315,6 +315,7 @@ impl Changer<'_, '_> {
                 }
                 Box::pin(self.verify_unchanged(child, row)).await?;
             }
+            changed.as_deref_mut().map(|row| child.generate(row)).transpose()?;
             self.write_row(child, Some(row), changed.as_deref()).await?;
         }
         if has_triggers {
@@ -334,7 +335,11 @@ impl Changer<'_, '_> {
         use conclave_value::{Cast, Coercion, Type};
         let mut row = row.to_vec();
         for (&column, value) in columns.iter().zip(values) {
-            let declared = table.columns[column].declared;
+            let own = table.columns[column].declared;
+            let declared = self.executor.catalog().underlying(own);
+            for domain in self.executor.catalog().domains_of(own) {
+                domain.check(value, &self.executor.work.context)?;
+            }
             let widest = if declared.base.is_integer() { Type::Int8 } else { declared.base };
             let cast =
                 Cast::find(widest, declared, Coercion::Assignment).expect("the types are akin");

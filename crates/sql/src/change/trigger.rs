@@ -82,7 +82,8 @@ impl Changer<'_, '_> {
         let arguments: Vec<_> =
             arguments.into_iter().map(|it| Expression::constant(it, Type::Void)).collect();
         let (mut frame, mut rows) = (Frame::default(), RowStore::default());
-        frame.nesting = NESTING;
+        // The change goes on afterwards, by the table's definition as it was.
+        (frame.nesting, frame.reads_tables) = (NESTING, trigger.is_before);
         (self.executor.caller)(self.executor, trigger.routine(), &arguments, &mut frame, &mut rows)
             .await?;
         Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
@@ -121,6 +122,7 @@ impl Changer<'_, '_> {
                     .for_each(|((at, _), value)| new[at] = value.clone());
             }
         }
+        new.map(|row| table.generate(row)).transpose()?;
         Ok(true)
     }
 

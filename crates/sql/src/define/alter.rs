@@ -7,11 +7,11 @@ use conclave_value::Value;
 
 use super::Definer;
 use super::drop::depended_on;
-use super::table::{append_constraint, validate_default};
+use super::table::{append_constraint, bind_generated, validate_default};
 use crate::bind::Binder;
 use crate::catalog::*;
 use crate::execute::Frame;
-use crate::stop::{Flow, error, fail};
+use crate::stop::{Flow, Stop, error, fail};
 
 impl Definer<'_, '_> {
     pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Flow<()> {
@@ -71,8 +71,14 @@ impl Definer<'_, '_> {
             }
             AlterAction::SetDefault { column, default } => {
                 let column = &mut new.columns[old.column(column)?];
-                if let Some(ColumnDefault::Identity { .. }) = column.default {
-                    fail!(SYNTAX_ERROR, "column \"{}\" is an identity column", column.name);
+                if let Some(ColumnDefault::Identity { .. } | ColumnDefault::Generated(_)) =
+                    column.default
+                {
+                    fail!(
+                        SYNTAX_ERROR,
+                        "column \"{}\" is an identity or a generated column",
+                        column.name
+                    );
                 }
                 column.default =
                     default.as_ref().map(|value| ColumnDefault::Text(value.text.clone()));
@@ -114,6 +120,10 @@ impl Definer<'_, '_> {
         let mut new = Table::clone(old);
         self.append_column(&mut new, definition).await?;
         let width = new.columns.len();
+        if new.columns[width - 1].formula().is_some() {
+            bind_generated(&mut new, width - 1, &self.executor.work.context)?;
+            return self.changer().rebuild(old, new, &[Path::Primary], None).await;
+        }
         let column = new.columns.last_mut().expect("it was just added");
         let (default, slot_count) = {
             let mut binder = Binder::new(self.catalog(), vec![conclave_value::Type::Void; width]);
@@ -126,7 +136,14 @@ impl Definer<'_, '_> {
                 .rebuild(old, new, &[Path::Primary], Some((width - 1, &default, &mut frame)))
                 .await;
         }
-        column.missing = self.executor.value(&default, &mut frame).await?;
+        column.missing = match self.executor.value(&default, &mut frame).await {
+            // A domain objects to its value only if there is a row.
+            Err(Stop::Error(_)) if column.declared.domain().is_some() => {
+                let filler = Some((width - 1, &default, &mut frame));
+                return self.changer().rebuild(old, new, &[Path::Primary], filler).await;
+            }
+            value => value?,
+        };
         if column.not_null && column.missing.is_null() {
             self.changer().put_verified(old, new).await
         } else {
@@ -225,6 +242,15 @@ impl Definer<'_, '_> {
         position: usize,
         cascade: bool,
     ) -> Flow<()> {
+        if let Some((user, column)) = old.generated_from(position) {
+            if !cascade {
+                let what = format!("column {}", old.columns[position].name);
+                return Err(depended_on(&what, &format!("column {}", column.name)).into());
+            }
+            Box::pin(self.drop_column(old, user, cascade)).await?;
+            let rest = self.catalog().table(&old.name)?.clone();
+            return Box::pin(self.drop_column(&rest, position, cascade)).await;
+        }
         let keys = old
             .foreign_keys
             .iter()

@@ -107,6 +107,16 @@ impl Definer<'_, '_> {
                 };
                 self.remove(&self.catalog().relation(&sequence)?.clone()).await?;
             }
+            AlterAction::DropExpression { column, if_exists } => {
+                let default = new.columns[old.column(column)?].default.take();
+                if !matches!(default, Some(ColumnDefault::Generated(_))) {
+                    let error = error!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "column \"{column}\" is not a stored generated column"
+                    );
+                    return self.excuse(error, *if_exists);
+                }
+            }
             AlterAction::EnableTrigger { name, is_enabled } => {
                 name.as_ref().map(|name| super::triggers::find_trigger(old, name)).transpose()?;
                 let meant = new
@@ -152,6 +162,9 @@ impl Definer<'_, '_> {
         using: Option<&ast::Sourced<ast::Expr>>,
     ) -> Flow<()> {
         let (mut new, was) = (Table::clone(old), &old.columns[position]);
+        if was.formula().is_some() || old.generated_from(position).is_some() {
+            unsupported!("changing the type of a generated column, or of one that it uses,");
+        }
         new.columns[position].declared = declared;
         let column = ast::Expr {
             kind: ast::ExprKind::Column { table: None, name: was.name.clone() },

@@ -42,9 +42,16 @@ pub(super) fn find_object(
             None => fail!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"),
             found => found.cloned().map(Object::Schema),
         },
-        ObjectKind::Type => {
-            catalog.relation(name).ok().filter(|it| matches!(it, Object::Type(_))).cloned()
-        }
+        ObjectKind::Type => catalog
+            .relation(name)
+            .ok()
+            .filter(|it| matches!(it, Object::Type(_) | Object::Domain(_)))
+            .cloned(),
+        ObjectKind::Domain => match catalog.relation(name) {
+            Ok(domain @ Object::Domain(_)) => Some(domain.clone()),
+            Ok(_) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain"),
+            Err(_) => None,
+        },
         ObjectKind::Trigger => {
             let table = catalog.table(wanted.table.as_deref().unwrap_or_default())?;
             super::triggers::find_trigger(table, name)
@@ -196,11 +203,15 @@ impl Definer<'_, '_> {
                     );
                 }
             }
+            Object::Domain(domain) => Box::pin(self.drop_users_of_domain(domain, cascade)).await?,
             Object::Routine(routine) => self.drop_triggers_of(routine, cascade).await?,
             _ => {}
         }
         self.drop_users_of_type(object, cascade).await?;
-        if matches!(object, Object::Sequence(_) | Object::Routine(_) | Object::Type(_)) {
+        if matches!(
+            object,
+            Object::Sequence(_) | Object::Routine(_) | Object::Type(_) | Object::Domain(_)
+        ) {
             self.drop_broken_defaults(&what, cascade).await?;
         }
         self.drop_broken_views(object.name(), &what, cascade).await

@@ -25,6 +25,7 @@ impl Definer<'_, '_> {
                     ("pg_class", table.oid_of(path.expect("it was found by that")), 0)
                 }
                 Object::Type(base) => ("pg_type", base.oid(), 0),
+                Object::Domain(domain) => ("pg_type", domain.declared().oid(), 0),
                 Object::Routine(routine) => ("pg_proc", routine.oid, 0),
                 Object::Schema(schema) => ("pg_namespace", schema.oid, 0),
                 Object::Role(role) => ("pg_authid", role.oid, 0),
@@ -85,7 +86,12 @@ impl Definer<'_, '_> {
             (ObjectKind::Table | ObjectKind::View, Ok(_)) => ObjectKind::Table,
             _ => self.address(kind, name).map(|_| kind)?,
         };
-        if !is_role || matches!(kind, ObjectKind::Type | ObjectKind::Index | ObjectKind::Role) {
+        if !is_role
+            || matches!(
+                kind,
+                ObjectKind::Type | ObjectKind::Domain | ObjectKind::Index | ObjectKind::Role
+            )
+        {
             return Ok(());
         }
         let (objects, roles) = (Some(vec![name.clone()]), vec![owner.to_owned()]);

@@ -3,12 +3,15 @@
 mod alter;
 mod callers;
 mod columns;
+mod domains;
 mod drop;
 mod labels;
+mod likeness;
 mod names;
 mod objects;
 mod roles;
 mod table;
+mod temporary;
 mod triggers;
 mod types;
 
@@ -18,7 +21,8 @@ use conclave_value::SqlError;
 use crate::Severity;
 use crate::catalog::Catalog;
 use crate::change::Changer;
-use crate::execute::{Executor, Outcome};
+use crate::execute::{Executor, Frame, Outcome};
+use crate::plan::{Body, Plan};
 use crate::stop::{Flow, error, fail, unsupported};
 
 /// Runs one statement that changes the schema.
@@ -41,8 +45,11 @@ impl<'e, 'a> Definer<'e, 'a> {
 }
 
 impl Definer<'_, '_> {
-    pub async fn define(&mut self, statement: &Statement) -> Flow<Outcome> {
-        let statement = &names::resolve_names(self.catalog(), statement)?;
+    pub async fn define(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<Outcome> {
+        let Body::Define(statement, _) = &plan.body else { unreachable!("it defines nothing") };
+        let statement = &mut Statement::clone(statement);
+        Box::pin(self.provide_for_temporary(statement)).await?;
+        names::resolve_names(self.catalog(), statement)?;
         match statement {
             Statement::Lock(tables) => {
                 for name in tables {
@@ -75,22 +82,27 @@ impl Definer<'_, '_> {
             Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
             _ => self.require_administrator()?,
         }
+        self.begin_change()?;
+        if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
+            return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
+        }
+        self.change_schema(statement).await
+    }
+
+    fn begin_change(&mut self) -> Flow<()> {
         self.executor.identity()?;
         self.executor.refuse_if_read_only("a change of schema")?;
         if self.executor.open_statements > 0 {
             unsupported!("changing the schema while a statement is reading tables");
         }
         self.executor.work.expect_writes();
-        self.change_schema(statement).await
+        Ok(())
     }
 
     async fn change_schema(&mut self, statement: &Statement) -> Flow<Outcome> {
         let verb = match statement {
             Statement::CreateTable(create) => {
                 self.create_table(create).await.map(|()| "CREATE TABLE")
-            }
-            Statement::CreateTableAs { name, if_not_exists, columns, query } => {
-                return Box::pin(self.create_table_as(name, *if_not_exists, columns, query)).await;
             }
             Statement::AlterTable(alter) => {
                 Box::pin(self.alter_table(alter)).await.map(|()| "ALTER TABLE")
@@ -133,8 +145,9 @@ impl Definer<'_, '_> {
 
     async fn change_rarer_part(&mut self, statement: &Statement) -> Flow<&'static str> {
         match statement {
-            Statement::CreateType { name, definition } => {
-                self.create_type(name, definition).await.map(|()| "CREATE TYPE")
+            Statement::CreateType { name, definition } => self.create_type(name, definition).await,
+            Statement::AlterDomain { name, action } => {
+                self.alter_domain(name, action).await.map(|()| "ALTER DOMAIN")
             }
             Statement::AddLabel(add) => self.add_label(add).await.map(|()| "ALTER TYPE"),
             Statement::CreateTrigger(create) => {
@@ -206,6 +219,7 @@ fn tags(kind: ObjectKind) -> [&'static str; 2] {
         ObjectKind::Routine => ["ALTER ROUTINE", "DROP ROUTINE"],
         ObjectKind::Role => ["ALTER ROLE", "DROP ROLE"],
         ObjectKind::Type => ["ALTER TYPE", "DROP TYPE"],
+        ObjectKind::Domain => ["ALTER DOMAIN", "DROP DOMAIN"],
         ObjectKind::Schema => ["ALTER SCHEMA", "DROP SCHEMA"],
         ObjectKind::Trigger => ["ALTER TRIGGER", "DROP TRIGGER"],
     }

@@ -6,13 +6,12 @@
 use conclave_syntax::ast::*;
 use conclave_value::Result;
 
-use crate::catalog::{Catalog, beside, spell_fully};
+use crate::catalog::{Catalog, beside, is_temporary, schema_name, spell_fully};
 
 struct Resolver<'c>(&'c Catalog);
 
-pub(super) fn resolve_names(catalog: &Catalog, statement: &Statement) -> Result<Statement> {
-    let mut statement = statement.clone();
-    Resolver(catalog).statement(&mut statement).map(|()| statement)
+pub(super) fn resolve_names(catalog: &Catalog, statement: &mut Statement) -> Result<()> {
+    Resolver(catalog).statement(statement)
 }
 
 impl Resolver<'_> {
@@ -31,8 +30,9 @@ impl Resolver<'_> {
     fn statement(&self, statement: &mut Statement) -> Result<()> {
         use Statement::*;
         match statement {
-            CreateTable(create) => {
+            CreateTable(create) | CreateTableAs { table: create, .. } => {
                 self.place(&mut create.name)?;
+                create.likenesses.iter_mut().for_each(|like| self.old(&mut like.table));
                 create.columns.iter_mut().try_for_each(|column| self.column(column))?;
                 create
                     .constraints
@@ -62,7 +62,12 @@ impl Resolver<'_> {
                 create.function = self.0.resolve_routine(&create.function).into_owned();
                 create.condition.iter_mut().try_for_each(|it| self.text(it))?;
             }
-            CreateTableAs { name, .. } | CreateType { name, .. } => self.place(name)?,
+            CreateType { name, definition: TypeDefinition::Domain(_, actions) } => {
+                self.place(name)?;
+                actions.iter_mut().try_for_each(|action| self.domain_action(action))?;
+            }
+            AlterDomain { name, action } => self.domain_action(action).map(|()| self.old(name))?,
+            CreateType { name, .. } => self.place(name)?,
             CreateSequence { name, options, .. } => {
                 self.place(name).and_then(|()| self.options(options))?
             }
@@ -99,6 +104,15 @@ impl Resolver<'_> {
         }
     }
 
+    fn domain_action(&self, action: &mut DomainAction) -> Result<()> {
+        match action {
+            DomainAction::SetDefault(Some(it)) | DomainAction::AddCheck { condition: it, .. } => {
+                self.text(it)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn options(&self, options: &mut SequenceOptions) -> Result<()> {
         options.owner.iter_mut().flatten().for_each(|(table, _)| self.old(table));
         options.name.iter_mut().try_for_each(|name| self.place(name))
@@ -106,7 +120,7 @@ impl Resolver<'_> {
 
     fn column(&self, column: &mut ColumnDefinition) -> Result<()> {
         match &mut column.default {
-            Some(ColumnDefault::Expr(value)) => self.text(value),
+            Some(ColumnDefault::Expr(value) | ColumnDefault::Generated(value)) => self.text(value),
             Some(ColumnDefault::Identity { options, .. }) => self.options(options),
             _ => Ok(()),
         }
@@ -117,7 +131,8 @@ impl Resolver<'_> {
             ConstraintKind::Check(condition) => self.text(condition)?,
             // A table that is being created may refer to itself.
             ConstraintKind::ForeignKey(key)
-                if self.0.place(&key.parent).is_ok_and(|it| it == table) =>
+                if self.0.place(&key.parent).is_ok_and(|it| it == table)
+                    || (is_temporary(schema_name(table)) && key.parent == unqualified(table)) =>
             {
                 table.clone_into(&mut key.parent)
             }

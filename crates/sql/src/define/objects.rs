@@ -175,6 +175,9 @@ impl Definer<'_, '_> {
         }
         let is_same = |other: &&Arc<Routine>| other.input_types() == routine.input_types();
         if let Some(old) = self.catalog().overloads(name).iter().find(is_same) {
+            if old.domains != routine.domains {
+                unsupported!("two functions that differ only in domains");
+            }
             if !create.or_replace {
                 fail!(
                     DUPLICATE_FUNCTION,
@@ -215,12 +218,12 @@ impl Definer<'_, '_> {
 }
 
 fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
-    let mut parameters = Vec::new();
+    let (mut parameters, mut domains) = (Vec::new(), std::collections::BTreeMap::new());
     for ast::RoutineParameter { name, mode, declared, default } in &create.parameters {
-        let (base, is_input) = (
-            catalog.declared(declared)?.base,
-            !matches!(mode, ParameterMode::Out | ParameterMode::Table),
-        );
+        let declared = catalog.declared(declared)?;
+        let base = declared.base;
+        domains.extend(declared.domain().map(|it| (parameters.len(), it)));
+        let is_input = !matches!(mode, ParameterMode::Out | ParameterMode::Table);
         let is_variadic = *mode == ParameterMode::Variadic;
         if (is_variadic && base.element().is_none())
             || (is_input && parameters.iter().any(|it: &Parameter| it.is_variadic))
@@ -240,18 +243,16 @@ fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
             default: default.as_ref().map(|default| default.text.clone()),
         });
     }
+    let returned = create.returns.as_ref().map(|it| catalog.declared(it)).transpose()?;
+    domains.extend(returned.and_then(|it| it.domain()).map(|it| (parameters.len(), it)));
     Ok(Routine {
         oid: NEW_OID,
         id: RoutineId(catalog.version.next().0),
         name: create.name.clone(),
         is_procedure: create.is_procedure,
         parameters,
-        returns: create
-            .returns
-            .as_ref()
-            .map(|it| catalog.declared(it))
-            .transpose()?
-            .map(|it| it.base),
+        returns: returned.map(|it| it.base),
+        domains,
         returns_set: create.returns_set,
         is_sql: create.language == Language::Sql,
         body: create.body.clone(),

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction, Statement};
+use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction};
 use conclave_transaction::Allowance;
 use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::Definer;
 use super::invent_name;
-use crate::bind::{Binder, bind, bind_formula, bind_view};
+use crate::bind::{Binder, bind_filling, bind_formula};
 use crate::catalog::*;
 use crate::execute::{Frame, Outcome, RowStore};
+use crate::plan::{Body, Plan};
 use crate::stop::{Flow, error, fail, unsupported};
 
 const COLUMNS_MAX: usize = 1600;
@@ -20,10 +21,15 @@ impl Definer<'_, '_> {
         if !self.claim_name(&create.name, create.if_not_exists)? {
             return Ok(());
         }
+        if create.on_commit.is_some() && !is_temporary(schema_name(&create.name)) {
+            fail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+        }
         let mut table = Table {
+            on_commit: create.on_commit.unwrap_or_default(),
             oid: NEW_OID,
             key_oid: NEW_OID,
             triggers: Vec::new(),
+            generated: Vec::new(),
             name: create.name.clone(),
             tree: Table::NO_TREE,
             columns: Vec::new(),
@@ -35,9 +41,15 @@ impl Definer<'_, '_> {
             foreign_keys: Vec::new(),
             grants: Grants::default(),
         };
-        for column in &create.columns {
-            self.append_column(&mut table, column).await?;
+        for position in 0..=create.columns.len() {
+            for likeness in create.likenesses.iter().filter(|it| it.position == position) {
+                Box::pin(self.append_likeness(&mut table, likeness)).await?;
+            }
+            if let Some(column) = create.columns.get(position) {
+                self.append_column(&mut table, column).await?;
+            }
         }
+        bind_generated(&mut table, 0, &self.executor.work.context)?;
         // A foreign key may refer to a key of this very table.
         let mut constraints: Vec<_> = create.constraints.iter().collect();
         constraints
@@ -51,7 +63,7 @@ impl Definer<'_, '_> {
     }
 
     /// Puts the table in the catalog, with new and empty trees.
-    async fn put_empty(&mut self, mut table: Table, allowance: Allowance) -> Flow<()> {
+    pub(super) async fn put_empty(&mut self, mut table: Table, allowance: Allowance) -> Flow<()> {
         table.lay_out();
         for path in table.paths() {
             table.set_tree(path, self.executor.empty_tree("table", allowance).await?);
@@ -61,52 +73,40 @@ impl Definer<'_, '_> {
 
     pub(super) async fn create_table_as(
         &mut self,
-        name: &str,
-        if_not_exists: bool,
+        table: &ast::CreateTable,
         names: &[String],
-        query: &ast::Query,
+        has_data: bool,
+        plan: &Plan,
+        frame: &mut Frame,
     ) -> Flow<Outcome> {
-        let fields = bind_view(self.catalog(), query)?;
+        let Body::Define(_, Some((query, fields))) = &plan.body else {
+            unreachable!("its query is bound with it")
+        };
         if names.len() > fields.len() {
             fail!(SYNTAX_ERROR, "too many column names were specified");
         }
-        if !self.claim_name(name, if_not_exists)? {
+        let name = &table.name;
+        if !self.claim_name(name, table.if_not_exists)? {
             return Ok(Outcome::of("CREATE TABLE AS"));
         }
         let columns =
-            fields.into_iter().enumerate().map(|(position, field)| ast::ColumnDefinition {
+            fields.iter().cloned().enumerate().map(|(position, field)| ast::ColumnDefinition {
                 name: names.get(position).cloned().unwrap_or(field.name),
                 declared: ast::TypeName::BuiltIn(field.declared),
                 not_null: false,
                 default: None,
             });
-        let (name, columns) = (name.to_owned(), columns.collect());
-        self.create_table(&ast::CreateTable {
-            name: name.clone(),
-            if_not_exists,
-            columns,
-            constraints: Vec::new(),
-        })
-        .await?;
-        let insert = ast::Insert {
-            with: None,
-            table: ast::Target {
-                name: ast::qualified(schema_name(&name), ast::unqualified(&name)),
-                alias: None,
-                position: 0,
-            },
-            columns: Vec::new(),
-            overriding_system_value: false,
-            source: Some(query.clone()),
-            on_conflict: None,
-            returning: Vec::new(),
-        };
-        let plan = bind(self.catalog(), &Statement::Insert(Box::new(insert)), &[])?;
-        let mut frame = Frame::new(&[], plan.slot_count);
-        self.executor.enter(&plan.uses, &mut frame)?;
+        self.create_table(&ast::CreateTable { columns: columns.collect(), ..table.clone() })
+            .await?;
+        if !has_data {
+            return Ok(Outcome::of("CREATE TABLE AS"));
+        }
+        let plan =
+            bind_filling(self.catalog(), (plan, query), self.catalog().table(name)?.clone())?;
+        frame.slots.resize(plan.slot_count.max(frame.slots.len()), Value::Null);
+        self.executor.enter(&plan.uses, frame)?;
         self.executor.work.subjects.clone_from(&plan.uses.tables);
-        let outcome =
-            self.changer().modify_many(&plan, &mut frame, &mut RowStore::default()).await?;
+        let outcome = self.changer().modify_many(&plan, frame, &mut RowStore::default()).await?;
         Ok(Outcome { verb: "SELECT", ..outcome })
     }
 
@@ -131,6 +131,12 @@ impl Definer<'_, '_> {
         let (default, options) = match default {
             None => (None, None),
             Some(ast::ColumnDefault::Expr(value)) => (Some(ColumnDefault::Text(value.text)), None),
+            // It may read the columns that follow it, so `bind_generated` is left to the caller.
+            Some(ast::ColumnDefault::Generated(value)) => {
+                let formula =
+                    Formula { text: value.text, columns: Vec::new(), bound: Default::default() };
+                (Some(ColumnDefault::Generated(formula)), None)
+            }
             Some(ast::ColumnDefault::Serial) => (
                 Some(ColumnDefault::Serial { sequence: sequence.clone() }),
                 Some(Default::default()),
@@ -274,6 +280,26 @@ impl Definer<'_, '_> {
     }
 }
 
+/// Completes the formulas of the generated columns from `first` on.
+pub(super) fn bind_generated(table: &mut Table, first: usize, context: &Context) -> Result<()> {
+    for position in first..table.columns.len() {
+        let column = &table.columns[position];
+        let Some(Formula { text, .. }) = column.formula() else { continue };
+        let formula = formula(table, text, false, context)?;
+        if column.declared.domain().is_some() {
+            unsupported!("a generated column of a domain");
+        } else if formula.columns.iter().any(|(_, read)| table.columns[*read].formula().is_some()) {
+            fail!(INVALID_OBJECT_DEFINITION, "a generated column cannot use another");
+        }
+        table.columns[position].default = Some(ColumnDefault::Generated(formula));
+    }
+    table.bind_formulas()?;
+    if !table.generated.iter().all(|(_, value)| value.is_immutable()) {
+        fail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+    }
+    Ok(())
+}
+
 pub(super) fn validate_default(
     catalog: &Catalog,
     column: &Column,
@@ -355,7 +381,12 @@ pub(super) fn append_constraint(
     Ok(())
 }
 
-fn formula(table: &Table, text: &str, is_condition: bool, context: &Context) -> Result<Formula> {
+pub(super) fn formula(
+    table: &Table,
+    text: &str,
+    is_condition: bool,
+    context: &Context,
+) -> Result<Formula> {
     let mut columns: Vec<_> = table.live_columns().map(|(at, it)| (it.name.clone(), at)).collect();
     let (bound, read) = bind_formula(&table.columns, text, &columns, is_condition, context)?;
     columns.retain(|(_, position)| read.contains(position));
@@ -407,7 +438,7 @@ fn constraint_name(table: &Table, given: Option<&str>, columns: &[usize], suffix
     given.map_or_else(invent, str::to_owned)
 }
 
-fn index_name(
+pub(super) fn index_name(
     catalog: &Catalog,
     table: &Table,
     given: Option<&str>,
@@ -437,7 +468,15 @@ fn foreign_key(
         unsupported!("SET DEFAULT as a referential action");
     }
     let parent = if key.parent == table.name { table } else { catalog.table(&key.parent)? };
+    super::temporary::require_same_life(&table.name, &parent.name)?;
     let own = table.distinct_columns(&key.columns)?;
+    let sets_null = [key.on_delete, key.on_update].contains(&ReferentialAction::SetNull);
+    for column in own.iter().map(|&column| &table.columns[column]) {
+        if column.formula().is_some() && (sets_null || key.on_update == ReferentialAction::Cascade)
+        {
+            fail!(SYNTAX_ERROR, "invalid action for a foreign key with a generated column");
+        }
+    }
     let referenced = match &key.parent_columns[..] {
         [] if parent.key.is_empty() => fail!(
             UNDEFINED_OBJECT,

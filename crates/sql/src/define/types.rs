@@ -25,11 +25,14 @@ impl Definer<'_, '_> {
         &mut self,
         name: &str,
         definition: &TypeDefinition,
-    ) -> Flow<()> {
+    ) -> Flow<&'static str> {
         if self.catalog().is_name_taken(name) {
             fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         let (names, shape): (Vec<_>, _) = match definition {
+            TypeDefinition::Domain(over, actions) => {
+                return self.create_domain(name, over, actions).await.map(|()| "CREATE DOMAIN");
+            }
             TypeDefinition::Enum(labels) => {
                 let ranked =
                     labels.iter().zip(1..).map(|(label, rank)| labeled(rank * RANK_GAP, label));
@@ -50,7 +53,11 @@ impl Definer<'_, '_> {
             fail!(DUPLICATE_COLUMN, "\"{twice}\" specified more than once");
         }
         let defined = UserType::new(self.catalog().next_oid()? + 1, name, shape).intern();
-        self.executor.work.put_object(Object::Type(defined)).await
+        // Its text could bring in any value.
+        if Object::Type(defined).declarations().iter().any(|it| it.domain().is_some()) {
+            unsupported!("a domain in a composite type");
+        }
+        self.executor.work.put_object(Object::Type(defined)).await.map(|()| "CREATE TYPE")
     }
 
     pub(super) async fn add_label(&mut self, add: &ast::AddLabel) -> Flow<()> {
@@ -122,6 +129,7 @@ impl Definer<'_, '_> {
                     | Object::Sequence(_)
                     | Object::Routine(_)
                     | Object::Type(_)
+                    | Object::Domain(_)
             ) && schema_name(object.name()) == schema
         };
         self.catalog().objects().filter(is_inside).cloned().collect()
@@ -139,7 +147,8 @@ impl Definer<'_, '_> {
                 if_not_exists,
             );
         }
-        let schema = Schema { oid: NEW_OID, name: name.to_owned(), grants: Grants::default() };
+        let schema =
+            Schema { oid: NEW_OID, name: name.to_owned(), grants: Grants::default(), host: None };
         self.executor.work.put_object(Object::Schema(Arc::new(schema))).await
     }
 }

@@ -4,10 +4,11 @@
 //! A holder whose instance has been evicted counts for nothing: it can commit nothing more, and
 //! its session is closed. Waiters poll, so there is no queue, and deadlocks end only by a timeout.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use conclave_runtime::Bug;
-use conclave_transaction::{Error, Intent, TreeId};
+use conclave_transaction::{Cursor, Direction, Error, Intent, TreeId};
 use conclave_types::{Member, codec};
 use conclave_value::{Type, Value};
 use parking_lot::Mutex;
@@ -116,6 +117,51 @@ async fn change_holders<T>(
             Err(Error::Conflict) => transaction.restart().await?,
             // Whatever became of the lock, the client's transaction has had no effect.
             Err(Error::Unknown) => return Err(Error::Unavailable.into()),
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+/// A lock that a session has, however often it has taken it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct HeldLock {
+    /// One number, or two.
+    pub key: Vec<i64>,
+    pub pid: Pid,
+    pub is_shared: bool,
+}
+
+/// Those of the whole cluster, at one instant.
+pub(crate) async fn advisory_locks(engine: &Engine) -> Flow<BTreeSet<HeldLock>> {
+    let mut transaction = engine.database().begin();
+    loop {
+        let attempt = async {
+            let mut cursor =
+                Cursor::prefix(TreeId::ROOT, &[KEY_PREFIX], Direction::Forward, Intent::Read);
+            let mut locks = BTreeSet::new();
+            while let rows = transaction.scan(&mut cursor, 256).await?
+                && !rows.is_empty()
+            {
+                for (key, holders) in rows.iter() {
+                    let mut parts = key.get(2..).unwrap_or_default();
+                    let next =
+                        || conclave_value::key::decode(Type::Int8, &mut parts).ok()?.as_int();
+                    let key = Vec::from_iter(std::iter::from_fn(next));
+                    let holders = codec::decode::<Vec<Holder>>(holders).into_iter().flatten();
+                    let held = |it: Holder| HeldLock {
+                        key: key.clone(),
+                        pid: it.pid,
+                        is_shared: it.is_shared,
+                    };
+                    locks.extend(
+                        holders.filter(|it| !engine.database().has_evicted(it.member)).map(held),
+                    );
+                }
+            }
+            transaction.confirm().await.map(|()| locks)
+        };
+        match attempt.await {
+            Err(Error::Conflict) => transaction.restart().await?,
             outcome => return Ok(outcome?),
         }
     }

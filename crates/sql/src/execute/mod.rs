@@ -16,6 +16,7 @@ mod sequence;
 mod store;
 mod stream;
 mod tape;
+mod temporary;
 mod work;
 
 use std::future::{Ready, pending, ready};
@@ -30,7 +31,7 @@ use conclave_transaction::{Allowance, Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
-pub(crate) use self::advisory::{AdvisoryLocks, LockRequest};
+pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
 pub(crate) use self::deferred::{Deferred, Duty};
@@ -42,6 +43,7 @@ pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
 pub(crate) use self::stream::{HeldCursor, HeldCursors};
 pub(crate) use self::tape::{Built, Draws, Load, Positions};
+pub(crate) use self::temporary::{Tenancies, Tenancy};
 pub(crate) use self::work::{Mark, Work};
 use crate::activity::{Blockage, Report};
 use crate::catalog::{Catalog, Object, RoutineId};

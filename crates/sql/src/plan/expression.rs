@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::effort::{Effort, is_long};
 use super::{Node, Query, Slot};
-use crate::catalog::RoutineId;
+use crate::catalog::{Domain, RoutineId};
 use crate::system::SystemFunction;
 
 #[derive(Clone, Serialize)]
@@ -48,6 +48,8 @@ pub(crate) enum Operation {
     /// A row of the operands, with these names.
     Row(Arc<[Text]>),
     Field(usize),
+    /// Its operand, if that meets the constraints of the domain.
+    Check(Arc<Domain>),
     /// Whether the first operand compares so with any element of the second, or with all.
     Quantified(#[serde(serialize_with = "super::by_name")] &'static Function, bool),
     /// An error that counts only if evaluation gets here.
@@ -172,6 +174,7 @@ impl PartialEq for Expression {
             (Array, Array) => self.base() == other.base(),
             (Row(a), Row(b)) => a == b && self.base() == other.base(),
             (Field(a), Field(b)) => a == b,
+            (Check(a), Check(b)) => a.oid == b.oid,
             (Quantified(a, all), Quantified(b, other_all)) => (a, all) == (b, other_all),
             (Task(a), Task(b)) => match (&**a, &**b) {
                 (self::Task::Routine { id: a, .. }, self::Task::Routine { id: b, .. }) => a == b,
@@ -467,6 +470,7 @@ impl Evaluator<'_> {
             Operation::Array
             | Operation::Row(_)
             | Operation::Field(_)
+            | Operation::Check(_)
             | Operation::Quantified(..) => self.compute_with_parts(expression)?,
             Operation::Fail(error) => return Err(error.clone().into()),
             Operation::Task(task) => {
@@ -483,6 +487,9 @@ impl Evaluator<'_> {
         Ok(match (&expression.operation, &operands[..]) {
             (Operation::Array, _) => Value::array(operands)?,
             (Operation::Row(names), _) => Value::record(names.clone(), operands)?,
+            (Operation::Check(domain), [value]) => {
+                domain.check(value, self.context).map(|()| value.clone())?
+            }
             (Operation::Field(position), [row]) => {
                 row.items().and_then(|fields| fields.get(*position)).cloned().unwrap_or_default()
             }

@@ -138,7 +138,8 @@ pub(crate) enum Body {
     /// `EXPLAIN ANALYZE`.
     Analyze(Box<Plan>),
     /// A change of the catalog, which is interpreted from its syntax.
-    Define(Box<ast::Statement>),
+    /// `CREATE TABLE AS` comes with its query, which may use the caller's variables.
+    Define(Box<ast::Statement>, Option<(Query, Vec<Field>)>),
 }
 
 #[derive(Clone, Serialize)]
@@ -225,7 +226,7 @@ impl Plan {
         match &self.body {
             Body::Query(_) | Body::Call(_) => true,
             Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
-            Body::Block(..) | Body::CopyOut(..) | Body::Define(_) => false,
+            Body::Block(..) | Body::CopyOut(..) | Body::Define(..) => false,
             Body::Declare { .. } | Body::Explain(_) | Body::Analyze(_) => false,
         }
     }

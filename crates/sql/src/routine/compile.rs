@@ -37,8 +37,8 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
     (variables.parameter_count, variables.yield_to_columns) =
         (routine.parameters.len(), routine.is_sql);
     let mut outputs = Vec::new();
-    for parameter in &routine.parameters {
-        let scalar = variables.allocate(parameter.base);
+    for (parameter, declared) in routine.declared_parameters() {
+        let scalar = variables.allocate(declared);
         outputs.extend(parameter.is_output.then_some(scalar));
         if let Some(name) =
             parameter.name.as_ref().filter(|_| parameter.is_input || !routine.is_sql)
@@ -170,6 +170,10 @@ impl Compiler<'_> {
                     NULL_VALUE_NOT_ALLOWED,
                     "variable \"{name}\" must have a default value"
                 ));
+            }
+            (Ok(declared), None) if declared.domain().is_some() => {
+                let null = ExprKind::Literal(Value::Null, Type::Unknown);
+                self.assign(scalar, &ast::Expr { kind: null, position: 0 });
             }
             (Ok(_), None) => self.set(scalar, Value::Null),
         }

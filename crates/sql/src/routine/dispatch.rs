@@ -53,9 +53,7 @@ fn run_other<'s>(
             Box::pin(async { Changer::new(executor).modify_many(plan, frame, rows).await })
         }
         Body::Block(source) => Box::pin(run_block(executor, source)),
-        Body::Define(statement) => {
-            Box::pin(async { Definer::new(executor).define(statement).await })
-        }
+        Body::Define(..) => Box::pin(async { Definer::new(executor).define(plan, frame).await }),
         Body::Explain(lines) => Box::pin(async move {
             for line in lines {
                 rows.push([Value::text(line.as_str())], executor.engine)?;

@@ -168,6 +168,7 @@ impl Source {
             is_procedure: true,
             parameters: Vec::new(),
             returns: None,
+            domains: Default::default(),
             returns_set: false,
             is_sql: false,
             body: String::new(),
@@ -194,9 +195,8 @@ impl Source {
 impl Routine {
     /// The catalog, with the search path by which this finds names.
     fn own_view(&self, catalog: &Catalog) -> Catalog {
-        catalog.with_path(
-            self.search_path.as_deref().map_or_else(|| catalog.path.clone(), parse_search_path),
-        )
+        let own = |text| parse_search_path(text, catalog.temporary_schema());
+        catalog.with_path(self.search_path.as_deref().map_or_else(|| catalog.path.clone(), own))
     }
 }
 

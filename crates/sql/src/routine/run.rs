@@ -429,9 +429,13 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         frame: &mut Frame,
     ) -> Flow<()> {
         let wants = |condition: &Condition| match condition {
-            Condition::Others => {
-                ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state)
-            }
+            // What we refuse PostgreSQL would have done, so to go on would give a wrong answer.
+            Condition::Others => ![
+                SqlState::ASSERT_FAILURE,
+                SqlState::QUERY_CANCELED,
+                SqlState::FEATURE_NOT_SUPPORTED,
+            ]
+            .contains(&error.state),
             Condition::State(state) => state.covers(error.state),
         };
         while let Some((guard, mark)) = self.activation.guards.pop() {

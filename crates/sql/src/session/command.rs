@@ -9,8 +9,9 @@ use super::script::Ending;
 use super::step::{Arguments, Run, Step, result_fields};
 use crate::change::Changer;
 use crate::configuration::{Configuration, Isolation};
+use crate::define::Definer;
 use crate::execute::LockRequest;
-use crate::execute::{Executor, Mark, Outcome};
+use crate::execute::{Executor, Mark, Outcome, Work};
 use crate::respond::Responder;
 use crate::statement::Statement;
 use crate::stop::{Flow, Stop, error, fail};
@@ -63,9 +64,21 @@ impl Block {
         })
     }
 
-    /// Makes the checks that were deferred until the commit. If one fails, that is a rollback.
+    /// Whether a commit must be preceded by [`Block::discharge`].
+    #[inline]
+    pub fn has_duties(&self, work: &Work) -> bool {
+        let has_tables =
+            || work.catalog.path.is_some() && !work.tables_ending_with_commit().is_empty();
+        self.verdict.is_none() && (!work.deferred.is_empty() || has_tables())
+    }
+
+    /// Does what was deferred until the commit. If that fails, it is a rollback.
     pub async fn discharge(&mut self, executor: &mut Executor<'_>) -> Flow<()> {
-        let outcome = Changer::new(executor).discharge_deferred(true).await;
+        let mut outcome = Changer::new(executor).discharge_deferred(true).await;
+        let tables = executor.work.tables_ending_with_commit();
+        if outcome.is_ok() && !tables.is_empty() {
+            outcome = Definer::new(executor).end_with_commit(tables).await;
+        }
         if let Err(Stop::Error(_)) = outcome {
             // An origin takes a hub's answers for those of statements, and would not see this one.
             executor.identity()?;
@@ -158,7 +171,9 @@ impl Block {
                 fail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
             }
             Some(tree @ (Reset(None) | DiscardAll)) => {
-                let startup = executor.identity()?.startup.clone();
+                let temporary_schema = executor.catalog().temporary_schema();
+                let startup = executor.identity()?.startup.with_temporary_schema(temporary_schema);
+                let startup = Arc::new(startup);
                 let mut current = Configuration::clone(&startup);
                 current.is_read_only = executor.work.configuration.is_read_only;
                 executor.work.configure(Arc::new(current), Some(startup));
@@ -166,8 +181,12 @@ impl Block {
                 if *tree == DiscardAll {
                     Responder::new(executor).close_cursor(None)?;
                     executor.advisory_lock(LockRequest::UNLOCK_ALL, &[]).await?;
+                    Definer::new(executor).discard_temporary().await?;
                 }
                 if *tree == DiscardAll { "DISCARD ALL" } else { "RESET" }
+            }
+            Some(DiscardTemporary) => {
+                Definer::new(executor).discard_temporary().await.map(|()| "DISCARD TEMP")?
             }
             Some(Nothing(tag)) => tag,
             Some(Close(name)) => Responder::new(executor).close_cursor(name.as_deref())?,
@@ -217,7 +236,7 @@ impl Block {
                     executor.notice(Severity::Warning, idle)?;
                 }
                 let commits = *control == Commit && !self.is_failed;
-                if commits && !executor.work.deferred.is_empty() {
+                if commits && self.has_duties(executor.work) {
                     Box::pin(self.discharge(executor)).await?;
                 }
                 self.verdict = Some(if commits { Ending::Committed } else { Ending::RolledBack });

@@ -11,6 +11,7 @@ mod names;
 mod remote;
 mod script;
 mod step;
+mod sweeper;
 
 use std::mem::{replace, take};
 use std::pin::pin;
@@ -28,10 +29,11 @@ use self::names::Names;
 pub(crate) use self::remote::HostedSessions;
 use self::script::{Ending, Script};
 use self::step::Step;
+pub(crate) use self::sweeper::sweep_temporary_schemas;
 use crate::activity::{Activity, Listing, Pid};
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
-use crate::execute::{AdvisoryLocks, Drawn, HeldCursors, Origin, Work};
+use crate::execute::{AdvisoryLocks, Drawn, HeldCursors, Origin, Tenancy, Work};
 use crate::stop::{Stop, blames_a_failure, not_serving};
 use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
@@ -58,6 +60,8 @@ pub(crate) struct Identity {
     pub drawn: Drawn,
     pub held_cursors: HeldCursors,
     pub locks: AdvisoryLocks,
+    /// Present once it has tried to create a temporary object.
+    pub tenancy: parking_lot::Mutex<Option<Tenancy>>,
 }
 
 impl Identity {
@@ -136,6 +140,7 @@ impl Session {
             drawn: Drawn::default(),
             held_cursors: HeldCursors::new(),
             locks: AdvisoryLocks::default(),
+            tenancy: Default::default(),
         };
         Ok(Self {
             identity,
@@ -164,15 +169,15 @@ impl Session {
     /// Makes the session known to those who ask `engine` about its sessions, also while it is idle.
     pub fn list_in(&mut self, engine: &Engine) -> Pid {
         if !self.identity.listing.as_ref().is_some_and(|listing| listing.is_in(engine)) {
-            self.forfeit_locks();
+            self.forfeit_belongings();
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
         }
         self.identity.pid()
     }
 
-    /// A client must not go on believing that it has a lock that ended with an incarnation.
-    fn forfeit_locks(&self) {
-        if self.identity.locks.forfeit() {
+    /// A client must not go on believing that it has a lock or a table that ended with an incarnation.
+    fn forfeit_belongings(&self) {
+        if self.identity.locks.forfeit() | self.identity.tenancy.lock().take().is_some() {
             self.identity.canceller.terminate();
         }
     }
@@ -493,7 +498,7 @@ impl Session {
     /// Lets go of an evicted engine, so that its memory is freed. The transaction that was open
     /// fails with 57P03 at its next statement.
     pub fn release_engine(&mut self) {
-        self.forfeit_locks();
+        self.forfeit_belongings();
         if let State::Open(_, script) = &self.state {
             self.state = match script.block.is_failed {
                 true => State::Failed,

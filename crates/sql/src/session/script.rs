@@ -388,7 +388,7 @@ impl Script {
             }
         }
         let commits = || self.block.ending(self.closes) == Ending::Committed;
-        if !executor.work.deferred.is_empty()
+        if self.block.has_duties(executor.work)
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {

@@ -162,6 +162,7 @@ fn columns(catalog: &Catalog) -> Rows {
                 Some(ColumnDefault::Identity { always, .. }) => {
                     (Value::Null, Some(if *always { "always" } else { "default" }))
                 }
+                Some(ColumnDefault::Generated(formula)) => (text(&formula.text), None),
                 None => (Value::Null, None),
             };
             let not_null = Value::Bool(column.is_some_and(|column| column.not_null));

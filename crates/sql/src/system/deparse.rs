@@ -8,7 +8,7 @@ use conclave_value::{DeclaredType, Result, Type};
 use super::parts::Kind;
 use crate::bind::bind_view;
 use crate::catalog::{
-    Catalog, ColumnDefault, Formula, Path, Routine, Table, Trigger, View, spell_fully,
+    Catalog, Check, ColumnDefault, Formula, Path, Routine, Table, Trigger, View, spell_fully,
 };
 
 /// In PostgreSQL's order.
@@ -32,17 +32,18 @@ pub(super) fn bare(text: &str) -> &str {
     inner.filter(|it| conclave_syntax::parse_expression(it).is_ok()).map_or(text, bare)
 }
 
-pub(super) fn default(default: &ColumnDefault) -> Option<String> {
-    match default {
+pub(crate) fn default(table: &Table, default: &ColumnDefault) -> Result<Option<String>> {
+    Ok(match default {
+        ColumnDefault::Generated(it) => Some(format!("({})", formula(table, it)?)),
         ColumnDefault::Text(text) => Some(text.clone()),
         ColumnDefault::Serial { sequence } => {
             Some(format!("nextval({}::regclass)", literal(&spell_fully(sequence))))
         }
         ColumnDefault::Identity { .. } => None,
-    }
+    })
 }
 
-pub(super) fn formula(table: &Table, formula: &Formula) -> Result<String> {
+pub(crate) fn formula(table: &Table, formula: &Formula) -> Result<String> {
     conclave_syntax::rewrite(bare(&formula.text), |referent, name| {
         let (_, at) = formula.columns.iter().find(|(old, _)| old == name)?;
         (referent == Referent::Column).then(|| quote(&table.columns[*at].name))
@@ -77,11 +78,11 @@ pub(super) fn index_parts(table: &Table, path: Path) -> Result<Vec<IndexPart<'_>
     Ok(parts.into_iter().enumerate().map(part).collect())
 }
 
-pub(super) fn result_type(routine: &Routine) -> Type {
-    match &routine.results()[..] {
-        [] => Type::Void,
-        [(_, base)] if !routine.is_procedure => *base,
-        _ => Type::Record,
+pub(super) fn result_type(routine: &Routine) -> DeclaredType {
+    match routine.result_declarations()[..] {
+        [] => Type::Void.into(),
+        [only] if !routine.is_procedure => only,
+        _ => Type::Record.into(),
     }
 }
 
@@ -126,6 +127,9 @@ impl Deparser<'_> {
 
     pub fn declared(&self, declared: DeclaredType) -> String {
         match declared.base {
+            _ if let Some(domain) = self.catalog.domain_of(declared) => {
+                self.catalog.spell(&domain.name)
+            }
             Type::User(user) => self.catalog.spell(&user.name),
             Type::Array(Type::User(user)) => format!("{}[]", self.catalog.spell(&user.name)),
             _ => declared.to_string(),
@@ -171,6 +175,14 @@ impl Deparser<'_> {
             ),
             Kind::Trigger(trigger) => format!("TRIGGER{}", deferral(trigger.deferral)),
         })
+    }
+
+    pub fn domain_check(&self, check: &Check) -> Result<String> {
+        let capitalize =
+            |referent, _: &str| (referent == Referent::Column).then(|| "VALUE".to_owned());
+        let text = conclave_syntax::rewrite(bare(&check.condition.text), capitalize)?;
+        let validity = if check.is_unproven { " NOT VALID" } else { "" };
+        Ok(format!("CHECK ({}){validity}", self.text(&format!("({text})"))?))
     }
 
     pub fn trigger(&self, table: &Table, it: &Trigger) -> Result<String> {
@@ -224,7 +236,7 @@ impl Deparser<'_> {
     }
 
     pub fn arguments(&self, routine: &Routine, with_defaults: bool) -> String {
-        joined(routine.parameters.iter().filter(|it| !it.is_column).map(|it| {
+        joined(routine.declared_parameters().filter(|it| !it.0.is_column).map(|(it, declared)| {
             let mode = match (it.is_input, it.is_output) {
                 _ if it.is_variadic => "VARIADIC ",
                 (true, true) => "INOUT ",
@@ -240,18 +252,23 @@ impl Deparser<'_> {
             let name = it.name.as_ref().map(|name| quote(name) + " ").unwrap_or_default();
             let default = it.default.as_ref().filter(|_| with_defaults);
             let default = default.map(|text| format!(" DEFAULT {text}")).unwrap_or_default();
-            format!("{mode}{name}{}{default}", self.declared(it.base.into()))
+            format!("{mode}{name}{}{default}", self.declared(declared))
         }))
     }
 
     pub fn result(&self, routine: &Routine) -> Option<String> {
-        let column = |(name, base): (String, Type)| {
-            format!("{} {}", quote(&name), self.declared(base.into()))
+        let column = |((name, _), declared): ((String, Type), _)| {
+            format!("{} {}", quote(&name), self.declared(declared))
         };
         let set = if routine.returns_set { "SETOF " } else { "" };
         (!routine.is_procedure).then(|| match routine.parameters.iter().any(|it| it.is_column) {
-            true => format!("TABLE({})", joined(routine.results().into_iter().map(column))),
-            false => format!("{set}{}", self.declared(result_type(routine).into())),
+            true => format!(
+                "TABLE({})",
+                joined(
+                    routine.results().into_iter().zip(routine.result_declarations()).map(column)
+                )
+            ),
+            false => format!("{set}{}", self.declared(result_type(routine))),
         })
     }
 

@@ -7,8 +7,8 @@ use conclave_value::{Context, DeclaredType, Result, Type, Value};
 use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
 use crate::catalog::{
-    Catalog, ColumnDefault, Grants, Object, Oid, Path, Routine, Sequence, Table, Trigger,
-    schema_name,
+    Catalog, ColumnDefault, Domain, Grants, Object, Oid, Path, Routine, Sequence, Table, Trigger,
+    is_temporary, schema_name,
 };
 
 pub(super) const SYSTEM_SCHEMAS: [(&str, Oid); 3] =
@@ -92,6 +92,10 @@ fn category(base: Type) -> &'static str {
     }
 }
 
+fn persistence(key: &str) -> &'static str {
+    if is_temporary(schema_name(key)) { "t" } else { "p" }
+}
+
 fn action_letter(action: ReferentialAction) -> &'static str {
     match action {
         ReferentialAction::NoAction => "a",
@@ -106,6 +110,7 @@ fn action_letter(action: ReferentialAction) -> &'static str {
 fn address(object: &Object) -> (Oid, Oid) {
     match object {
         Object::Type(base) => (oid_of("pg_type"), base.oid()),
+        Object::Domain(domain) => (oid_of("pg_type"), domain.declared().oid()),
         Object::Routine(routine) => (oid_of("pg_proc"), routine.oid),
         _ => (oid_of("pg_class"), object.oid()),
     }
@@ -196,6 +201,11 @@ impl Describer<'_> {
     fn object(&mut self, object: &Object) -> Result<()> {
         let (oid, key) = (object.oid(), object.name());
         if self.rows.table.name == "pg_depend" && !matches!(object, Object::Sequence(_)) {
+            for domain in
+                object.declarations().into_iter().filter_map(|it| self.catalog.domain_of(it))
+            {
+                self.depend_on_name(address(object), &domain.name);
+            }
             let is_table = matches!(object, Object::Table(_));
             for name in object.prerequisites() {
                 // A trigger's function is needed by the trigger, not by its table.
@@ -212,7 +222,8 @@ impl Describer<'_> {
         match object {
             Object::Table(table) => self.table(object, table)?,
             Object::View(view) => {
-                put!(self, pg_class, oid: oid, relname: unqualified(key), relkind: "v", reltype: oid + 1,
+                put!(self, pg_class, oid: oid, relname: unqualified(key), relpersistence: persistence(key),
+            relkind: "v", reltype: oid + 1,
                     relnamespace: self.namespace(key), relnatts: view.columns.len(),
                     relacl: self.access("r", &view.grants));
                 self.attributes(oid, view.columns.iter().map(|it| (&*it.name, it.declared)));
@@ -228,6 +239,7 @@ impl Describer<'_> {
                         enumsortorder: Value::from_text(Type::Float4, &(at + 1).to_string(), &Context::default())?);
                 }
             }
+            Object::Domain(domain) => self.domain(domain),
             Object::Sequence(sequence) => self.sequence(object, sequence)?,
             Object::Routine(routine) => self.routine(routine)?,
             Object::Schema(schema) => {
@@ -262,6 +274,20 @@ impl Describer<'_> {
         }
     }
 
+    fn domain(&mut self, it: &Domain) {
+        let (oid, base, namespace) = (it.declared().oid(), it.over.base, self.namespace(&it.name));
+        put!(self, pg_type, oid: oid, typname: unqualified(&it.name), typnamespace: namespace, typtype: "d",
+            typlen: i32::from(base.size()), typbyval: (1..=8).contains(&base.size()), typcategory: category(base),
+            typdelim: ",", typstorage: storage(base), typcollation: collation(base), typnotnull: it.not_null,
+            typbasetype: it.over.oid(), typtypmod: it.over.wire_modifier(), typndims: i32::from(base.element().is_some()),
+            typdefault: it.default.as_ref(), typdefaultbin: it.default.as_ref());
+        for check in &it.checks {
+            put!(self, pg_constraint, oid: check.oid, conname: &check.name, contype: "c", connamespace: namespace,
+                contypid: oid, convalidated: !check.is_unproven, conbin: format!("({})", deparse::bare(&check.condition.text)),
+                confupdtype: " ", confdeltype: " ", confmatchtype: " ");
+        }
+    }
+
     fn attributes<'n>(
         &mut self,
         relation: Oid,
@@ -291,10 +317,11 @@ impl Describer<'_> {
             _ => "",
         };
         let base = declared.base;
-        put!(self, pg_attribute, attrelid: relation, attname: name, attnum: at + 1, atttypid: base.oid(),
+        put!(self, pg_attribute, attrelid: relation, attname: name, attnum: at + 1, atttypid: declared.oid(),
             attlen: i32::from(base.size()), atttypmod: declared.wire_modifier(), attnotnull: not_null,
             attndims: i32::from(base.element().is_some()), attstorage: storage(base), attalign: "i",
             atthasdef: default.is_some() && identity.is_empty(), attidentity: identity,
+            attgenerated: if matches!(default, Some(ColumnDefault::Generated(_))) { "s" } else { "" },
             attcollation: collation(base));
     }
 
@@ -302,7 +329,8 @@ impl Describer<'_> {
         let has_triggers = !(table.triggers.is_empty()
             && table.foreign_keys.is_empty()
             && self.catalog.referrers(table).is_empty());
-        put!(self, pg_class, oid: table.oid, relname: unqualified(&table.name), relkind: "r", relam: HEAP,
+        put!(self, pg_class, oid: table.oid, relname: unqualified(&table.name), relpersistence: persistence(&table.name),
+            relkind: "r", relam: HEAP,
             relnamespace: self.namespace(&table.name), reltype: table.oid + 1, relreplident: "d",
             relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(),
             relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access("r", &table.grants));
@@ -320,7 +348,8 @@ impl Describer<'_> {
                 column.not_null,
                 default,
             );
-            let Some(text) = default.and_then(deparse::default) else { continue };
+            let text = default.map(|default| deparse::default(table, default)).transpose()?;
+            let Some(text) = text.flatten() else { continue };
             put!(self, pg_attrdef, oid: column.oid, adrelid: table.oid, adnum: at + 1, adbin: &text);
             if self.rows.table.name == "pg_depend" {
                 let (own, used) =
@@ -343,7 +372,8 @@ impl Describer<'_> {
     fn index(&mut self, table: &Table, path: Path) -> Result<()> {
         let (oid, index) = (table.oid_of(path), table.index(path));
         let parts = deparse::index_parts(table, path)?;
-        put!(self, pg_class, oid: oid, relname: table.name_of(path), relkind: "i", relam: BTREE,
+        put!(self, pg_class, oid: oid, relname: table.name_of(path), relpersistence: persistence(&table.name),
+            relkind: "i", relam: BTREE,
             relnamespace: self.namespace(&table.name), relnatts: parts.len());
         self.attributes(
             oid,
@@ -423,7 +453,8 @@ impl Describer<'_> {
     }
 
     fn sequence(&mut self, object: &Object, it: &Sequence) -> Result<()> {
-        put!(self, pg_class, oid: it.oid, relname: unqualified(&it.name), relkind: "S", relnatts: 3,
+        put!(self, pg_class, oid: it.oid, relname: unqualified(&it.name), relpersistence: persistence(&it.name),
+            relkind: "S", relnatts: 3,
             relnamespace: self.namespace(&it.name), relacl: self.access("s", &it.grants));
         put!(self, pg_sequence, seqrelid: it.oid, seqtypid: it.base.oid(), seqstart: it.start, seqcycle: it.cycle,
             seqincrement: it.increment, seqmax: it.maximum, seqmin: it.minimum, seqcache: it.cache);
@@ -455,8 +486,8 @@ impl Describer<'_> {
             provariadic: all().find(|it| it.is_variadic).and_then(|it| it.base.element()).map_or(0, Type::oid),
             pronargs: inputs.len(), pronargdefaults: all().filter(|it| it.default.is_some()).count(),
             prorettype: deparse::result_type(it).oid(),
-            proargtypes: vector(Type::OidVector, inputs.iter().map(|it| it.oid() as usize))?,
-            proallargtypes: has_modes.then(|| Vec::from_iter(all().map(|it| it.base.oid()))),
+            proargtypes: vector(Type::OidVector, it.declared_parameters().filter(|it| it.0.is_input).map(|it| it.1.oid() as usize))?,
+            proallargtypes: has_modes.then(|| Vec::from_iter(it.declared_parameters().map(|it| it.1.oid()))),
             proargmodes: has_modes.then_some(modes), proargnames: names.iter().any(|it| !it.is_empty()).then_some(names),
             prosrc: &it.body, proacl: self.access("f", &it.grants),
             proconfig: it.search_path.as_ref().map(|path| vec![format!("search_path={path}")]));

@@ -44,8 +44,12 @@ static FUNCTIONS: &[SystemFunction] = {
         "current_schema"() -> Name => |it, _| it.catalog().searched_schemas().next();
         "current_schemas"(Bool) -> Array(&Name) => |it, given| {
             let implicit = given[0].is_true().then_some("pg_catalog");
-            Vec::from_iter(implicit.into_iter().chain(it.catalog().searched_schemas()))
+            let temporary = implicit.and(it.catalog().temporary_schema());
+            Vec::from_iter(temporary.into_iter().chain(implicit).chain(it.catalog().searched_schemas()))
         };
+        "pg_my_temp_schema"() -> Oid => |it, _| temporary_schema(it);
+        "pg_is_other_temp_schema"(Oid) -> Bool => |it, given| oid(given) != temporary_schema(it)
+            && matches!(lookup(it).object(oid(given)), Some(Object::Schema(own)) if own.host.is_some());
         "session_user"() -> Name => |it, _| &*it.identity()?.user.name;
         "current_database" | "current_catalog"() -> Name => |it, _| &it.identity()?.database;
         "pg_get_serial_sequence"(Text, Text) -> Text => |it, names| match names {
@@ -142,6 +146,11 @@ fn lookup<'e>(executor: &'e Executor) -> Lookup<'e> {
     Lookup { catalog: executor.catalog(), administrator: &executor.engine.settings().administrator }
 }
 
+fn temporary_schema(executor: &Executor) -> u32 {
+    let catalog = executor.catalog();
+    catalog.temporary_schema().and_then(|name| catalog.schema(name)).map_or(0, |it| it.oid)
+}
+
 fn deparser<'e>(executor: &'e Executor, arguments: &[Value]) -> Deparser<'e> {
     let is_pretty = matches!(arguments, [.., Value::Bool(true)]);
     Deparser { catalog: executor.catalog(), is_pretty }
@@ -179,10 +188,13 @@ fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Op
 
 fn format_type(executor: &Executor, arguments: &[Value]) -> String {
     let modifier = if let Value::Int(number) = arguments[1] { number as i32 } else { -1 };
-    match lookup(executor).base(oid(arguments)) {
+    match lookup(executor).declared(oid(arguments)) {
+        Some(it) if it.domain().is_some() => deparser(executor, &[]).declared(it),
         // Without a length, `character` would mean a length of one.
-        Some(Type::Char) if modifier < 0 && !arguments[1].is_null() => "bpchar".to_owned(),
-        Some(base) => {
+        Some(DeclaredType { base: Type::Char, .. }) if modifier < 0 && !arguments[1].is_null() => {
+            "bpchar".to_owned()
+        }
+        Some(DeclaredType { base, .. }) => {
             deparser(executor, &[]).declared(DeclaredType::with_wire_modifier(base, modifier))
         }
         None => if oid(arguments) == 0 { "-" } else { "???" }.to_owned(),
@@ -206,6 +218,10 @@ fn index(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
 }
 
 fn constraint(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
+    if let Some(Object::Domain(domain)) = executor.catalog().owner_of(oid(arguments)) {
+        let found = domain.checks.iter().find(|it| it.oid == oid(arguments));
+        return found.map(|it| deparser(executor, arguments).domain_check(it)).transpose();
+    }
     let Some(table) = lookup(executor).table(oid(arguments)) else { return Ok(None) };
     let found = super::constraints(table).find(|it| it.oid == oid(arguments));
     found.map(|it| deparser(executor, arguments).constraint(table, it.kind)).transpose()

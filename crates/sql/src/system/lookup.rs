@@ -2,7 +2,7 @@
 
 use conclave_syntax::ast::{schema_of, unqualified};
 use conclave_syntax::quote_identifier as quote;
-use conclave_value::{Result, Type, Value};
+use conclave_value::{DeclaredType, Result, Type, Value};
 
 use super::deparse::Deparser;
 use super::describe::{ARRAY_IN, DATABASE_OWNER, SYSTEM_SCHEMAS, schema_oid};
@@ -35,12 +35,17 @@ impl<'a> Lookup<'a> {
         if let Object::Routine(routine) = self.object(oid)? { Some(routine) } else { None }
     }
 
-    pub fn base(&self, oid: Oid) -> Option<Type> {
-        let Some(object) = self.catalog.owner_of(oid) else {
-            return Type::from_oid(oid).filter(|_| oid != 0);
+    pub fn declared(&self, oid: Oid) -> Option<DeclaredType> {
+        let own = match self.catalog.owner_of(oid) {
+            None => return Type::from_oid(oid).filter(|_| oid != 0).map(Into::into),
+            Some(Object::Domain(domain)) => return Some(domain.declared()),
+            Some(object) => object.own_type()?,
         };
-        let own = object.own_type()?;
-        [Some(own), own.array()].into_iter().flatten().find(|base| base.oid() == oid)
+        [Some(own), own.array()]
+            .into_iter()
+            .flatten()
+            .find(|base| base.oid() == oid)
+            .map(Into::into)
     }
 
     pub fn comment(&self, oid: Oid, column: usize) -> Option<&'a String> {
@@ -69,7 +74,7 @@ impl<'a> Lookup<'a> {
     fn name(&self, kind: Type, oid: Oid) -> Option<String> {
         let deparser = Deparser { catalog: self.catalog, is_pretty: true };
         Some(match kind {
-            Type::RegType => deparser.declared(self.base(oid)?.into()),
+            Type::RegType => deparser.declared(self.declared(oid)?),
             Type::RegRole => quote(self.role_name(oid)?),
             Type::RegProc if oid == ARRAY_IN.1 => ARRAY_IN.0.to_owned(),
             Type::RegProc => self.catalog.spell(&self.routine(oid)?.name),
@@ -113,7 +118,7 @@ impl<'a> Lookup<'a> {
             fail!(SYNTAX_ERROR, "invalid name syntax");
         }
         Ok(match kind {
-            Type::RegType => catalog.declared(&conclave_syntax::parse_type(text)?)?.base.oid(),
+            Type::RegType => catalog.declared(&conclave_syntax::parse_type(text)?)?.oid(),
             Type::RegRole if name == self.administrator => ADMINISTRATOR_OID,
             Type::RegRole => {
                 (catalog.object(&ObjectKey::Role(name.to_owned())).map(Object::oid))

@@ -18,6 +18,7 @@ use conclave_syntax::ast;
 use conclave_value::{Context, Type, Value};
 
 pub(crate) use self::conclave::view;
+pub(crate) use self::deparse::{default as default_text, formula as formula_text};
 use self::describe::Describer;
 pub(crate) use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub(crate) use self::parts::constraints;
@@ -109,6 +110,7 @@ impl SystemTable {
         let mut rows = Rows { table: self, rows: Vec::new() };
         match self.name {
             "pg_stat_activity" => sessions::activity(executor, &mut rows).await?,
+            "pg_locks" => sessions::locks(executor, &mut rows).await?,
             "pg_database" => add!(rows, oid: 5, datname: &executor.identity()?.database),
             "pg_settings" => {
                 // Another instance knows only some of the session's parameters.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use conclave_value::{Value, timestamp_of};
 
 use super::{Rows, add};
-use crate::activity::survey;
-use crate::execute::Executor;
+use crate::activity::{Blockage, survey};
+use crate::execute::{Executor, advisory_locks};
 use crate::stop::Flow;
 
 /// A role sees of other roles' sessions only that they are there.
@@ -33,6 +33,45 @@ pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
             state: shown.map(|it| it.state()), backend_type: shown.map(|_| "client backend"),
             query: shown.map_or("<insufficient privilege>", |it| &it.statement),
         );
+    }
+    Ok(())
+}
+
+/// Advisory locks, the holds on tables, and whoever waits for those or for a row. Nothing else is a lock here.
+pub(super) async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
+    let reports = survey(executor).await?;
+    for lock in advisory_locks(executor.engine).await? {
+        let (parts, mode) =
+            (lock.key.len(), if lock.is_shared { "ShareLock" } else { "ExclusiveLock" });
+        let (high, low) = match lock.key[..] {
+            [whole] => (whole >> 32, whole),
+            [high, low] => (high, low),
+            _ => continue,
+        };
+        add!(rows, locktype: "advisory", classid: high as u32, objid: low as u32, objsubid: parts,
+            pid: lock.pid.0, mode: mode);
+    }
+    let catalog = executor.engine.latest_catalog();
+    let held = |token| {
+        let holds = catalog.holds().filter(move |hold| hold.token == token);
+        holds.filter_map(|hold| catalog.tables().find(|it| it.tree == hold.tree)).map(|it| it.oid)
+    };
+    for report in &*reports {
+        let pid = report.pid.0;
+        for table in report.hold.into_iter().flat_map(held) {
+            add!(rows, locktype: "relation", relation: table, pid: pid);
+        }
+        match report.blockage {
+            Some(Blockage::Row) => add!(rows, locktype: "tuple", pid: pid, granted: false),
+            Some(Blockage::Advisory(_)) => {
+                add!(rows, locktype: "advisory", pid: pid, granted: false)
+            }
+            Some(Blockage::Table(token)) => {
+                add!(rows, locktype: "relation", relation: held(token).next(),
+                pid: pid, mode: "RowExclusiveLock", granted: false)
+            }
+            _ => {}
+        }
     }
     Ok(())
 }

@@ -14,13 +14,34 @@ pub enum TypeName {
     },
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct CreateTable {
     pub name: String,
     pub if_not_exists: bool,
     pub columns: Vec<ColumnDefinition>,
     /// Those written on a column too, in the order written.
     pub constraints: Vec<Constraint>,
+    pub likenesses: Vec<Likeness>,
+    pub on_commit: Option<OnCommit>,
+}
+
+/// `LIKE table`, with what it is to include.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Likeness {
+    pub table: String,
+    /// How many of the columns were written before it.
+    pub position: usize,
+    /// Each is a word such as `defaults` or `indexes`.
+    pub included: Vec<&'static str>,
+}
+
+/// What becomes of a temporary table at the end of each transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OnCommit {
+    #[default]
+    PreserveRows,
+    DeleteRows,
+    Drop,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -36,6 +57,7 @@ pub struct ColumnDefinition {
 pub enum ColumnDefault {
     Expr(Sourced<Expr>),
     Serial,
+    Generated(Sourced<Expr>),
     Identity { always: bool, options: SequenceOptions },
 }
 
@@ -135,6 +157,10 @@ pub enum AlterAction {
         column: String,
         always: bool,
         options: SequenceOptions,
+    },
+    DropExpression {
+        column: String,
+        if_exists: bool,
     },
     DropIdentity {
         column: String,
@@ -254,6 +280,7 @@ pub enum ObjectKind {
     Routine,
     Role,
     Type,
+    Domain,
     Schema,
     // These belong to a table.
     Column,
@@ -312,6 +339,17 @@ pub enum Privilege {
 pub enum TypeDefinition {
     Enum(Vec<String>),
     Composite(Vec<(String, TypeName)>),
+    Domain(TypeName, Vec<DomainAction>),
+}
+
+/// A clause of `CREATE DOMAIN` or `ALTER DOMAIN`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DomainAction {
+    SetDefault(Option<Sourced<Expr>>),
+    SetNotNull(bool),
+    AddCheck { name: Option<String>, condition: Sourced<Expr>, is_unproven: bool },
+    Validate(String),
+    DropCheck { name: String, if_exists: bool },
 }
 
 /// `ALTER TYPE … ADD VALUE`.

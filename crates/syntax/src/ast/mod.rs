@@ -27,6 +27,9 @@ pub struct Sourced<T> {
 /// Parts a schema from a name. No client's text has it, and messages show it as a dot.
 const SCHEMA_SEPARATOR: char = '\0';
 
+/// Stands for the schema of the session's own temporary objects.
+pub const TEMPORARY: &str = "pg_temp";
+
 pub fn qualified(schema: &str, name: &str) -> String {
     [schema, SCHEMA_SEPARATOR.encode_utf8(&mut [0]), name].concat()
 }

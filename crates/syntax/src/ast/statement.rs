@@ -32,6 +32,7 @@ pub enum Statement {
     /// Absent for `SHOW ALL`. `SHOW TRANSACTION ISOLATION LEVEL` shows `transaction_isolation`.
     Show(Option<String>),
     DiscardAll,
+    DiscardTemporary,
     Prepare {
         name: String,
         parameters: Vec<DeclaredType>,
@@ -63,10 +64,11 @@ pub enum Statement {
 
     CreateTable(Box<CreateTable>),
     CreateTableAs {
-        name: String,
-        if_not_exists: bool,
+        /// It has no columns yet.
+        table: Box<CreateTable>,
         columns: Vec<String>,
         query: Box<Query>,
+        has_data: bool,
     },
     AlterTable(Box<AlterTable>),
     CreateIndex(Box<CreateIndex>),
@@ -85,6 +87,10 @@ pub enum Statement {
         definition: TypeDefinition,
     },
     AddLabel(AddLabel),
+    AlterDomain {
+        name: String,
+        action: DomainAction,
+    },
     CreateTrigger(Box<CreateTrigger>),
     CreateSchema {
         name: String,
@@ -177,4 +183,6 @@ pub enum CopyDirection {
     In { table: String, columns: Vec<String> },
     /// `COPY (query) TO STDOUT`. `COPY table TO STDOUT` is given as a query of that table.
     Out(Box<Query>),
+    /// The same for a table without a list of columns, whose generated ones are left out.
+    OutOfTable(Box<Query>, String),
 }

@@ -146,7 +146,12 @@ impl Parser<'_> {
         } else {
             self.table_query(Self::optional_name_list)?
         };
-        let direction = if self.eat("to") {
+        let is_whole = self.tokens[self.next - 1].text != ")";
+        let direction = if is_whole && self.at("to") {
+            self.next = start;
+            let table = self.object_name()?;
+            self.expect("to").map(|()| CopyDirection::OutOfTable(Box::new(query), table))?
+        } else if self.eat("to") {
             CopyDirection::Out(Box::new(query))
         } else {
             self.next = start;

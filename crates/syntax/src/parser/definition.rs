@@ -1,6 +1,6 @@
 //! Definitions of tables, indexes, sequences and views.
 
-use conclave_value::{Result, Type};
+use conclave_value::{Result, SqlError, SqlState, Type};
 
 use super::Parser;
 use super::expression::Precedence;
@@ -20,33 +20,56 @@ impl Parser<'_> {
     /// What follows the word `CREATE`.
     pub(super) fn create(&mut self) -> Result<Statement> {
         let or_replace = self.eat("or replace");
+        let is_temporary = self.persistence();
         match self.symbol() {
-            "function" | "procedure" => self.create_routine(or_replace),
-            "view" => self.create_view(or_replace),
-            "trigger" | "constraint" => self.create_trigger(or_replace),
-            _ if or_replace => Err(self.unknown_object("CREATE")),
-            "table" => self.create_table(),
-            "type" => self.create_type(),
-            "schema" => self.create_schema(),
-            "extension" => self.create_extension(),
-            "unique" | "index" => self.create_index(),
-            "role" | "user" => self.create_role(),
-            "sequence" => {
+            "view" => self.create_view(or_replace, is_temporary),
+            "table" if !or_replace => self.create_table(is_temporary),
+            "sequence" if !or_replace => {
                 self.advance();
                 let if_not_exists = self.eat("if not exists");
                 Ok(Statement::CreateSequence {
-                    name: self.object_name()?,
+                    name: self.new_name(is_temporary)?,
                     if_not_exists,
                     options: self.sequence_options()?,
                 })
             }
+            _ if is_temporary => Err(self.unknown_object("CREATE")),
+            "function" | "procedure" => self.create_routine(or_replace),
+            "trigger" | "constraint" => self.create_trigger(or_replace),
+            _ if or_replace => Err(self.unknown_object("CREATE")),
+            "type" => self.create_type(),
+            "domain" => self.create_domain(),
+            "schema" => self.create_schema(),
+            "extension" => self.create_extension(),
+            "unique" | "index" => self.create_index(),
+            "role" | "user" => self.create_role(),
             _ => Err(self.unknown_object("CREATE")),
         }
     }
 
-    fn create_view(&mut self, or_replace: bool) -> Result<Statement> {
+    /// Whether what is to be created is temporary. What is `UNLOGGED` is logged all the same.
+    pub(super) fn persistence(&mut self) -> bool {
+        if self.at_any("global local") && matches!(self.symbol_at(1), "temp" | "temporary") {
+            self.advance();
+        }
+        !self.eat("unlogged") && self.eat_any("temp temporary")
+    }
+
+    pub(super) fn new_name(&mut self, is_temporary: bool) -> Result<String> {
+        let name = self.object_name()?;
+        match schema_of(&name) {
+            None if is_temporary => Ok(qualified(TEMPORARY, &name)),
+            Some(schema) if is_temporary && schema != TEMPORARY => Err(SqlError::new(
+                SqlState::INVALID_TABLE_DEFINITION,
+                "cannot create temporary relation in non-temporary schema",
+            )),
+            _ => Ok(name),
+        }
+    }
+
+    fn create_view(&mut self, or_replace: bool, is_temporary: bool) -> Result<Statement> {
         self.expect("view")?;
-        let (name, columns) = (self.object_name()?, self.optional_name_list()?);
+        let (name, columns) = (self.new_name(is_temporary)?, self.optional_name_list()?);
         self.refuse(&["with"])?;
         self.expect("as")?;
         let query = Box::new(self.sourced(Self::query)?);
@@ -54,33 +77,68 @@ impl Parser<'_> {
         Ok(Statement::CreateView { name, or_replace, columns, query })
     }
 
-    fn create_table(&mut self) -> Result<Statement> {
+    fn create_table(&mut self, is_temporary: bool) -> Result<Statement> {
         self.expect("table")?;
-        let (if_not_exists, name) = (self.eat("if not exists"), self.object_name()?);
+        let (if_not_exists, name) = (self.eat("if not exists"), self.new_name(is_temporary)?);
+        let mut table = Box::new(CreateTable { name, if_not_exists, ..CreateTable::default() });
         self.refuse(&["of"])?;
-        if self.at("as") || (self.at("(") && matches!(self.symbol_at(2), "," | ")")) {
-            let columns = self.optional_name_list()?;
-            self.expect("as")?;
-            let query = Box::new(self.query()?);
-            self.refuse(&["with no data"])?;
-            self.eat("with data");
-            return Ok(Statement::CreateTableAs { name, if_not_exists, columns, query });
+        let has_names = matches!(self.symbol_at(2), "," | ")") && self.symbol_at(1) != ")";
+        if self.at("(") && !has_names {
+            self.optional_items(|parser| parser.table_element(&mut table))?;
+            self.table_options(&mut table)?;
+            return Ok(Statement::CreateTable(table));
         }
-        let mut table =
-            CreateTable { name, if_not_exists, columns: Vec::new(), constraints: Vec::new() };
-        self.optional_items(|parser| {
-            parser.refuse(&["like", "exclude using", "exclude ("])?;
-            if parser.at_table_constraint() {
-                table.constraints.push(parser.table_constraint()?);
-            } else {
-                table.columns.push(parser.column_definition(&mut table.constraints)?);
+        let columns = self.optional_name_list()?;
+        self.table_options(&mut table)?;
+        self.expect("as")?;
+        self.refuse(&["execute"])?;
+        let query = Box::new(self.query()?);
+        let has_data = self.eat("with data") || !self.eat("with no data");
+        Ok(Statement::CreateTableAs { table, columns, query, has_data })
+    }
+
+    fn table_element(&mut self, table: &mut CreateTable) -> Result<()> {
+        self.refuse(&["exclude using", "exclude ("])?;
+        if self.eat("like") {
+            table.likenesses.push(self.likeness(table.columns.len())?);
+        } else if self.at_table_constraint() {
+            table.constraints.push(self.table_constraint()?);
+        } else {
+            table.columns.push(self.column_definition(&mut table.constraints)?);
+        }
+        Ok(())
+    }
+
+    fn likeness(&mut self, position: usize) -> Result<Likeness> {
+        const PARTS: &str = "comments compression constraints defaults generated identity indexes statistics storage";
+        let (table, mut included) = (self.object_name()?, Vec::new());
+        while let Some(includes) = self.eat_one_of(&[("including", true), ("excluding", false)]) {
+            let meant = PARTS.split(' ').filter(|part| self.at("all") || self.at(part));
+            let meant = Vec::from_iter(meant);
+            if meant.is_empty() {
+                return Err(self.unexpected());
             }
-            Ok(())
-        })?;
-        self.refuse(&["using", "on commit"])?;
+            self.advance();
+            included.retain(|part| !meant.contains(part));
+            included.extend(meant.into_iter().filter(|_| includes));
+        }
+        Ok(Likeness { table, position, included })
+    }
+
+    fn table_options(&mut self, table: &mut CreateTable) -> Result<()> {
+        if !self.eat("using heap") {
+            self.refuse(&["using"])?;
+        }
         self.storage_parameters()?;
         self.eat("without oids");
-        Ok(Statement::CreateTable(Box::new(table)))
+        let choices = [
+            ("preserve rows", OnCommit::PreserveRows),
+            ("delete rows", OnCommit::DeleteRows),
+            ("drop", OnCommit::Drop),
+        ];
+        table.on_commit = self.after("on commit", |parser| parser.expect_one_of(&choices))?;
+        self.eat("tablespace pg_default");
+        Ok(())
     }
 
     /// These tune PostgreSQL's storage, and change no answer.
@@ -147,7 +205,11 @@ impl Parser<'_> {
                 self.sourced(|parser| parser.expression_above(Precedence::Not))?,
             )));
         }
-        self.refuse(&["generated always as ("])?;
+        if self.at("generated always as (") {
+            self.expect("generated always as")?;
+            let formula = self.parenthesized(|parser| parser.sourced(Self::expression))?;
+            return self.expect("stored").map(|()| Some(ColumnDefault::Generated(formula)));
+        }
         let Some(always) =
             self.eat_one_of(&[("generated always", true), ("generated by default", false)])
         else {
@@ -364,6 +426,9 @@ impl Parser<'_> {
                     options: self.sequence_options()?,
                 });
             }
+            ObjectKind::Domain if let Some(action) = self.domain_action()? => {
+                return Ok(Statement::AlterDomain { name, action });
+            }
             ObjectKind::Type if self.at("add value") => return self.add_label(name),
             _ => {
                 return Err(self.unsupported(format!("this form of ALTER {kind:?}").to_uppercase()));
@@ -447,6 +512,8 @@ impl Parser<'_> {
                 let declared = self.type_name()?;
                 self.after("collate", Self::collation)?;
                 AlterAction::SetType { column, declared, using: self.after("using", expression)? }
+            } else if self.eat("drop expression") {
+                AlterAction::DropExpression { column, if_exists: self.eat("if exists") }
             } else if self.eat("drop identity") {
                 AlterAction::DropIdentity { column, if_exists: self.eat("if exists") }
             } else if self.eat("add") {

@@ -38,6 +38,8 @@ pub(crate) struct Parser<'a> {
     references: Option<BTreeMap<usize, Reference>>,
     /// The entries of `WITH` that are in sight, which hide relations.
     common_tables: Vec<String>,
+    /// The table that `SELECT INTO` names, until the statement ends.
+    selected_into: Option<String>,
 }
 
 struct Reference {
@@ -102,9 +104,11 @@ impl<'a> Parser<'a> {
             enclosing: Vec::new(),
             references: None,
             common_tables: Vec::new(),
+            selected_into: None,
         };
         let tree = parse(&mut parser)?;
-        if parser.peek().kind == Kind::End { Ok(tree) } else { Err(parser.unexpected()) }
+        let is_done = parser.peek().kind == Kind::End && parser.selected_into.is_none();
+        if is_done { Ok(tree) } else { Err(parser.unexpected()) }
     }
 
     fn ahead(&self, distance: usize) -> &Token {
@@ -368,7 +372,7 @@ impl<'a> Parser<'a> {
 }
 
 fn in_schema(schema: &str, name: String) -> Result<String> {
-    if is_among(schema, "pg_catalog information_schema pg_temp") {
+    if is_among(schema, "pg_catalog information_schema") {
         return Err(SqlError::unsupported(format_args!("this use of the schema {schema}")));
     }
     Ok(crate::ast::qualified(schema, &name))

@@ -3,6 +3,7 @@
 use conclave_value::Result;
 
 use super::Parser;
+use super::expression::Precedence;
 use crate::ast::*;
 use crate::keywords::is_among;
 use crate::lexer::Kind;
@@ -20,6 +21,7 @@ impl Parser<'_> {
             ("role", ObjectKind::Role),
             ("user", ObjectKind::Role),
             ("type", ObjectKind::Type),
+            ("domain", ObjectKind::Domain),
             ("schema", ObjectKind::Schema),
             ("trigger", ObjectKind::Trigger),
         ])
@@ -102,6 +104,48 @@ impl Parser<'_> {
             return Err(self.unsupported("a type that is neither an enum nor composite"));
         };
         Ok(Statement::CreateType { name, definition })
+    }
+
+    pub(super) fn create_domain(&mut self) -> Result<Statement> {
+        let name = self.expect("domain").and_then(|()| self.object_name())?;
+        self.eat("as");
+        let (base, mut actions) = (self.type_name()?, Vec::new());
+        while !self.at_statement_end() {
+            let name = self.after("constraint", Self::name)?;
+            if self.eat("collate") {
+                self.collation()?;
+            } else if let Some(is) = self.eat_one_of(&[("not null", true), ("null", false)]) {
+                actions.push(DomainAction::SetNotNull(is));
+            } else if self.eat("default") {
+                let value = self.sourced(|parser| parser.expression_above(Precedence::Not))?;
+                actions.push(DomainAction::SetDefault(Some(value)));
+            } else {
+                actions.push(self.domain_check(name)?);
+            }
+        }
+        Ok(Statement::CreateType { name, definition: TypeDefinition::Domain(base, actions) })
+    }
+
+    fn domain_check(&mut self, name: Option<String>) -> Result<DomainAction> {
+        self.expect("check")?;
+        let condition = self.parenthesized(|parser| parser.sourced(Self::expression))?;
+        Ok(DomainAction::AddCheck { name, condition, is_unproven: self.eat("not valid") })
+    }
+
+    pub(super) fn domain_action(&mut self) -> Result<Option<DomainAction>> {
+        let nullity = [("set not null", true), ("drop not null", false)];
+        Ok(Some(if let Some(not_null) = self.eat_one_of(&nullity) {
+            DomainAction::SetNotNull(not_null)
+        } else if self.eat("drop default") || self.at("set default") {
+            DomainAction::SetDefault(self.after("set default", |it| it.sourced(Self::expression))?)
+        } else if self.eat("add") {
+            self.after("constraint", Self::name).and_then(|name| self.domain_check(name))?
+        } else if self.eat("drop constraint") {
+            let (if_exists, name, _) = (self.eat("if exists"), self.name()?, self.cascade());
+            DomainAction::DropCheck { name, if_exists }
+        } else {
+            return Ok(self.after("validate constraint", Self::name)?.map(DomainAction::Validate));
+        }))
     }
 
     pub(super) fn add_label(&mut self, name: String) -> Result<Statement> {

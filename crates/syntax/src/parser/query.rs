@@ -7,7 +7,7 @@ use super::expression::Precedence;
 use crate::Referent;
 use crate::ast::*;
 use crate::keywords::needs_as;
-use crate::lexer::Kind;
+use crate::lexer::{Kind, Token};
 
 impl Parser<'_> {
     pub(super) fn query(&mut self) -> Result<Query> {
@@ -225,7 +225,7 @@ impl Parser<'_> {
             select.items = self.list(Self::select_item)?;
         }
         if self.at("into") {
-            return Err(self.unsupported("SELECT INTO a table"));
+            self.select_into()?;
         }
         select.from = self.list_after("from", Self::joined_tables)?;
         select.filter = self.after("where", Self::expression)?;
@@ -241,6 +241,23 @@ impl Parser<'_> {
             Ok((name, parser.window()?))
         })?;
         Ok(select)
+    }
+
+    fn select_into(&mut self) -> Result<()> {
+        let count = |text| {
+            let is_it = |token: &&Token| token.kind == Kind::Punctuation && token.text == text;
+            self.tokens[..self.next].iter().filter(is_it).count()
+        };
+        if count("(") != count(")") || self.selected_into.is_some() || !self.enclosing.is_empty() {
+            return Err(self.invalid("SELECT ... INTO is not allowed here"));
+        }
+        self.expect("into")?;
+        let is_temporary = self.ahead(1).kind == Kind::Word
+            && !matches!(self.symbol_at(1), "from" | "where")
+            && self.persistence();
+        self.eat("table");
+        self.selected_into = Some(self.new_name(is_temporary)?);
+        Ok(())
     }
 
     pub(super) fn select_item(&mut self) -> Result<SelectItem> {

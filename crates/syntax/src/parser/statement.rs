@@ -20,13 +20,24 @@ impl Parser<'_> {
         let mut statements = Vec::new();
         while self.peek().kind != Kind::End {
             if !self.eat(";") {
-                statements.push(self.sourced(Self::statement)?);
+                statements.push(self.sourced(Self::outermost_statement)?);
                 if !self.at_statement_end() {
                     return Err(self.unexpected());
                 }
             }
         }
         Ok(statements)
+    }
+
+    fn outermost_statement(&mut self) -> Result<Statement> {
+        match (self.statement()?, self.selected_into.take()) {
+            (statement, None) => Ok(statement),
+            (Statement::Query(query), Some(name)) => {
+                let table = Box::new(CreateTable { name, ..CreateTable::default() });
+                Ok(Statement::CreateTableAs { table, columns: Vec::new(), query, has_data: true })
+            }
+            _ => Err(self.invalid("SELECT ... INTO is not allowed here")),
+        }
     }
 
     pub(super) fn statement(&mut self) -> Result<Statement> {
@@ -89,8 +100,8 @@ impl Parser<'_> {
         self.expect_one_of(&[
             ("all", Statement::DiscardAll),
             ("plans", Statement::Nothing("DISCARD PLANS")),
-            ("temp", Statement::Nothing("DISCARD TEMP")),
-            ("temporary", Statement::Nothing("DISCARD TEMP")),
+            ("temp", Statement::DiscardTemporary),
+            ("temporary", Statement::DiscardTemporary),
         ])
     }
 

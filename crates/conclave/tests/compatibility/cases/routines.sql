@@ -148,3 +148,8 @@ do $$ declare r record; begin for r in select k.* from returned join keyless k u
 select * from returned
 refused: do $$ declare r record; begin for r in select n from returned for update loop update returned set n = n + 1; end loop; end $$
 refused: do $$ declare r record; begin for r in select n from returned order by n for share loop delete from returned; end loop; end $$
+
+-- A handler does not hide a refusal.
+refused: do $$ begin execute 'select ''1''::money'; exception when others then null; end $$
+create table busy (n int); create function reshape() returns trigger language plpgsql as $$ begin create index on busy (n); return new; end $$; create trigger early before insert on busy for each row execute function reshape()
+refused: insert into busy values (1), (2)

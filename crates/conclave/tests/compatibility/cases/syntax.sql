@@ -81,12 +81,9 @@ select array_agg(1)
 refused: select percentile_cont(0.5) within group (order by 1)
 refused: select 1 group by rollup (1)
 refused: select 1 order by 1 fetch first 1 row with ties
-refused: select 1 into t
 refused: select * from generate_series(1, 2) with ordinality
-refused: create temporary table t (a int)
 refused: create table t (a int) partition by range (a)
 refused: create table t (a int unique deferrable)
-refused: create table t (a int generated always as (1) stored)
 create schema s
 refused: create extension e
 create type e as enum ('a')

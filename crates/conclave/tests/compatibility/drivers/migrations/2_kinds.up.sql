@@ -1,0 +1,2 @@
+-- no-transaction
+CREATE INDEX CONCURRENTLY cards_kind ON cards (kind);

@@ -1,0 +1,71 @@
+//! Drops the temporary schemas whose sessions have ended, here or with their instances.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+
+use super::{Session, User};
+use crate::catalog::{Object, TEMPORARY_PREFIX};
+use crate::execute::Tenancies;
+use crate::{Client, CopyInput, Disconnected, Engine, Request, Response, TransactionStatus};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs for as long as `engine` gives one. What fails is tried again in the next round.
+pub(crate) async fn sweep_temporary_schemas(
+    runtime: conclave_runtime::Runtime,
+    tenancies: Arc<Tenancies>,
+    engine: impl Fn() -> Option<Engine>,
+) {
+    loop {
+        let has_ended = runtime.timeout(INTERVAL, tenancies.has_ended.notified()).await.is_ok();
+        let Some(engine) = engine() else { return };
+        if has_ended {
+            // The session's last commit may be news even here.
+            _ = engine.current_catalog().await;
+        }
+        let catalog = engine.latest_catalog();
+        let abandoned =
+            catalog.relations_from(TEMPORARY_PREFIX).filter_map(|object| match object {
+                Object::Schema(schema) if schema.is_abandoned(&engine) => {
+                    Some(schema.name.as_str())
+                }
+                _ => None,
+            });
+        let names = Vec::from_iter(abandoned).join(", ");
+        if !names.is_empty() {
+            drop_schemas(&engine, &names).await;
+        }
+    }
+}
+
+async fn drop_schemas(engine: &Engine, names: &str) {
+    let user =
+        User { name: engine.settings().administrator.as_str().into(), is_administrator: true };
+    let mut session = Session::new(user, "", &[]).expect("no option can be wrong");
+    let query = Request::Query(format!("DROP SCHEMA IF EXISTS {names} CASCADE").into());
+    _ = session.run(Some(engine), &mut vec![query], &mut Log).await;
+    _ = engine.current_catalog().await;
+}
+
+/// A client that only logs errors.
+struct Log;
+
+impl Client for Log {
+    fn send(&mut self, response: Response<'_>) {
+        if let Response::Error(error) = response {
+            tracing::warn!(%error, "could not drop a temporary schema");
+        }
+    }
+
+    fn ready(&mut self, _: TransactionStatus) {}
+
+    fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {
+        Box::pin(async { Err(Disconnected) })
+    }
+}
