@@ -165,7 +165,12 @@ impl Executor<'_> {
         let (started, deadline) = (runtime.now(), self.lock_deadline());
         let mut catalog = engine.current_catalog().await?;
         // Of two holders that wait for each other, the one with the greater token gives way.
-        let may_deadlock = catalog.holds().any(|&own| self.is_mine(own) && own.token > hold.token);
+        // Nobody waits for a hold on a tree that its table has since left behind.
+        let may_deadlock = catalog.holds().any(|&own| {
+            self.is_mine(own)
+                && own.token > hold.token
+                && catalog.tables().any(|table| table.tree == own.tree)
+        });
         while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
