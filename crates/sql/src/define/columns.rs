@@ -77,23 +77,8 @@ impl Definer<'_, '_> {
                 check.ok_or_else(|| no_constraint(old, name))?.is_unproven = false;
                 return self.changer().put_verified(old, new).await;
             }
-            AlterAction::AddIdentity { column: name, always, options } => {
-                let position = old.column(name)?;
-                let column = &mut new.columns[position];
-                if !column.not_null || column.default.is_some() {
-                    fail!(
-                        OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "column \"{name}\" must be NOT NULL, and have no default"
-                    );
-                }
-                let sequence =
-                    options.name.clone().unwrap_or_else(|| self.sequence_name(old, name));
-                let options =
-                    ast::SequenceOptions { base: Some(column.declared.base), ..options.clone() };
-                self.claim_name(&sequence, false)?;
-                self.create_sequence(&sequence, &options, Some((old.name.clone(), position)))
-                    .await?;
-                column.default = Some(ColumnDefault::Identity { sequence, always: *always });
+            AlterAction::AddIdentity { column, always, options } => {
+                self.add_identity(&mut new, column, *always, options).await?
             }
             AlterAction::DropIdentity { column, if_exists } => {
                 let Some(ColumnDefault::Identity { sequence, .. }) =
@@ -128,6 +113,29 @@ impl Definer<'_, '_> {
             _ => unreachable!("`alter` knows the others"),
         }
         self.put_table(new).await
+    }
+
+    async fn add_identity(
+        &mut self,
+        table: &mut Table,
+        name: &str,
+        always: bool,
+        options: &ast::SequenceOptions,
+    ) -> Flow<()> {
+        let position = table.column(name)?;
+        let column = &table.columns[position];
+        if !column.not_null || column.default.is_some() {
+            fail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "column \"{name}\" must be NOT NULL, and have no default"
+            );
+        }
+        let sequence = options.name.clone().unwrap_or_else(|| self.sequence_name(table, name));
+        let options = ast::SequenceOptions { base: Some(column.declared.base), ..options.clone() };
+        self.claim_name(&sequence, false)?;
+        self.create_sequence(&sequence, &options, Some((table.name.clone(), position))).await?;
+        table.columns[position].default = Some(ColumnDefault::Identity { sequence, always });
+        Ok(())
     }
 
     /// Renames a constraint or an index.
