@@ -1,8 +1,6 @@
 //! The scripts in `cases/`. Each line is one message, unless it ends inside `$$`.
 
-use std::time::{Duration, Instant};
-
-use conclave_testbed::{PATIENCE, Process};
+use conclave_testbed::Process;
 
 use crate::peer::Peer;
 use crate::{Comparison, start_cluster};
@@ -107,11 +105,9 @@ fn a_temporary_table_is_private_and_ends_with_its_session() {
     let peek = "do $$ begin execute (select 'table ' || min(oid::regclass::text) from pg_class where relname = 'own'); end $$";
     assert!(watcher.query(peek).is_refusal());
     let mut await_count = |count: usize| {
-        let (began, row) = (Instant::now(), format!("row '{count}'"));
-        while !watcher.query("select count(*) from pg_class where relname = 'own'").has(&row) {
-            assert!(began.elapsed() < PATIENCE, "there are not {count} tables");
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        let (sql, row) =
+            ("select count(*) from pg_class where relname = 'own'", format!("row '{count}'"));
+        cluster.await_until("the right count", || watcher.query(sql).has(&row).then_some(()));
     };
     await_count(2);
     drop(leaver);
