@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where real clocks and threads come from")]
 
 mod device;
+mod pool;
 mod threads;
 mod trail;
 
@@ -23,6 +24,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use self::pool::Pool;
 use self::trail::Trail;
 use crate::host::{Acceptor, Host};
 use crate::network::Socket;
@@ -37,29 +39,39 @@ const KEEPALIVE_PERIOD: Duration = Duration::from_secs(15);
 /// Parsing and planning recurse, so tasks get the stack of an ordinary main thread.
 const STACK_BYTES: usize = 8 << 20;
 
+/// A name lookup that hangs must not keep the process alive.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(1);
+
 pub(crate) fn run<F: Future>(
     threads: usize,
     main: impl FnOnce(Runtime) -> F,
 ) -> io::Result<F::Output> {
-    let threads = threads.max(1);
-    let mut builder =
-        if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    builder.worker_threads(threads).thread_name("worker").thread_stack_size(STACK_BYTES);
-    let executor = builder.enable_all().build()?;
-    let host = RealHost {
-        handle: executor.handle().clone(),
-        origin: std::time::Instant::now(),
-        threads,
-        bugs: bugs_from_environment()?,
-        trap: trap_from_environment(),
-        trail: Trail::from_environment()?.map(Arc::new),
-        thread_lease: None,
+    let start = |handle: &Handle, pool| {
+        let host = RealHost {
+            handle: handle.clone(),
+            pool,
+            origin: std::time::Instant::now(),
+            threads: threads.max(1),
+            bugs: bugs_from_environment()?,
+            trap: trap_from_environment(),
+            trail: Trail::from_environment()?.map(Arc::new),
+            thread_lease: None,
+        };
+        let scope = Runtime::over(Arc::new(host)).scope();
+        io::Result::Ok(async move { main(scope.runtime()).await })
     };
-    let scope = Runtime::over(Arc::new(host)).scope();
-    let output = executor.block_on(async { main(scope.runtime()).await });
-    drop(scope);
-    // A name lookup that hangs must not keep the process alive.
-    executor.shutdown_timeout(Duration::from_secs(1));
+    if threads > 1 && std::env::var("TRIAL_STEALING").is_err() {
+        let pool = Pool::start(threads)?;
+        let output = start(pool.handle(), Some(pool.clone())).map(|it| pool.handle().block_on(it));
+        pool.close(SHUTDOWN_LIMIT);
+        return output;
+    }
+    let mut builder =
+        if threads <= 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(threads.max(1)).thread_name("worker").thread_stack_size(STACK_BYTES);
+    let executor = builder.enable_all().build()?;
+    let output = executor.block_on(start(executor.handle(), None)?);
+    executor.shutdown_timeout(SHUTDOWN_LIMIT);
     Ok(output)
 }
 
@@ -83,6 +95,8 @@ type ThreadLease = Option<Arc<oneshot::Sender<()>>>;
 
 struct RealHost {
     handle: Handle,
+    /// Without it, there is one thread, and tokio runs the tasks.
+    pool: Option<Arc<Pool>>,
     origin: std::time::Instant,
     threads: usize,
     bugs: Vec<Bug>,
@@ -125,7 +139,7 @@ impl Host for RealHost {
 
     fn spawn(&self, mut task: BoxFuture<'static, ()>) {
         let lease = self.thread_lease.clone();
-        self.handle.spawn(async move {
+        let task = async move {
             let task = poll_fn(|context| match lease {
                 None => threads::polling(|| task.poll_unpin(context)),
                 Some(_) => task.poll_unpin(context),
@@ -135,7 +149,11 @@ impl Host for RealHost {
                 std::process::abort();
             }
             drop(lease);
-        });
+        };
+        match &self.pool {
+            Some(pool) => pool.spawn(task),
+            None => drop(self.handle.spawn(task)),
+        }
     }
 
     fn dedicated(self: Arc<Self>, name: &str) -> Arc<dyn Host> {
@@ -151,6 +169,7 @@ impl Host for RealHost {
         let thread_lease = Some(Arc::new(lease));
         Arc::new(Self {
             handle,
+            pool: None,
             origin: self.origin,
             threads: 1,
             bugs: self.bugs.clone(),
@@ -161,7 +180,11 @@ impl Host for RealHost {
     }
 
     fn step_aside(&self, work: &mut dyn FnMut()) {
-        if self.threads > 1 { tokio::task::block_in_place(work) } else { work() }
+        match &self.pool {
+            Some(pool) => pool.step_aside(work),
+            None if self.threads > 1 => tokio::task::block_in_place(work),
+            None => work(),
+        }
     }
 
     fn parallelism(&self) -> usize {

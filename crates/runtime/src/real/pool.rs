@@ -1,0 +1,318 @@
+//! The threads that run tasks: as few as keep up with the work.
+//!
+//! Waking a thread costs about as much as serving a payment. A pool that steals work wakes one
+//! whenever two tasks are ready, and so spent a third of an instance on that (journal 220). Here all
+//! tasks wait in one queue, and a further thread is called only once that has not been empty for a
+//! while. Tokio still provides the sockets and timers: the workers take turns to poll its driver.
+//!
+//! # Invariants
+//!
+//! 1. **Nothing that is ready is slept through.** A worker sleeps only while another has the driver
+//!    or has lately begun a task, and every task that is queued wakes whoever waits in the driver.
+//! 2. **A long poll holds up others for about [`STALL`],** if a thread is left. The watcher, which
+//!    runs no task, then calls one.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Poll, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use async_task::Runnable;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::{Builder, Handle};
+
+use super::STACK_BYTES;
+
+/// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
+const PATIENCE: Duration = Duration::from_micros(200);
+/// How often busy workers look at the sockets and timers.
+const DRIVER_INTERVAL: Duration = Duration::from_micros(100);
+/// A worker that has been in one poll for so long is no longer counted on.
+const STALL: Duration = Duration::from_millis(1);
+/// Counting those that have stepped aside.
+const THREADS_MAX: usize = 512;
+
+thread_local! {
+    /// The pool whose driver this thread is polling.
+    static DRIVEN: Cell<*const Pool> = const { Cell::new(std::ptr::null()) };
+}
+
+pub(super) struct Pool {
+    handle: Handle,
+    /// `None` once the pool is closed.
+    driver: Mutex<Option<tokio::runtime::Runtime>>,
+    /// The most workers that may be awake, apart from those that have stepped aside.
+    width: usize,
+    patience: Duration,
+    state: Mutex<State>,
+    watcher: Condvar,
+    worker_ended: Condvar,
+}
+
+struct State {
+    queue: VecDeque<Runnable>,
+    /// Since when each worker that came for a task has left others behind.
+    backlog_since: Option<Instant>,
+    /// When a worker last came for work.
+    served_at: Instant,
+    driver: Driver,
+    /// When the task that each worker is polling began.
+    workers: Vec<Option<Instant>>,
+    /// The last to fall asleep is woken first, as its cache is the warmest.
+    sleepers: Vec<(usize, Thread)>,
+    aside: usize,
+    ended: usize,
+    is_watcher_resting: bool,
+    is_closed: bool,
+}
+
+enum Driver {
+    FreeSince(Instant),
+    /// A worker is polling it, and will look at the queue next.
+    Taken,
+    /// A worker waits in it.
+    Waiting(Waker),
+}
+
+enum Duty {
+    Run(Runnable),
+    PollDriver,
+    WaitInDriver,
+    Sleep,
+    End,
+}
+
+impl Pool {
+    pub fn start(width: usize) -> io::Result<Arc<Self>> {
+        let own = Arc::new(OnceLock::<Weak<Self>>::new());
+        let hook = {
+            let own = own.clone();
+            move || _ = own.get().and_then(Weak::upgrade).inspect(|pool| pool.rouse_if_needed())
+        };
+        let mut builder = Builder::new_current_thread();
+        let driver =
+            builder.enable_all().on_thread_park(hook.clone()).on_thread_unpark(hook).build()?;
+        let (handle, driver) = (driver.handle().clone(), Mutex::new(Some(driver)));
+        let now = Instant::now();
+        let state = Mutex::new(State {
+            queue: VecDeque::new(),
+            backlog_since: None,
+            served_at: now,
+            driver: Driver::FreeSince(now),
+            workers: Vec::new(),
+            sleepers: Vec::new(),
+            aside: 0,
+            ended: 0,
+            is_watcher_resting: false,
+            is_closed: false,
+        });
+        let (watcher, worker_ended) = Default::default();
+        let patience = std::env::var("TRIAL_PATIENCE").ok().and_then(|it| it.parse().ok());
+        let patience = patience.map_or(PATIENCE, Duration::from_micros);
+        let pool = Arc::new(Self { handle, driver, width, patience, state, watcher, worker_ended });
+        own.get_or_init(|| Arc::downgrade(&pool));
+        let watched = pool.clone();
+        thread::Builder::new().name("watcher".into()).spawn(move || watched.watch())?;
+        pool.call_worker(pool.state.lock());
+        Ok(pool)
+    }
+
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+        let pool = self.clone();
+        let (runnable, task) = async_task::spawn(future, move |runnable| pool.enqueue(runnable));
+        task.detach();
+        runnable.schedule();
+    }
+
+    /// Lets another thread take the caller's place during `work`.
+    pub fn step_aside(&self, work: &mut dyn FnMut()) {
+        self.state.lock().aside += 1;
+        work();
+        self.state.lock().aside -= 1;
+    }
+
+    /// Ends the threads once the queue is empty, and waits at most `limit` for that.
+    pub fn close(&self, limit: Duration) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.sleepers.drain(..).for_each(|(_, thread)| thread.unpark());
+        self.watcher.notify_one();
+        self.rouse_driver(state);
+        let is_left = |state: &mut State| state.ended < state.workers.len();
+        self.worker_ended.wait_while_for(&mut self.state.lock(), is_left, limit);
+        if let Some(driver) = self.driver.try_lock().and_then(|mut driver| driver.take()) {
+            driver.shutdown_timeout(limit);
+        }
+    }
+
+    fn enqueue(&self, task: Runnable) {
+        let mut state = self.state.lock();
+        state.queue.push_back(task);
+        // The driver's own thread is roused after its turn, which takes no system call.
+        if !std::ptr::eq(DRIVEN.get(), self) {
+            self.rouse_driver(state);
+        }
+    }
+
+    fn rouse_if_needed(&self) {
+        let state = self.state.lock();
+        if !state.queue.is_empty() {
+            self.rouse_driver(state);
+        }
+    }
+
+    fn rouse_driver(&self, mut state: MutexGuard<State>) {
+        if matches!(state.driver, Driver::Waiting(_))
+            && let Driver::Waiting(waker) = std::mem::replace(&mut state.driver, Driver::Taken)
+        {
+            drop(state);
+            waker.wake();
+        }
+    }
+
+    fn call_worker(self: &Arc<Self>, mut state: MutexGuard<State>) {
+        let awake = state.workers.len() - state.sleepers.len();
+        if awake >= self.width + state.aside || state.is_closed {
+            return;
+        }
+        if let Some((_, thread)) = state.sleepers.pop() {
+            drop(state);
+            thread.unpark();
+        } else if state.workers.len() < THREADS_MAX.max(self.width) {
+            let (pool, number) = (self.clone(), state.workers.len());
+            state.workers.push(None);
+            drop(state);
+            let thread = thread::Builder::new().name("worker".into()).stack_size(STACK_BYTES);
+            thread.spawn(move || pool.work(number)).expect("cannot start a thread");
+        }
+    }
+
+    fn work(self: Arc<Self>, worker: usize) {
+        let mut duty = self.next_duty(worker, false);
+        loop {
+            duty = match duty {
+                Duty::Run(task) => self.run_tasks(worker, task),
+                Duty::PollDriver => self.drive(worker, tokio::task::yield_now()),
+                Duty::WaitInDriver => self.drive(worker, self.until_roused()),
+                Duty::Sleep => self.sleep(worker),
+                Duty::End => break,
+            };
+        }
+        self.state.lock().ended += 1;
+        self.worker_ended.notify_one();
+    }
+
+    /// Each task is run in a poll of its own, and so with a new budget of tokio's: one whose socket
+    /// is always ready must still give way.
+    fn run_tasks(self: &Arc<Self>, worker: usize, first: Runnable) -> Duty {
+        let mut next = Some(first);
+        self.handle().block_on(poll_fn(|context| {
+            next.take().expect("it is polled again only with a task").run();
+            match self.next_duty(worker, false) {
+                Duty::Run(task) => next = Some(task),
+                other => return Poll::Ready(other),
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }))
+    }
+
+    fn drive(self: &Arc<Self>, worker: usize, until: impl Future<Output = ()>) -> Duty {
+        DRIVEN.set(Arc::as_ptr(self));
+        self.driver.lock().as_ref().map(|driver| driver.block_on(until));
+        DRIVEN.set(std::ptr::null());
+        self.next_duty(worker, true)
+    }
+
+    fn until_roused(&self) -> impl Future<Output = ()> {
+        let mut has_waited = false;
+        poll_fn(move |context| {
+            let mut state = self.state.lock();
+            if std::mem::replace(&mut has_waited, true)
+                || !state.queue.is_empty()
+                || state.is_closed
+            {
+                return Poll::Ready(());
+            }
+            state.driver = Driver::Waiting(context.waker().clone());
+            Poll::Pending
+        })
+    }
+
+    fn sleep(self: &Arc<Self>, worker: usize) -> Duty {
+        thread::park();
+        while self.state.lock().sleepers.iter().any(|&(sleeper, _)| sleeper == worker) {
+            thread::park();
+        }
+        self.next_duty(worker, false)
+    }
+
+    fn next_duty(self: &Arc<Self>, worker: usize, has_driven: bool) -> Duty {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        (state.served_at, state.workers[worker]) = (now, None);
+        if has_driven {
+            state.driver = Driver::FreeSince(now);
+        }
+        let duty = state.choose(worker, now);
+        if matches!(duty, Duty::Run(_)) && std::mem::take(&mut state.is_watcher_resting) {
+            self.watcher.notify_one();
+        }
+        if state.queue.is_empty() {
+            state.backlog_since = None;
+        } else if now - *state.backlog_since.get_or_insert(now) > self.patience {
+            state.backlog_since = Some(now);
+            self.call_worker(state);
+        }
+        duty
+    }
+
+    fn watch(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            let silence = state.served_at.elapsed();
+            let is_idle = matches!(state.driver, Driver::Waiting(_));
+            if is_idle && silence > 2 * STALL {
+                state.is_watcher_resting = true;
+                self.watcher.wait(&mut state);
+                continue;
+            }
+            if !is_idle && silence > STALL {
+                self.call_worker(state);
+                state = self.state.lock();
+            }
+            self.watcher.wait_for(&mut state, STALL);
+        }
+    }
+}
+
+impl State {
+    fn choose(&mut self, worker: usize, now: Instant) -> Duty {
+        let free_for = if let Driver::FreeSince(at) = self.driver { Some(now - at) } else { None };
+        let is_prompt = |began: &Instant| now - *began < STALL;
+        let is_last = || !self.workers.iter().flatten().any(is_prompt);
+        let duty = if self.queue.is_empty() && self.is_closed {
+            return Duty::End;
+        } else if self.queue.is_empty() && free_for.is_some() && is_last() {
+            Duty::WaitInDriver
+        } else if free_for.is_some_and(|time| time > DRIVER_INTERVAL) {
+            Duty::PollDriver
+        } else if let Some(task) = self.queue.pop_front() {
+            self.workers[worker] = Some(now);
+            return Duty::Run(task);
+        } else {
+            self.sleepers.push((worker, thread::current()));
+            return Duty::Sleep;
+        };
+        self.driver = Driver::Taken;
+        duty
+    }
+}
