@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_pages::{Claim, Mode, PageId, ReadLatch};
+use conclave_pages::{Body, Claim, Mode, PageId, ReadLatch};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::announce::{Boundary, News};
 use crate::inner_cache::CachedNode;
 use crate::key::{Place, Side};
-use crate::node::{Bearing, Node};
+use crate::node::{self, Bearing, Node};
 use crate::{Error, Forest, Leaf, Result, TreeId};
 
 /// Links followed without waiting, before a lookup counts as a miss.
@@ -23,6 +23,9 @@ const GUESSES_MAX: u32 = 8;
 
 /// A typical leaf's header, fences and slots.
 const WARMED_BYTES: usize = 512;
+
+/// The processor cannot wait for the memory of many more leaves at a time.
+const WARMED_AT_ONCE: usize = 8;
 
 /// How long a lookup that the cached nodes cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
@@ -158,11 +161,18 @@ impl Forest {
     }
 
     /// Notes in each want where the cached nodes say that its leaf is, and returns whether all those pages
-    /// are here. It waits for no latch and looks at no page, so it is far cheaper than `acquire`.
+    /// are here. It waits for no latch, and has the processor load what looking the keys up will read.
     pub fn warm(&self, wants: &mut [Want]) -> bool {
-        wants.iter_mut().for_each(|want| want.near = self.guess(*want));
-        let warm = |page, mode| self.pages().warm(page, mode, WARMED_BYTES);
-        wants.iter().all(|want| want.near.is_some_and(|page| warm(page, want.mode)))
+        wants.chunks_mut(WARMED_AT_ONCE).for_each(|wants| self.0.inner_cache.guess_all(wants));
+        wants.chunks(WARMED_AT_ONCE).all(|wants| {
+            let pages = wants.iter().map(|want| Some((want.near?, want.mode)));
+            let slots = |_, body: &Body| node::prefetch(&body[..WARMED_BYTES]);
+            let cells = |index: usize, body: &Body| {
+                Node::any(body).inspect(|node| node.prefetch_cells(wants[index].key));
+            };
+            let pages = pages.collect::<Option<SmallVec<[_; WARMED_AT_ONCE]>>>();
+            pages.is_some_and(|pages| self.pages().warm(&pages, &[&slots, &cells]))
+        })
     }
 
     /// Brings the wanted leaves here under `claim`, in one wave if the cached nodes are good, and notes in

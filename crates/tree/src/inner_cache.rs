@@ -11,16 +11,20 @@ use arc_swap::{ArcSwapOption, Guard};
 use conclave_pages::{BODY_SIZE, PageId};
 use conclave_types::HashMap;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
-use crate::TreeId;
 use crate::announce::{Boundary, News};
 use crate::key::{Key, Place};
 use crate::node::{self, Bearing, Cell, Node, Shape, child_value, entry_size};
+use crate::{TreeId, Want};
 
 const WAYS: usize = 8;
 
 /// Roomier than a page, because a cached node learns of splits before its page does.
 const CACHED_NODE_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
+
+/// The header, fences and slots of a node of short keys that is two thirds full.
+const PREFETCHED_BYTES: usize = 1024;
 
 /// Copies of different ages may link in a circle, so a walk over them must be bounded.
 const STEPS_MAX: usize = 64;
@@ -54,6 +58,13 @@ impl CachedNode {
         let mut body = self.body;
         change(&mut body);
         Self { used: AtomicBool::new(self.used.load(Relaxed)), body }
+    }
+
+    fn touch(&self) -> &Self {
+        if !self.used.load(Relaxed) {
+            self.used.store(true, Relaxed);
+        }
+        self
     }
 
     pub fn node(&self) -> Node<'_> {
@@ -117,6 +128,33 @@ impl InnerNodeCache {
             let is_root = parent.level() <= level;
             if is_root { tree.root } else { parent.child(parent.child_index(place)) }
         })
+    }
+
+    /// Notes the guess in each of a few wants. Their parents are mostly not in the processor's
+    /// cache, so each step is taken for all before the next.
+    pub fn guess_all(&self, wants: &mut [Want]) {
+        let parent = |want: &Want| self.guess(want.tree, want.level() + 1, want.place());
+        let pages: SmallVec<[_; 8]> = wants.iter().map(parent).collect();
+        let place = |page: &Option<PageId>| {
+            let set = self.set_of((*page)?);
+            Some(&set.cached_nodes[set.way_of((*page)?)?])
+        };
+        let places: SmallVec<[_; 8]> = pages.iter().map(place).collect();
+        let guards: SmallVec<[_; 8]> =
+            places.iter().map(|place| place.map(|it| it.load())).collect();
+        let parents = || guards.iter().map(|guard| guard.as_ref()?.as_deref());
+        parents().flatten().for_each(|parent| node::prefetch(&parent.body[..PREFETCHED_BYTES]));
+        for (want, parent) in wants.iter().zip(parents()) {
+            parent.inspect(|parent| parent.node().prefetch_cells(want.key));
+        }
+        for (want, parent) in wants.iter_mut().zip(parents()) {
+            let (tree, level, place) = (want.tree, want.level(), want.place());
+            let bearing = parent.map(|it| Bearing::of(&it.touch().body, tree, level + 1, place));
+            want.near = match bearing {
+                Some(Bearing::Here(node)) => Some(node.child(node.child_index(place))),
+                _ => self.guess(tree, level, place),
+            };
+        }
     }
 
     /// Shows `look` the cached node above `level` that covers `place`, or the root's if that is no higher.
@@ -286,10 +324,7 @@ impl InnerNodeCache {
     fn load(&self, page: PageId) -> Option<Guard<Option<Arc<CachedNode>>>> {
         let set = self.set_of(page);
         let guard = set.cached_nodes[set.way_of(page)?].load();
-        let used = &guard.as_ref()?.used;
-        if !used.load(Relaxed) {
-            used.store(true, Relaxed);
-        }
+        guard.as_ref()?.touch();
         Some(guard)
     }
 

@@ -4,6 +4,17 @@ use std::cmp::Ordering;
 
 pub(crate) use conclave_types::common_prefix_length;
 
+/// Keys are short, and mostly differ early: calling `memcmp` costs more than comparing them.
+#[inline]
+pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    const SHORT: usize = 12;
+    match a.iter().zip(b).take(SHORT).find(|(a, b)| a != b) {
+        Some((a, b)) => a.cmp(b),
+        None if a.len().min(b.len()) <= SHORT => a.len().cmp(&b.len()),
+        None => a[SHORT..].cmp(&b[SHORT..]),
+    }
+}
+
 /// A key as a node stores it: the part that the whole node shares, and the rest.
 #[derive(Clone, Copy, Debug)]
 pub struct Key<'a> {
@@ -75,8 +86,8 @@ impl<'a> Place<'a> {
     /// Whether this place belongs to the right-hand side of the boundary `fence`.
     pub fn reaches(self, fence: &[u8]) -> bool {
         match self.side {
-            Side::At => self.key >= fence,
-            Side::Below => self.key > fence,
+            Side::At => compare(self.key, fence).is_ge(),
+            Side::Below => compare(self.key, fence).is_gt(),
             Side::Last => true,
         }
     }

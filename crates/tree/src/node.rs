@@ -23,13 +23,18 @@
 use std::cmp::Ordering;
 
 use conclave_pages::PageId;
+use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 
-use crate::key::{Key, Place, Side, common_prefix_length};
+use crate::key::{Key, Place, Side, common_prefix_length, compare};
 use crate::{Generation, Marks, TreeId};
 
 pub(crate) const HEADER_SIZE: usize = 48;
 pub(crate) const SLOT_SIZE: usize = 4;
+
+const CACHE_LINE_BYTES: usize = 64;
+/// Where more keys than this begin alike, a search touches too few of them.
+const PREFETCHED_CELLS_MAX: usize = 16;
 
 const LEVEL: usize = 1;
 const COUNT: usize = 2;
@@ -230,7 +235,8 @@ impl<'a> Node<'a> {
     /// The index of `key`, or else where it would go. It may lie outside the node's range.
     pub fn search(self, key: &[u8]) -> Result<usize, usize> {
         let prefix = self.prefix();
-        let Some(suffix) = key.strip_prefix(prefix) else {
+        let parts = key.split_at_checked(prefix.len());
+        let Some((_, suffix)) = parts.filter(|(start, _)| compare(start, prefix).is_eq()) else {
             return Err(if key < prefix { 0 } else { self.count() });
         };
         let wanted = u16::from_be_bytes(head(suffix));
@@ -239,13 +245,25 @@ impl<'a> Node<'a> {
             let middle = start.midpoint(end);
             let [_, _, first, second] = self.slots[middle];
             let by_head = u16::from_be_bytes([first, second]).cmp(&wanted);
-            match by_head.then_with(|| self.cell(middle).suffix.cmp(suffix)) {
+            match by_head.then_with(|| compare(self.cell(middle).suffix, suffix)) {
                 Ordering::Less => start = middle + 1,
                 Ordering::Greater => end = middle,
                 Ordering::Equal => return Ok(middle),
             }
         }
         Err(start)
+    }
+
+    /// Has the processor load the cells that a search for `key` may read, and the room for a new one.
+    pub fn prefetch_cells(self, key: &[u8]) {
+        let wanted = u16::from_be_bytes(head(key.get(self.prefix().len()..).unwrap_or_default()));
+        let head_of = |slot: &[u8; SLOT_SIZE]| u16::from_be_bytes([slot[2], slot[3]]);
+        let first = self.slots.partition_point(|slot| head_of(slot) < wanted);
+        let alike = self.slots[first..].iter().take_while(|slot| head_of(slot) == wanted);
+        alike.take(PREFETCHED_CELLS_MAX).for_each(|slot| prefetch_index(self.body, get(slot, 0)));
+        // That of an inner node's child, or of the row that a key is appended to.
+        first.checked_sub(1).inspect(|&index| prefetch_index(self.body, self.offset(index)));
+        prefetch_index(self.body, get(self.body, CELLS_START).saturating_sub(CACHE_LINE_BYTES / 2));
     }
 
     /// The index of the child that leads to `place`, which this inner node must cover.
@@ -317,6 +335,7 @@ pub(crate) struct Cell<'a> {
 
 impl<'a> Cell<'a> {
     /// The cell at the start of `bytes`.
+    #[inline]
     pub fn parse(bytes: &'a [u8]) -> Self {
         Self::try_parse(bytes).expect("a cell is cut short")
     }
@@ -336,6 +355,11 @@ impl<'a> Cell<'a> {
         suffix.append_to(output);
         output.extend_from_slice(value);
     }
+}
+
+/// Has the processor begin to load `bytes`.
+pub(crate) fn prefetch(bytes: &[u8]) {
+    (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(bytes, at));
 }
 
 /// The room that an entry takes in a node, with its slot.

@@ -217,6 +217,11 @@ impl Frame {
         guard.filter(|_| self.allows(page, Mode::Exclusive))
     }
 
+    /// Whether a writer has lately had to wait.
+    pub fn is_contended(&self) -> bool {
+        self.contention.load(Relaxed) > 0
+    }
+
     /// Whether writers have often had to wait, since this last said so.
     pub fn take_contention(&self) -> bool {
         self.contention.load(Relaxed) == u8::MAX && self.contention.swap(0, Relaxed) > 0

@@ -2,12 +2,10 @@
 
 use conclave_redo::Lsn;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
-use prefetch_index::prefetch_index;
+use smallvec::SmallVec;
 
 use crate::cache::{BufferCache, Contents, Frame};
 use crate::page::{Body, Mode, PageId, Version};
-
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Keeps a page here and unchanged.
 pub struct ReadLatch<'a> {
@@ -66,13 +64,22 @@ impl Drop for WriteLatch<'_> {
 }
 
 impl BufferCache {
-    pub fn warm(&self, page: PageId, mode: Mode, bytes: usize) -> bool {
-        let Some(frame) = self.find(page) else { return false };
-        // A page that is being written is warm enough.
-        if let Some(contents) = frame.contents.try_read().filter(|_| frame.allows(page, mode)) {
-            (0..bytes).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(contents.body(), at));
+    /// Each step is taken for all the pages before the next, so that their cache misses overlap.
+    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[&dyn Fn(usize, &Body)]) -> bool {
+        let find =
+            |&(page, mode): &(PageId, Mode)| self.find(page).filter(|it| it.allows(page, mode));
+        let Some(frames) = pages.iter().map(find).collect::<Option<SmallVec<[_; 8]>>>() else {
+            return false;
+        };
+        // A page that writers wait for is warm enough, and its latch had better be left alone.
+        let quiet = || frames.iter().zip(pages).enumerate().filter(|(_, it)| !it.0.is_contended());
+        for step in steps {
+            for (index, (frame, &(page, mode))) in quiet() {
+                let contents = frame.contents.try_read().filter(|_| frame.allows(page, mode));
+                contents.inspect(|contents| step(index, contents.body()));
+            }
         }
-        frame.allows(page, mode)
+        true
     }
 
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {

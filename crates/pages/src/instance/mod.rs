@@ -213,10 +213,10 @@ impl Pages {
 /// Latches are taken in rising order of page, each page once. While a thread holds any, it must not
 /// await, nor use or drop a [`Claim`].
 impl Pages {
-    /// Whether `page` seems to be cached here in `mode`. If so, the processor starts to load the
-    /// first `bytes` of it, so that the misses of several pages overlap.
-    pub fn warm(&self, page: PageId, mode: Mode, bytes: usize) -> bool {
-        self.0.cache.warm(page, mode, bytes)
+    /// Whether all `pages` seem to be cached here in their modes. If so, each of `steps` in turn is
+    /// shown those that need no wait, with their indexes, to have the processor load what it will need.
+    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[&dyn Fn(usize, &crate::Body)]) -> bool {
+        self.0.cache.warm(pages, steps)
     }
 
     /// Latches `page` for reading, if it is cached here under a global lock.
