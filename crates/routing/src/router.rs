@@ -116,6 +116,11 @@ impl Router {
         }
     }
 
+    /// Whether forwarded transactions have lately been kept waiting, this instance's or here.
+    pub fn is_under_pressure(&self) -> bool {
+        self.forwarder.pressure.is_felt(self.database.runtime().now())
+    }
+
     /// Has `hub` run `request` in the transaction's place, and returns its handler's reply.
     /// `Conflict` means that the hub died and the request surely had no effect: route it again.
     pub async fn forward(

@@ -7,7 +7,7 @@ use conclave_routing::Router;
 use conclave_runtime::Runtime;
 use conclave_transaction::{Database, Prefixer, Transaction, TreeId};
 use conclave_value::SqlError;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, read_version};
@@ -123,6 +123,10 @@ struct Shared {
     worker_threads: Semaphore,
 }
 
+fn worker_threads(runtime: &Runtime) -> usize {
+    (runtime.parallelism() / 2).max(1)
+}
+
 impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Self {
@@ -132,7 +136,7 @@ impl Engine {
             Arc::new(Shared {
                 spill_budget: Budget::new(settings.spill_bytes),
                 samples: Samples::default(),
-                worker_threads: Semaphore::new((runtime.parallelism() / 2).max(1)),
+                worker_threads: Semaphore::new(worker_threads(&runtime)),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
                 runtime,
                 router,
@@ -258,8 +262,11 @@ impl Engine {
         &self.0.samples
     }
 
-    pub(crate) fn worker_threads(&self) -> &Semaphore {
-        &self.0.worker_threads
+    /// Leave to compute, for a worker of a long query. While payments wait, only one has it at a time.
+    pub(crate) async fn worker_thread(&self) -> SemaphorePermit<'_> {
+        let count =
+            if self.router().is_under_pressure() { worker_threads(self.runtime()) } else { 1 };
+        self.0.worker_threads.acquire_many(count as u32).await.expect("it is never closed")
     }
 
     /// For one query. Two are of use even on one thread, since each waits for pages.

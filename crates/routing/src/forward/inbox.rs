@@ -57,19 +57,25 @@ impl<T: Send + 'static> Inbox<T> {
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
         finish: impl Fn(F::Output) + Clone + Send + 'static,
     ) {
-        for _ in 0..self.runtime.parallelism().min(WORKERS_MAX) {
+        for _ in 0..self
+            .runtime
+            .parallelism()
+            .min(std::env::var("TRIAL_WORKERS").map_or(WORKERS_MAX, |it| it.parse().unwrap()))
+        {
             self.runtime.spawn(self.clone().work(run.clone(), finish.clone()));
         }
     }
 
-    pub fn push(&self, request: T) {
+    /// Returns whether the queue is long.
+    pub fn push(&self, request: T) -> bool {
         let mut waiting = self.waiting.lock();
         waiting.push_back(Entry::Request(request));
-        let is_first = waiting.len() == 1;
+        let length = waiting.len();
         drop(waiting);
-        if is_first {
+        if length == 1 {
             self.arrival.notify_one();
         }
+        length > SHORT_QUEUE
     }
 
     /// Lets the requests that are waiting go first, if there are many.

@@ -6,6 +6,7 @@
 //! the outcome unknown.
 
 pub(crate) mod inbox;
+mod pressure;
 pub(crate) mod replies;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use self::inbox::Inbox;
+use self::pressure::{LATE_REPLY, Pressure};
 
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +85,7 @@ pub(crate) struct Forwarder {
     blocked_limit: Duration,
     state: Mutex<State>,
     pub inbox: Arc<Inbox<Forwarded>>,
+    pub pressure: Pressure,
 }
 
 #[derive(Default)]
@@ -115,6 +118,7 @@ impl Forwarder {
             blocked_limit,
             state: Mutex::default(),
             inbox: Inbox::new(runtime),
+            pressure: Pressure::default(),
         });
         runtime.spawn(forwarder.clone().watch_hubs());
         forwarder
@@ -165,6 +169,10 @@ impl Forwarder {
         };
         if let Some(entry) = entry {
             assert_eq!(entry.hub, hub, "invariant 1: only the hub that was asked may answer");
+            let now = self.runtime.now();
+            if now - entry.sent_at > LATE_REPLY {
+                self.pressure.note(now);
+            }
             // The client may have gone.
             let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
         }
@@ -206,7 +214,9 @@ impl Forwarder {
                     let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_forwarded(weight);
-                    forwarder.inbox.push(Forwarded { origin: from, id, request, stopwatch });
+                    if forwarder.inbox.push(Forwarded { origin: from, id, request, stopwatch }) {
+                        forwarder.pressure.note(forwarder.runtime.now());
+                    }
                 }
             }
         });

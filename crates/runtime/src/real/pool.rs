@@ -28,7 +28,7 @@ use tokio::runtime::{Builder, Handle};
 use super::STACK_BYTES;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
-const PATIENCE: Duration = Duration::from_micros(200);
+const PATIENCE: Duration = Duration::from_micros(400);
 /// How often busy workers look at the sockets and timers.
 const DRIVER_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker that has been in one poll for so long is no longer counted on.
@@ -289,7 +289,7 @@ impl Pool {
                 self.call_worker(state);
                 state = self.state.lock();
             }
-            self.watcher.wait_for(&mut state, STALL);
+            self.watcher.wait_for(&mut state, 2 * STALL);
         }
     }
 }

@@ -6,7 +6,8 @@
 //! ends when its query is dropped.
 //!
 //! All the workers of an instance together compute on half of its threads at most, and each gives
-//! its thread up every few hundred microseconds, so payments do not wait for them.
+//! its thread up every few hundred microseconds, so payments do not wait for them. If payments wait
+//! all the same, the workers share one thread.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -220,7 +221,7 @@ fn spawn<T: Send + 'static>(engine: &Engine, work: BoxFuture<'static, T>) -> Tas
     engine.runtime().spawn_owned(async move {
         let mut work = pin!(work);
         loop {
-            let thread = own.worker_threads().acquire().await;
+            let thread = own.worker_thread().await;
             if let Poll::Ready(output) = poll_fn(|cx| Poll::Ready(work.as_mut().poll(cx))).await {
                 return output;
             }
