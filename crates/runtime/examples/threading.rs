@@ -4,8 +4,8 @@
 //! cargo run --release -p conclave-runtime --example threading -- RATE SERVER...
 //! ```
 //!
-//! RATE is in requests a second, with 0 for as many as possible. Each SERVER is `stealing:N`, a pool
-//! of N threads that steal work, or `reactors:N`, N threads that each keep their own connections.
+//! RATE is in requests a second, with 0 for as many as possible. Each SERVER is `pool:N`, a pool
+//! of N threads that share a queue, or `reactors:N`, N threads that each keep their own connections.
 //! A request is shaped like a transfer: about 20 µs of work, some of it under shared latches, and
 //! then a wait for a group commit. With `REPORTS` set in the environment, one request in 10,000 also
 //! computes for 30 ms without yielding.
@@ -37,7 +37,7 @@ fn main() -> io::Result<()> {
             let rate = rate.parse().map_err(io::Error::other)?;
             servers.iter().try_for_each(|server| measure(rate, server))
         }
-        [] => Err(io::Error::other("usage: threading RATE stealing:N|reactors:N...")),
+        [] => Err(io::Error::other("usage: threading RATE pool:N|reactors:N...")),
     }
 }
 
@@ -105,9 +105,9 @@ impl Engine {
 
 fn run_server(server: &str) -> io::Result<()> {
     let (style, threads) = server.split_once(':').ok_or(io::ErrorKind::InvalidInput)?;
-    let (stealing, threads) = (style == "stealing", threads.parse().map_err(io::Error::other)?);
-    Runtime::run(if stealing { threads } else { 1 }, async |runtime| {
-        let homes: Vec<Runtime> = if stealing {
+    let (is_pool, threads) = (style == "pool", threads.parse().map_err(io::Error::other)?);
+    Runtime::run(if is_pool { threads } else { 1 }, async |runtime| {
+        let homes: Vec<Runtime> = if is_pool {
             vec![runtime.clone()]
         } else {
             (0..threads).map(|_| runtime.dedicated("reactor")).collect()

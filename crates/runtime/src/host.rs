@@ -39,6 +39,8 @@ pub trait Host: Send + Sync {
         work();
     }
 
+    fn hurry(&self) {}
+
     fn probe(&self, _name: &'static str) {}
 
     fn buggify(&self, _name: &'static str) -> bool {

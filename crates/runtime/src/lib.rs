@@ -131,6 +131,12 @@ impl Runtime {
         .await
     }
 
+    /// Says that clients wait on many round trips in a row. For the next few milliseconds threads are
+    /// then woken as soon as there is work for them, though that costs more processor time.
+    pub fn hurry(&self) {
+        self.host.hurry();
+    }
+
     /// Starts a task that runs until it ends or this handle's scope is dropped.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.host.spawn(Box::pin(self.tasks.adopt(Box::pin(future))));

@@ -69,3 +69,45 @@ fn no_change_of_a_watched_value_is_slept_through() {
     })
     .unwrap();
 }
+
+#[test]
+fn tasks_and_timers_go_on_beside_one_that_blocks_its_thread() {
+    Runtime::run(2, |runtime| async move {
+        let (release, blocked) = std::sync::mpsc::channel();
+        let blocker = runtime.spawn_owned(async move { blocked.recv() });
+        let sleep = runtime.sleep(Duration::from_millis(5));
+        runtime.spawn(async move { release.send(sleep.await).unwrap() });
+        assert_eq!(blocker.await, Ok(Ok(())));
+    })
+    .unwrap();
+}
+
+#[test]
+fn more_tasks_than_threads_can_step_aside() {
+    Runtime::run(2, |runtime| async move {
+        let meeting = std::sync::Arc::new(std::sync::Barrier::new(5));
+        let attend = |_| {
+            let (own, meeting) = (runtime.clone(), meeting.clone());
+            runtime
+                .spawn_owned(async move { own.aside(async { meeting.wait().is_leader() }).await })
+        };
+        let leaders = futures::future::try_join_all((0..5).map(attend)).await.unwrap();
+        assert_eq!(leaders.into_iter().filter(|&is_leader| is_leader).count(), 1);
+    })
+    .unwrap();
+}
+
+#[test]
+fn tasks_that_always_have_work_leave_others_their_turn() {
+    Runtime::run(2, |runtime| async move {
+        for _ in 0..4 {
+            let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+            runtime.spawn(async move {
+                while sender.send(()).is_ok() && receiver.recv().await.is_some() {}
+            });
+        }
+        let sleep = runtime.sleep(Duration::from_millis(5));
+        assert_eq!(runtime.spawn_owned(sleep).await, Ok(()));
+    })
+    .unwrap();
+}

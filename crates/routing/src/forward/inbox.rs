@@ -57,11 +57,7 @@ impl<T: Send + 'static> Inbox<T> {
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
         finish: impl Fn(F::Output) + Clone + Send + 'static,
     ) {
-        for _ in 0..self
-            .runtime
-            .parallelism()
-            .min(std::env::var("TRIAL_WORKERS").map_or(WORKERS_MAX, |it| it.parse().unwrap()))
-        {
+        for _ in 0..self.runtime.parallelism().min(WORKERS_MAX) {
             self.runtime.spawn(self.clone().work(run.clone(), finish.clone()));
         }
     }

@@ -60,16 +60,13 @@ pub(crate) fn run<F: Future>(
         let scope = Runtime::over(Arc::new(host)).scope();
         io::Result::Ok(async move { main(scope.runtime()).await })
     };
-    if threads > 1 && std::env::var("TRIAL_STEALING").is_err() {
+    if threads > 1 {
         let pool = Pool::start(threads)?;
         let output = start(pool.handle(), Some(pool.clone())).map(|it| pool.handle().block_on(it));
         pool.close(SHUTDOWN_LIMIT);
         return output;
     }
-    let mut builder =
-        if threads <= 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    builder.worker_threads(threads.max(1)).thread_name("worker").thread_stack_size(STACK_BYTES);
-    let executor = builder.enable_all().build()?;
+    let executor = Builder::new_current_thread().enable_all().build()?;
     let output = executor.block_on(start(executor.handle(), None)?);
     executor.shutdown_timeout(SHUTDOWN_LIMIT);
     Ok(output)
@@ -182,9 +179,12 @@ impl Host for RealHost {
     fn step_aside(&self, work: &mut dyn FnMut()) {
         match &self.pool {
             Some(pool) => pool.step_aside(work),
-            None if self.threads > 1 => tokio::task::block_in_place(work),
             None => work(),
         }
+    }
+
+    fn hurry(&self) {
+        self.pool.iter().for_each(|pool| pool.hurry());
     }
 
     fn parallelism(&self) -> usize {

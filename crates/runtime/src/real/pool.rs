@@ -1,7 +1,7 @@
 //! The threads that run tasks: as few as keep up with the work.
 //!
 //! Waking a thread costs about as much as serving a payment. A pool that steals work wakes one
-//! whenever two tasks are ready, and so spent a third of an instance on that (journal 220). Here all
+//! whenever two tasks are ready, and so spent up to a quarter of an instance on that (journal 220). Here all
 //! tasks wait in one queue, and a further thread is called only once that has not been empty for a
 //! while. Tokio still provides the sockets and timers: the workers take turns to poll its driver.
 //!
@@ -9,7 +9,7 @@
 //!
 //! 1. **Nothing that is ready is slept through.** A worker sleeps only while another has the driver
 //!    or has lately begun a task, and every task that is queued wakes whoever waits in the driver.
-//! 2. **A long poll holds up others for about [`STALL`],** if a thread is left. The watcher, which
+//! 2. **A long poll holds up others for a few milliseconds at most,** if a thread is left. The watcher, which
 //!    runs no task, then calls one.
 
 use std::cell::Cell;
@@ -29,6 +29,9 @@ use super::STACK_BYTES;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
 const PATIENCE: Duration = Duration::from_micros(400);
+/// The same in a hurry, which lasts so long.
+const HURRIED_PATIENCE: Duration = Duration::from_micros(20);
+const HURRY: Duration = Duration::from_millis(5);
 /// How often busy workers look at the sockets and timers.
 const DRIVER_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker that has been in one poll for so long is no longer counted on.
@@ -47,7 +50,6 @@ pub(super) struct Pool {
     driver: Mutex<Option<tokio::runtime::Runtime>>,
     /// The most workers that may be awake, apart from those that have stepped aside.
     width: usize,
-    patience: Duration,
     state: Mutex<State>,
     watcher: Condvar,
     worker_ended: Condvar,
@@ -59,6 +61,7 @@ struct State {
     backlog_since: Option<Instant>,
     /// When a worker last came for work.
     served_at: Instant,
+    hurried_until: Instant,
     driver: Driver,
     /// When the task that each worker is polling began.
     workers: Vec<Option<Instant>>,
@@ -102,6 +105,7 @@ impl Pool {
             queue: VecDeque::new(),
             backlog_since: None,
             served_at: now,
+            hurried_until: now,
             driver: Driver::FreeSince(now),
             workers: Vec::new(),
             sleepers: Vec::new(),
@@ -111,9 +115,7 @@ impl Pool {
             is_closed: false,
         });
         let (watcher, worker_ended) = Default::default();
-        let patience = std::env::var("TRIAL_PATIENCE").ok().and_then(|it| it.parse().ok());
-        let patience = patience.map_or(PATIENCE, Duration::from_micros);
-        let pool = Arc::new(Self { handle, driver, width, patience, state, watcher, worker_ended });
+        let pool = Arc::new(Self { handle, driver, width, state, watcher, worker_ended });
         own.get_or_init(|| Arc::downgrade(&pool));
         let watched = pool.clone();
         thread::Builder::new().name("watcher".into()).spawn(move || watched.watch())?;
@@ -130,6 +132,11 @@ impl Pool {
         let (runnable, task) = async_task::spawn(future, move |runnable| pool.enqueue(runnable));
         task.detach();
         runnable.schedule();
+    }
+
+    pub fn hurry(&self) {
+        let state = &mut *self.state.lock();
+        state.hurried_until = state.served_at + HURRY;
     }
 
     /// Lets another thread take the caller's place during `work`.
@@ -268,7 +275,7 @@ impl Pool {
         }
         if state.queue.is_empty() {
             state.backlog_since = None;
-        } else if now - *state.backlog_since.get_or_insert(now) > self.patience {
+        } else if now - *state.backlog_since.get_or_insert(now) > state.patience(now) {
             state.backlog_since = Some(now);
             self.call_worker(state);
         }
@@ -295,13 +302,18 @@ impl Pool {
 }
 
 impl State {
+    fn patience(&self, now: Instant) -> Duration {
+        if now < self.hurried_until { HURRIED_PATIENCE } else { PATIENCE }
+    }
+
     fn choose(&mut self, worker: usize, now: Instant) -> Duty {
         let free_for = if let Driver::FreeSince(at) = self.driver { Some(now - at) } else { None };
         let is_prompt = |began: &Instant| now - *began < STALL;
-        let is_last = || !self.workers.iter().flatten().any(is_prompt);
+        let is_needed =
+            || now < self.hurried_until || !self.workers.iter().flatten().any(is_prompt);
         let duty = if self.queue.is_empty() && self.is_closed {
             return Duty::End;
-        } else if self.queue.is_empty() && free_for.is_some() && is_last() {
+        } else if self.queue.is_empty() && free_for.is_some() && is_needed() {
             Duty::WaitInDriver
         } else if free_for.is_some_and(|time| time > DRIVER_INTERVAL) {
             Duty::PollDriver

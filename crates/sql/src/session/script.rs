@@ -159,6 +159,9 @@ impl Script {
     ) -> Flow<Ended> {
         access_set.clear();
         self.work.is_interactive = !self.will_end();
+        if self.work.is_interactive {
+            engine.runtime().hurry();
+        }
         let may_go_remote = match self.site {
             Site::Local(_) => self.work.is_interactive && engine.router().other_hub().is_some(),
             Site::Remote(_) => true,

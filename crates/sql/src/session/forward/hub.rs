@@ -75,6 +75,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
         _ => return Some(codec::encode(&Reply::Declined)),
     };
     let name = request.stay.map(|stay| (forwarded.origin, stay.number));
+    name.inspect(|_| engine.runtime().hurry());
     let Some(mut script) = receive(&engine, request, forwarded.id, name) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
