@@ -234,7 +234,9 @@ impl Pool {
 
     fn drive(self: &Arc<Self>, worker: usize, until: impl Future<Output = ()>) -> Duty {
         DRIVEN.set(Arc::as_ptr(self));
-        self.driver.lock().as_ref().map(|driver| driver.block_on(until));
+        if let Some(driver) = &*self.driver.lock() {
+            driver.block_on(until);
+        }
         DRIVEN.set(std::ptr::null());
         self.next_duty(worker, true)
     }
