@@ -67,7 +67,7 @@ pub enum Placement {
     /// Caches are small, and pages move between them
     Spread,
     /// The hub holds everything, and its standby is ready
-    Gathered,
+    OnHub,
 }
 
 /// Some faults, one after another, on a new cluster of this machine.
@@ -134,7 +134,7 @@ impl Round {
         let has = |fault| self.faults.contains(&fault);
         Options {
             instances: self.instances,
-            cache: if self.placement == Placement::Gathered { 512 * MIB } else { 16 * MIB },
+            cache: if self.placement == Placement::OnHub { 512 * MIB } else { 16 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {
                 redo_target: Some(ByteSize(48 * MIB)),

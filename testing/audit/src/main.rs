@@ -153,9 +153,9 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let of_the_office = [&beside, Fault::OF_THE_OFFICE].concat();
     let aimed = [
         (&again[..], Placement::Spread),
-        (&of_the_standby, Placement::Gathered),
+        (&of_the_standby, Placement::OnHub),
         (&of_the_office, Placement::Spread),
-        (&of_the_office, Placement::Gathered),
+        (&of_the_office, Placement::OnHub),
     ];
     let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
     let round = |(faults, placement)| Round {

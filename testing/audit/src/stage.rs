@@ -234,7 +234,7 @@ impl Stage<'_> {
     pub fn await_placement(&self, placement: Placement) {
         match placement {
             Placement::Spread => {}
-            Placement::Gathered => drop(self.standby()),
+            Placement::OnHub => drop(self.standby()),
         }
     }
 

@@ -67,11 +67,11 @@ pub enum Fault {
     RemoveInstance,
     /// The same once it has died
     RemoveDeadInstance,
-    /// This needs gathered work
+    /// This needs the work to be on the hub
     KillStandby,
-    /// Both at once, or the standby while it takes over. This needs gathered work
+    /// Both at once, or the standby while it takes over. This needs the work to be on the hub
     KillHubAndStandby,
-    /// The standby stops following for a moment, and the hub dies then. This needs gathered work
+    /// The standby stops following for a moment, and the hub dies then. This needs the work to be on the hub
     KillHubAheadOfStandby,
     PauseOne,
     PauseControl,
