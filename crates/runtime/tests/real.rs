@@ -76,7 +76,10 @@ fn tasks_and_timers_go_on_beside_one_that_blocks_its_thread() {
         let (release, blocked) = std::sync::mpsc::channel();
         let blocker = runtime.spawn_owned(async move { blocked.recv() });
         let sleep = runtime.sleep(Duration::from_millis(5));
-        runtime.spawn(async move { release.send(sleep.await).unwrap() });
+        runtime.spawn(async move {
+            sleep.await;
+            release.send(()).unwrap()
+        });
         assert_eq!(blocker.await, Ok(Ok(())));
     })
     .unwrap();
