@@ -72,7 +72,7 @@ pub mod testing;
 
 pub use age::Age;
 pub use cache::hold::Hold;
-pub use cache::latch::{ReadLatch, WriteLatch};
+pub use cache::latch::{Peek, ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
 pub use clock::Clock;
 pub use conclave_redo::{

@@ -7,6 +7,9 @@ use smallvec::SmallVec;
 use crate::cache::{BufferCache, Contents, Frame};
 use crate::page::{Body, Mode, PageId, Version};
 
+/// Looks at the page with this index in a list.
+pub type Peek<'a> = &'a dyn Fn(usize, &Body);
+
 /// Keeps a page here and unchanged.
 pub struct ReadLatch<'a> {
     page: PageId,
@@ -65,7 +68,7 @@ impl Drop for WriteLatch<'_> {
 
 impl BufferCache {
     /// Each step is taken for all the pages before the next, so that their cache misses overlap.
-    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[&dyn Fn(usize, &Body)]) -> bool {
+    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[Peek]) -> bool {
         let find =
             |&(page, mode): &(PageId, Mode)| self.find(page).filter(|it| it.allows(page, mode));
         let Some(frames) = pages.iter().map(find).collect::<Option<SmallVec<[_; 8]>>>() else {

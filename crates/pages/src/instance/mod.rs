@@ -215,7 +215,7 @@ impl Pages {
 impl Pages {
     /// Whether all `pages` seem to be cached here in their modes. If so, each of `steps` in turn is
     /// shown those that need no wait, with their indexes, to have the processor load what it will need.
-    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[&dyn Fn(usize, &crate::Body)]) -> bool {
+    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[crate::Peek]) -> bool {
         self.0.cache.warm(pages, steps)
     }
 
