@@ -19,3 +19,12 @@ load would only flood.
 **Wrong guess.** The bench's slices of transfers were taken to be disjoint. They overlapped by a few keys at each cut, which made every
 one a rival of its neighbours, and forced a merge where a move would do.
 
+**Measured** on eight 8-core instances with 1 GiB caches, 24 disks and TLS, one run each, with
+`conclave bench --case customers --history N --steps load`:
+
+| | transfers | took | rows a second |
+|---|---|---|---|
+| before (cc5c818) | 100 million | 7 minutes | 0.7 million |
+| with 1 and 2 (3267f37) | 800 million | 514 s | 4.7 million |
+
+The one client machine was then the limit, so the bench can now load and verify in shares (`--share`).

@@ -26,6 +26,8 @@ const PASS_ROWS: u64 = 1 << 28;
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
 const SLICE_ROWS: usize = 1 << 22;
 const CONNECTIONS_PER_HOST: usize = 2;
+/// Each has a sum for every account.
+const SUMMING_THREADS: usize = 8;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.
 const REFERENCE_RANK_BITS: u32 = RANK_BITS - BANKS.ilog2() - 1;
@@ -117,7 +119,7 @@ impl Table {
 }
 
 impl Bench {
-    /// Returns each account's balance and number of entries.
+    /// Returns the balance and the number of entries of each account in this machine's share.
     pub(crate) async fn load_history(&self, rows: &Arc<AtomicU64>) -> Result<Vec<(i64, i64)>> {
         let (workload, history) = (self.workload, self.history);
         ensure!(history == 0 || workload.accounts >> RANK_BITS == 0, "too many accounts");
@@ -137,15 +139,39 @@ impl Bench {
         Ok(sums.iter().map(|sum| (OPENING_BALANCE + sum.gain, sum.count)).collect())
     }
 
+    /// The same for all accounts, without loading anything.
+    pub(crate) async fn sum_history(&self) -> Result<Vec<(i64, i64)>> {
+        let sum_some = |first| {
+            self.on_thread(move |bench| async move {
+                let mut sums = vec![(0, 0); bench.workload.accounts as usize];
+                for sequence in (first..bench.history).step_by(SUMMING_THREADS) {
+                    let transfer = bench.workload.transfer(Serial::of_history(sequence));
+                    for (account, gain) in transfer.postings() {
+                        let sum = &mut sums[account as usize - 1];
+                        *sum = (sum.0 + gain, sum.1 + 1);
+                    }
+                }
+                Ok(sums)
+            })
+        };
+        let mut totals = vec![(OPENING_BALANCE, 0); self.workload.accounts as usize];
+        for sums in try_join_all((0..SUMMING_THREADS as u64).map(sum_some)).await? {
+            for (total, (gain, count)) in totals.iter_mut().zip(sums) {
+                *total = (total.0 + gain, total.1 + count);
+            }
+        }
+        Ok(totals)
+    }
+
     /// One pass is sorted while the one before is sent.
     async fn load_age(&self, age: Range<u64>, books: &Arc<Books>) -> Result<()> {
         let mut sorted = None;
         for table in [Table::Transfers, Table::Entries] {
-            let passes =
-                ((age.end - age.start) * table.rows_per_transfer() as u64).div_ceil(PASS_ROWS);
-            let edge = |pass| table.rank_count(self.workload) * pass / passes;
-            for pass in 0..passes {
-                let sorting = self.sort(table, edge(pass)..edge(pass + 1), age.clone());
+            let rows = (age.end - age.start) * table.rows_per_transfer() as u64;
+            let share = self.options.share;
+            for pass in share.divided(rows.div_ceil(PASS_ROWS * share.count as u64) as i64) {
+                let ranks = pass.of(0..table.rank_count(self.workload) as i64);
+                let sorting = self.sort(table, ranks.start as u64..ranks.end as u64, age.clone());
                 sorted = Some(try_join(sorting, self.send(sorted, books)).await?.0);
             }
         }

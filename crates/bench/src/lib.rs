@@ -21,6 +21,7 @@ mod load;
 mod options;
 mod report;
 mod run;
+mod share;
 mod statements;
 mod tally;
 mod target;

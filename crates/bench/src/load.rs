@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, bail};
 
 use crate::client::Connection;
+use crate::share::Share;
 use crate::{Bench, Case};
 
 const SCHEMA: &str = include_str!("../../../workload/schema.sql");
@@ -56,6 +57,10 @@ pub(crate) async fn read_mark(connection: &mut Connection) -> Result<Option<Opti
 
 impl Bench {
     pub(crate) async fn load(&self) -> Result<()> {
+        if !self.options.share.is_first() {
+            self.wait_for_start().await;
+            return self.copy_ledger(None).await;
+        }
         let (workload, history) = (self.workload, self.history);
         let schema = match &self.options.ledger {
             Some(path) => std::fs::read_to_string(path)
@@ -78,7 +83,10 @@ impl Bench {
             let open = format!("CALL open_accounts({})", workload.accounts);
             first.run(&open, |_| ()).await.context("cannot open the accounts")?;
         } else {
-            self.copy_ledger(&mut first).await?;
+            if self.options.share != Share::ALL {
+                self.wait_for_start().await;
+            }
+            self.copy_ledger(Some(&mut first)).await?;
         }
 
         let (accounts, skewed) = (workload.accounts, u8::from(self.options.case != Case::Even));
@@ -91,11 +99,17 @@ impl Bench {
         Ok(())
     }
 
-    async fn copy_ledger(&self, first: &mut Connection) -> Result<()> {
-        let rows = Arc::default();
+    /// This machine's share of the history, and all the accounts if it has a connection for them.
+    async fn copy_ledger(&self, for_accounts: Option<&mut Connection>) -> Result<()> {
+        let (rows, is_alone) = (Arc::default(), self.options.share == Share::ALL);
         let total = u64::from(self.workload.accounts) + 3 * self.history;
-        let copying = async { copy_accounts(first, &self.load_history(&rows).await?, &rows).await };
-        self.with_progress("loading", &rows, Some(total), copying).await
+        let copying = async {
+            let sums = self.load_history(&rows).await?;
+            let Some(connection) = for_accounts else { return Ok(()) };
+            let sums = if is_alone { sums } else { self.sum_history().await? };
+            copy_accounts(connection, &sums, &rows).await
+        };
+        self.with_progress("loading", &rows, is_alone.then_some(total), copying).await
     }
 }
 

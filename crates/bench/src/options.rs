@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Target;
 use crate::journal::Traffic;
+use crate::share::Share;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -67,6 +68,15 @@ pub struct Options {
     /// Leave the full mix's report to another machine
     #[arg(long, requires = "full_mix", help_heading = "Workload")]
     pub no_report: bool,
+    /// Load or verify only the Kth of N shares of the ledger, while other machines do the rest
+    #[arg(
+        long,
+        value_name = "K/N",
+        default_value = "1/1",
+        conflicts_with = "ledger",
+        help_heading = "Workload"
+    )]
+    pub share: Share,
     /// What to do
     #[arg(
         long,

@@ -156,6 +156,10 @@ impl Report {
         }
         // Each machine can vouch only for its own transfers.
         self.books = self.books.take().zip(other.books).map(|(mut books, other)| {
+            if books.is_partial() {
+                books.add_part(other, self.accounts);
+                return books;
+            }
             books.verified &= other.verified;
             books.acknowledged += other.acknowledged.saturating_sub(self.history);
             books.transfers = books.transfers.max(other.transfers);
@@ -204,6 +208,9 @@ impl fmt::Display for Report {
             None => writeln!(out, "settled    no rate that was tried kept within the limit")?,
         }
         match &self.books {
+            Some(books) if books.is_partial() => {
+                writeln!(out, "books      not checked until --merge has the --json of every share")?
+            }
             Some(books) => writeln!(
                 out,
                 "books      {}: {} transfers ({} known to be acknowledged), {} entries",

@@ -143,7 +143,7 @@ impl Bench {
         Ok(crews)
     }
 
-    async fn wait_for_start(&self) {
+    pub(crate) async fn wait_for_start(&self) {
         let Some(seconds) = self.options.start_at else { return };
         let start = UNIX_EPOCH + Duration::from_secs(seconds);
         match start.duration_since(self.runtime.wall_clock()) {

@@ -18,6 +18,7 @@ use crate::Bench;
 use crate::client::{Connection, Failure, Statement};
 use crate::desk::Answer;
 use crate::journal::{Fate, Journal};
+use crate::share::Share;
 use crate::workload::{BANKS, OPENING_BALANCE, Serial, Workload, mix};
 
 const PROBLEMS_MAX: usize = 10;
@@ -40,32 +41,18 @@ pub struct Books {
     /// The transfers that this bench knows to be settled, with the history. Each was looked for.
     pub acknowledged: u64,
     pub problems: Vec<String>,
+    sums: Sums,
 }
 
-/// Of the accounts and of the banks, this one of so many equal parts.
-#[derive(Clone, Copy)]
-struct Part {
-    number: i64,
-    count: i64,
-}
-
-impl Part {
-    /// Where the part begins and ends among `all`.
-    fn of(self, all: Range<i64>) -> Range<i64> {
-        let edge = |number| all.start + (all.end - all.start) * number / self.count;
-        edge(self.number)..edge(self.number + 1)
-    }
-
-    /// The outer parts are open, so that no row is in none.
-    fn condition(self, column: &str, all: Range<i64>) -> String {
-        let Range { start, end } = self.of(all);
-        match (self.number == 0, self.number + 1 == self.count) {
-            (true, true) => String::new(),
-            (true, false) => format!("WHERE {column} < {end}"),
-            (false, true) => format!("WHERE {column} >= {start}"),
-            (false, false) => format!("WHERE {column} >= {start} AND {column} < {end}"),
-        }
-    }
+/// What must add up over the whole ledger, once all its shares have been read.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Sums {
+    shares: Vec<Share>,
+    money: i128,
+    acknowledged_found: u64,
+    /// The sum of a hash of every entry, less that of the two entries that each transfer should
+    /// have. If they differ at all, this comes to zero with a chance of 2^-64.
+    unmatched: u64,
 }
 
 impl Bench {
@@ -76,16 +63,16 @@ impl Bench {
         let history = self.history + ended.map(Journal::settled).sum::<u64>();
         let count = (history / PART_HISTORY).clamp(1, PARTS_PER_INSTANCE * hosts) as i64;
         let rows = Arc::new(AtomicU64::new(0));
-        let read = |number| {
-            let (part, rows) = (Part { number, count }, rows.clone());
+        let read = |part| {
+            let rows = rows.clone();
             self.on_thread(move |bench| async move { bench.read_part(part, &rows).await })
         };
-        let reading = try_join_all((0..count).map(read));
+        let reading = try_join_all(self.options.share.divided(count).map(read));
         let parts = self.with_progress("verifying", &rows, None, reading).await?;
         Ok(conclude(parts, self.workload, self.history, &self.journals))
     }
 
-    async fn read_part(&self, part: Part, rows: &AtomicU64) -> Result<Findings> {
+    async fn read_part(&self, part: Share, rows: &AtomicU64) -> Result<Books> {
         for attempt in 1.. {
             let mut audit = Audit::new(self.workload, self.history, &self.journals, part);
             let connection = self.connect(attempt + part.number as usize).await?;
@@ -171,18 +158,50 @@ fn account_ids(workload: Workload) -> Range<i64> {
     1..i64::from(workload.accounts) + 1
 }
 
-/// What one part of the ledger holds.
-#[derive(Default)]
-struct Findings {
-    books: Books,
-    money: i128,
-    acknowledged_found: u64,
-    /// The sum of a hash of every entry, less that of the two entries that each transfer should
-    /// have. If they differ at all, the parts' add up to zero with a chance of 2^-64.
-    unmatched: u64,
-}
-
 impl Books {
+    /// Whether only some shares of the ledger have been read.
+    pub fn is_partial(&self) -> bool {
+        let shares = &self.sums.shares;
+        shares.first().is_none_or(|first| shares.len() < first.count as usize)
+    }
+
+    /// Adds other shares of a ledger with so many accounts. With the last, the books are judged.
+    pub(crate) fn add_part(&mut self, part: Self, accounts: u32) {
+        let (sums, more) = (&mut self.sums, part.sums);
+        sums.shares.extend(more.shares);
+        sums.money += more.money;
+        sums.acknowledged_found += more.acknowledged_found;
+        sums.unmatched = sums.unmatched.wrapping_add(more.unmatched);
+        self.accounts += part.accounts;
+        self.transfers += part.transfers;
+        self.entries += part.entries;
+        part.problems.into_iter().for_each(|problem| self.require(false, || problem));
+        if !self.is_partial() {
+            self.judge(accounts);
+        }
+    }
+
+    /// Checks what only all shares together can show.
+    fn judge(&mut self, expected: u32) {
+        let Self { accounts, transfers, entries, acknowledged, .. } = *self;
+        let Sums { mut shares, money, acknowledged_found, unmatched } = self.sums.clone();
+        shares.sort_unstable();
+        let is_whole = Share::ALL.divided(shares.len() as i64).eq(shares);
+        self.require(is_whole, || "the shares that were read are not the whole ledger".into());
+        self.require(accounts == u64::from(expected), || {
+            format!("{accounts} accounts of {expected} are there")
+        });
+        let surplus = money - i128::from(expected) * i128::from(OPENING_BALANCE);
+        self.require(surplus == 0, || format!("the balances are out by {surplus} cents"));
+        let lost = acknowledged.abs_diff(acknowledged_found);
+        self.require(lost == 0, || format!("{lost} acknowledged transfers are not there once"));
+        self.require(entries == 2 * transfers, || {
+            format!("{transfers} transfers have {entries} entries")
+        });
+        self.require(unmatched == 0, || "the entries are not those of the transfers".into());
+        self.verified = self.problems.is_empty();
+    }
+
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) {
         if !holds && self.problems.len() < PROBLEMS_MAX {
             self.problems.push(otherwise());
@@ -195,44 +214,47 @@ struct Audit<'a> {
     workload: Workload,
     history: u64,
     journals: BTreeMap<(u64, u8), &'a Journal>,
-    part: Part,
+    part: Share,
     first_account: i64,
-    found: Findings,
+    found: Books,
     /// Each account's balance and count of entries: as stated, and as its entries so far give them.
     accounts: Vec<[(i64, i64); 2]>,
     last_transfer: Option<(i64, i64)>,
 }
 
 impl<'a> Audit<'a> {
-    fn new(workload: Workload, history: u64, journals: &'a [Journal], part: Part) -> Self {
+    fn new(workload: Workload, history: u64, journals: &'a [Journal], part: Share) -> Self {
         Self {
             workload,
             history,
             journals: journals.iter().map(|each| ((each.series, each.worker), each)).collect(),
             part,
             first_account: part.of(account_ids(workload)).start,
-            found: Findings::default(),
+            found: Books {
+                sums: Sums { shares: vec![part], ..Sums::default() },
+                ..Books::default()
+            },
             accounts: Vec::new(),
             last_transfer: None,
         }
     }
 
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) {
-        self.found.books.require(holds, otherwise);
+        self.found.require(holds, otherwise);
     }
 
     fn account(&mut self, [id, balance, entries]: [i64; 3]) {
         self.accounts.push([(balance, entries), (OPENING_BALANCE, 0)]);
-        self.found.money += i128::from(balance);
+        self.found.sums.money += i128::from(balance);
         let expected = self.first_account + self.accounts.len() as i64 - 1;
         self.require(id == expected, || format!("account {id} stands where {expected} should"));
         self.require(balance >= 0, || format!("account {id} is overdrawn"));
     }
 
     fn entry(&mut self, [account, number, bank, reference, amount, balance]: [i64; 6]) {
-        self.found.books.entries += 1;
-        self.found.unmatched =
-            self.found.unmatched.wrapping_add(hash([bank, reference, account, amount]));
+        self.found.entries += 1;
+        self.found.sums.unmatched =
+            self.found.sums.unmatched.wrapping_add(hash([bank, reference, account, amount]));
         let index = usize::try_from(account.wrapping_sub(self.first_account)).ok();
         let Some([_, derived]) = index.and_then(|index| self.accounts.get_mut(index)) else {
             return self.require(false, || format!("account {account} has entries but no row"));
@@ -248,21 +270,21 @@ impl<'a> Audit<'a> {
 
     fn transfer(&mut self, columns: [i64; 5]) {
         let [bank, reference, payer, payee, amount] = columns;
-        self.found.books.transfers += 1;
+        self.found.transfers += 1;
         let is_new = self.last_transfer.replace((bank, reference)) < Some((bank, reference));
         self.require(is_new, || {
             format!("transfer {bank}/{reference} is there twice, or out of order")
         });
         for (account, gain) in [(payer, amount.wrapping_neg()), (payee, amount)] {
-            self.found.unmatched =
-                self.found.unmatched.wrapping_sub(hash([bank, reference, account, gain]));
+            self.found.sums.unmatched =
+                self.found.sums.unmatched.wrapping_sub(hash([bank, reference, account, gain]));
         }
 
         let serial = Serial::of_reference(reference);
         let Some((fate, workload)) = self.fate_of(serial) else { return };
         let sent = workload.transfer(serial);
         if (sent.bank, sent.reference) == (bank, reference) {
-            self.found.acknowledged_found += u64::from(fate == Fate::Settled);
+            self.found.sums.acknowledged_found += u64::from(fate == Fate::Settled);
             self.require(fate != Fate::Refused, || format!("refused {sent:?} is there"));
             self.require(columns == sent.columns(), || format!("{sent:?} became {columns:?}"));
         }
@@ -276,10 +298,10 @@ impl<'a> Audit<'a> {
         Some((*journal.fates.get(serial.sequence as usize)?, journal.traffic.on(self.workload)))
     }
 
-    fn finish(mut self) -> Findings {
-        self.found.books.accounts = self.accounts.len() as u64;
+    fn finish(mut self) -> Books {
+        self.found.accounts = self.accounts.len() as u64;
         for (id, [stated, derived]) in (self.first_account..).zip(self.accounts) {
-            self.found.books.require(stated == derived, || {
+            self.found.require(stated == derived, || {
                 format!(
                     "account {id} states (balance, entries) {stated:?}, but they are {derived:?}"
                 )
@@ -289,31 +311,11 @@ impl<'a> Audit<'a> {
     }
 }
 
-/// Checks what only all parts together can show.
-fn conclude(parts: Vec<Findings>, workload: Workload, history: u64, journals: &[Journal]) -> Books {
-    let sum = |of: fn(&Findings) -> u64| parts.iter().map(of).fold(0, u64::wrapping_add);
+fn conclude(parts: Vec<Books>, workload: Workload, history: u64, journals: &[Journal]) -> Books {
     let acknowledged = history + journals.iter().map(Journal::settled).sum::<u64>();
-    let (accounts, expected) = (sum(|part| part.books.accounts), workload.accounts);
-    let (transfers, entries) = (sum(|part| part.books.transfers), sum(|part| part.books.entries));
-    let mut books = Books { accounts, transfers, entries, acknowledged, ..Books::default() };
-    books.require(accounts == u64::from(expected), || {
-        format!("{accounts} accounts of {expected} are there")
-    });
-    let money: i128 = parts.iter().map(|part| part.money).sum();
-    let surplus = money - i128::from(expected) * i128::from(OPENING_BALANCE);
-    books.require(surplus == 0, || format!("the balances are out by {surplus} cents"));
-    let lost = acknowledged.abs_diff(sum(|part| part.acknowledged_found));
-    books.require(lost == 0, || format!("{lost} acknowledged transfers are not there once"));
-    books.require(entries == 2 * transfers, || {
-        format!("{transfers} transfers have {entries} entries")
-    });
-    books.require(sum(|part| part.unmatched) == 0, || {
-        "the entries are not those of the transfers".into()
-    });
-    for problem in parts.into_iter().flat_map(|part| part.books.problems) {
-        books.require(false, || problem);
-    }
-    Books { verified: books.problems.is_empty(), ..books }
+    let mut books = Books { acknowledged, ..Books::default() };
+    parts.into_iter().for_each(|part| books.add_part(part, workload.accounts));
+    books
 }
 
 fn hash(numbers: [i64; 4]) -> u64 {
@@ -359,7 +361,7 @@ mod tests {
         let mut ledger = ledger();
         spoil(&mut ledger);
         let journals = std::slice::from_ref(&ledger.journal);
-        let read = |part: Part| {
+        let read = |part: Share| {
             let mut audit = Audit::new(workload(), 0, journals, part);
             let (ids, banks) = (part.of(account_ids(workload())), part.of(0..BANKS));
             let accounts = ledger.accounts.iter().filter(|row| ids.contains(&row[0]));
@@ -371,7 +373,7 @@ mod tests {
             audit.finish()
         };
         let in_parts = |count| {
-            let parts = (0..count).map(|number| read(Part { number, count })).collect();
+            let parts = (0..count).map(|number| read(Share { number, count })).collect();
             conclude(parts, workload(), 0, journals).problems.join("; ")
         };
         assert_eq!(in_parts(3).is_empty(), in_parts(1).is_empty(), "{}", in_parts(3));

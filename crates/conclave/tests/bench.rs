@@ -137,3 +137,24 @@ fn no_outcome_is_unknown_while_instances_are_restarted_removed_and_added() {
         });
     assert_eq!(results["run"]["counts"]["resent"], 0);
 }
+
+#[test]
+fn a_ledger_is_loaded_and_verified_in_shares() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let run = |text: &str| String::from_utf8(testbed.run(text.split(' '), &[]).stdout).unwrap();
+    let load =
+        |share| run(&format!("bench --case banks --history 3000 --steps load --share {share}/2"));
+    let verify = |shares: [u8; 2]| {
+        let files = shares.map(|share| {
+            let file = testbed.scratch_path(&share.to_string()).display().to_string();
+            run(&format!("bench --case banks --steps verify --share {share}/2 --json {file}"));
+            file
+        });
+        run(&format!("bench --merge {}", files.join(" ")))
+    };
+    load(1);
+    assert!(verify([1, 2]).contains("WRONG"));
+    load(2);
+    assert!(verify([1, 2]).contains("verified: 3,000 transfers"));
+    assert!(verify([2, 2]).contains("not the whole ledger"));
+}
