@@ -65,11 +65,13 @@ impl Compactor {
         room: Room,
     ) -> Option<Compaction> {
         let purge = || levels.next_purge(busy).filter(|_| room.is_full);
+        let gather =
+            || levels.next_gathering(busy, self.extent_size()).filter(|_| self.is_padded());
         let bytes = match self.runtime().buggify("compaction: there is little room") {
             true => levels.bytes() / 4,
             false => room.compaction_bytes,
         };
-        Some(levels.next_compaction(busy).or_else(purge)?.within(bytes))
+        Some(levels.next_compaction(busy).or_else(purge).or_else(gather)?.within(bytes))
     }
 
     fn compacting_members(&self) -> Vec<Member> {

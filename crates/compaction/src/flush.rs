@@ -42,6 +42,8 @@ enum Take {
     All,
     /// All, and the emptied leaves are merged at once, as they are too many to fill again.
     AllAndLeaves,
+    /// All, as they lie beneath a patch.
+    ForDraft,
     Tombstones,
 }
 
@@ -229,7 +231,7 @@ impl Compactor {
             let began = self.runtime().now();
             let flush = self.database().read_manifest(tree).await?.generation().next();
             let (slice, run) = match self
-                .copy((tree, flush), (low, &range.high), Take::All, Pace::new(DRAFT_PACE))
+                .copy((tree, flush), (low, &range.high), Take::ForDraft, Pace::new(DRAFT_PACE))
                 .await?
             {
                 slice if slice.entries.is_empty() => (slice, None),
@@ -257,6 +259,10 @@ impl Compactor {
         pace: Pace,
     ) -> Result<Slice> {
         let forest = self.database().forest();
+        // A draft's flush cannot be put off, so where extents are scarce each slice fills one.
+        let is_thrifty = take == Take::ForDraft && self.may_be_crowded();
+        let least = if is_thrifty { self.extent_size() as usize } else { 0 };
+        let slice_bytes = self.settings.slice_bytes.max(least);
         let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low, &pace));
         while let Some(key) = walk.next(self).await? {
             let copy = |leaf: &Leaf| {
@@ -268,7 +274,7 @@ impl Compactor {
             walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
             self.runtime().probe("flush: a leaf was marked");
             let is_beyond = walk.step.next.as_deref().is_some_and(|next| next >= high);
-            if is_beyond || entries.memory_bytes() >= self.settings.slice_bytes {
+            if is_beyond || entries.memory_bytes() >= slice_bytes {
                 break;
             }
         }

@@ -71,19 +71,32 @@ impl Compactor {
 
     /// Far from the limit, the last measurement will do.
     pub(crate) fn may_be_crowded(&self) -> bool {
-        let extent = self.database().forest().pages().group().extent_size();
-        (self.statistics().runs + 1) * FILES_PER_LISTED_RUN * extent > self.room.get().waste_bytes
+        let files = (self.statistics().runs + 1) * FILES_PER_LISTED_RUN;
+        files * self.extent_size() > self.room.get().waste_bytes
+    }
+
+    /// Whether the listed runs alone have half the padding that is allowed. A draft's cannot be put off,
+    /// so they are merged early then.
+    pub(crate) fn is_padded(&self) -> bool {
+        let listed = self.statistics();
+        let padding = (listed.runs * self.extent_size()).saturating_sub(listed.run_bytes);
+        padding > self.room.get().waste_bytes / 2
+    }
+
+    pub(crate) fn extent_size(&self) -> u64 {
+        self.database().forest().pages().group().extent_size()
     }
 
     pub(crate) async fn keep_measuring_room(self) {
-        let group = self.database().forest().pages().group();
+        let (group, mut is_measured) = (self.database().forest().pages().group(), false);
         loop {
-            self.runtime().sleep(self.settings.retry_pause).await;
-            if !self.database().known_manifests().is_empty()
+            if !(is_measured && self.database().known_manifests().is_empty())
                 && let Ok(status) = group.status().await
             {
                 self.room.set(Room::of(&status));
+                is_measured = true;
             }
+            self.runtime().sleep(self.settings.retry_pause).await;
         }
     }
 }

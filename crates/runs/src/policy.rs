@@ -65,8 +65,21 @@ impl Levels {
         purges.find(|compaction| compaction.input_ids().all(|id| !busy.contains(&id)))
     }
 
+    /// For disks that cannot afford padding: one that takes a run of fewer `bytes` towards the others.
+    pub fn next_gathering(
+        self: &Arc<Self>,
+        busy: &BTreeSet<RunId>,
+        bytes: u64,
+    ) -> Option<Compaction> {
+        let mut gatherings = self.sinking(move |run| run.meta().bytes() < bytes);
+        gatherings.find(|compaction| compaction.input_ids().all(|id| !busy.contains(&id)))
+    }
+
     /// Compactions that move the chosen runs down, the lowest first, as those free space soonest.
-    fn sinking(self: &Arc<Self>, is_chosen: fn(&Run) -> bool) -> impl Iterator<Item = Compaction> {
+    fn sinking(
+        self: &Arc<Self>,
+        is_chosen: impl Fn(&Run) -> bool,
+    ) -> impl Iterator<Item = Compaction> {
         let runs = self
             .runs
             .iter()

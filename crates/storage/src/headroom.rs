@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::metadata::catalog::Catalog;
 use crate::metadata::layout::Geometry;
+use crate::metadata::map::{FileMap, Kind};
 
 /// Begins the name of each file that is freed by being written anew.
 pub const RUN_FILE_PREFIX: &str = "db/runs/";
@@ -38,12 +39,17 @@ impl Purpose {
     }
 }
 
-/// In bytes of all disks together: an eighth of a small group, a sixty-fourth of a large one, and nothing
-/// of one without runs.
+/// In bytes of all disks together: an eighth of what the logs leave of a small group, a sixty-fourth of a
+/// large one, and nothing of one without runs.
 pub(crate) fn headroom_bytes(catalog: &Catalog, geometry: &Geometry) -> u64 {
-    let runs = catalog.contents().files.values().filter(|it| it.name.starts_with(RUN_FILE_PREFIX));
-    let run_bytes: u64 = runs.map(|file| file.size * u64::from(file.options.copies)).sum();
-    let capacity = geometry.capacity_bytes();
+    let bytes_of = |is_counted: fn(&FileMap) -> bool| -> u64 {
+        let files = catalog.contents().files.values().filter(|file| is_counted(file));
+        let copies = files.map(|file| file.extents.len() * u64::from(file.options.copies));
+        copies.sum::<u64>() * geometry.extent_size
+    };
+    let run_bytes = bytes_of(|file| file.name.starts_with(RUN_FILE_PREFIX));
+    let log_bytes = bytes_of(|file| file.options.kind == Kind::Database && file.options.copies > 2);
+    let capacity = geometry.capacity_bytes().saturating_sub(log_bytes);
     (capacity / 8).min((4 << 30) + capacity / 64).min(8 * run_bytes)
 }
 
