@@ -196,6 +196,9 @@ impl Compactor {
             tokio::try_join!(biased; self.promote(tree, generation, &rows), excise)?;
         self.runtime().probe("retrieval: promoted");
         self.publish_excision(tree, generation.next(), excision).await?;
+        if self.runtime().buggify("retrieval: a trim is slow") {
+            self.runtime().sleep(self.settings.retry_pause / 8).await;
+        }
         self.trim_tombstones(tree, generation.next(), &range).await?;
         Ok(Some((self.frontier_after(retrieval, &range, &rows), rows.memory_bytes() as u64)))
     }
@@ -309,7 +312,9 @@ impl Compactor {
         while let Some(key) = walk.next(self).await?.filter(|key| range.contains(key)) {
             (walk.step, _) = forest.trim((tree, &key), generation, |_: &Leaf| note).await?;
         }
-        if self.database().read_manifest(tree).await?.generation() > generation {
+        if self.database().read_manifest(tree).await?.generation() > generation
+            && !self.runtime().planted(Bug::RetrievalTrimsAnyTombstone)
+        {
             return Ok(());
         }
         let seen = seen.into_inner();

@@ -13,7 +13,7 @@ use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
 use conclave_transaction::{
     AccessSet, Cursor, Database, Direction, Error, Intent, Prefixer, Transaction, TreeId, committed,
 };
-use futures::future::try_join;
+use futures::future::{join_all, try_join};
 
 #[derive(Clone)]
 struct Layers {
@@ -152,6 +152,11 @@ async fn answers_are_those_of_a_map(world: World) {
     for manifest in nodes[0].database.read_manifests().await.unwrap().values() {
         assert!(manifest.levels.depth() < 12, "compaction keeps up");
     }
+    // Rivals meet by chance in only one seed of twenty.
+    write_some(&world, &nodes[0].database, tree, &mut model).await;
+    join_all(nodes.iter().map(|node| node.compactor.flush(tree))).await;
+    let mut reader = nodes[1].database.begin();
+    committed!(reader, { compare(&world, &mut reader, tree, &model).await? }).unwrap();
 }
 
 #[test]
@@ -405,4 +410,82 @@ fn a_repair_mends_a_run_that_is_not_listed_yet() {
         let report = nodes[1].compactor.check(false).await.unwrap();
         assert!(report.runs == 1 && report.problems.is_empty(), "{report:?}");
     });
+}
+
+/// Rows with two-byte keys, all in runs.
+async fn flushed_backlog(world: &World) -> (Cluster<Layers>, Database, TreeId) {
+    let settings = Settings { clutter_max: 16, delta_bytes: 1 << 20, ..Settings::off() };
+    let (cluster, nodes, tree) = start(world, settings).await;
+    let (database, mut filler) = (&nodes[0].database, nodes[0].database.begin());
+    let keys = (0..100).map(|number| [1, number]);
+    committed!(filler, { keys.clone().try_for_each(|key| filler.put(tree, &key, &[7]))? }).unwrap();
+    while database.read_manifest(tree).await.unwrap().levels.excludes(&[1, 99]) {
+        let _ = nodes[0].compactor.flush(tree).await;
+    }
+    (cluster, database.clone(), tree)
+}
+
+/// A draft that inserts `key` by a patch, and is ready to commit.
+async fn patch_with(database: &Database, tree: TreeId, key: &[u8]) -> Transaction {
+    let (mut load, mut draft) = (database.bulk_load(), database.begin());
+    load.push(key, &[9]).await.unwrap();
+    draft.begin_draft(false).await.unwrap();
+    draft.apply_patch(tree, &load.into_patch().await.unwrap(), true).await.unwrap();
+    draft.flush_beneath_patches().await.unwrap();
+    draft
+}
+
+async fn commit_draft(database: &Database, draft: &Transaction) {
+    let mut transaction = database.begin();
+    committed!(transaction, { transaction.adopt(draft).await? }).unwrap();
+    database.read_manifests().await.unwrap();
+}
+
+async fn assert_stays_deleted(world: &World, database: &Database, tree: TreeId, key: &[u8]) {
+    world.sleep(Duration::from_secs(1)).await;
+    let mut reader = database.begin();
+    let is_there = committed!(reader, { reader.get(tree, key, Intent::Read).await?.is_some() });
+    assert_eq!(is_there, Ok(false), "a deleted row is back");
+}
+
+async fn a_draft_deletes_a_row_of_its_own_patch(world: World) {
+    let (_cluster, database, tree) = flushed_backlog(&world).await;
+    let mut draft = patch_with(&database, tree, &[2]).await;
+    set(&mut draft, tree, &[2], None).await.unwrap();
+    commit_draft(&database, &draft).await;
+    assert_stays_deleted(&world, &database, tree, &[2]).await;
+}
+
+#[test]
+fn the_commit_of_a_patch_keeps_its_tombstones() {
+    simulate(0..4, a_draft_deletes_a_row_of_its_own_patch);
+    let failure =
+        catch_bug(Bug::PatchDropsTombstones, 0..4, a_draft_deletes_a_row_of_its_own_patch);
+    assert!(failure.contains("a deleted row is back"), "{failure}");
+}
+
+async fn a_patch_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {
+    const KEY: &[u8] = &[1, 50, 1];
+    let (_cluster, database, tree) = flushed_backlog(&world).await;
+    let draft = patch_with(&database, tree, KEY).await;
+    for _ in 0..20 {
+        take_first(&database, tree, Direction::Forward).await;
+    }
+    let mut waited = 0;
+    while world.probe_count("retrieval: published") == 0 && waited < 5000 {
+        world.sleep(Duration::from_millis(1)).await;
+        waited += 1;
+    }
+    commit_draft(&database, &draft).await;
+    let mut deleter = database.begin();
+    committed!(deleter, { set(&mut deleter, tree, KEY, None).await? }).unwrap();
+    assert_stays_deleted(&world, &database, tree, KEY).await;
+}
+
+#[test]
+fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_a_patch() {
+    let test = a_patch_and_a_delete_overtake_the_trim_of_a_retrieval;
+    simulate(0..32, test).assert_reached(&["retrieval: a trim is slow"]);
+    let failure = catch_bug(Bug::RetrievalTrimsAnyTombstone, 0..100, test);
+    assert!(failure.contains("a deleted row is back"), "{failure}");
 }

@@ -129,6 +129,10 @@ bugs! {
     ConstraintIgnoresLateRows,
     /// A load is committed although another has inserted one of its keys meanwhile.
     PatchIgnoresLateKeys,
+    /// The commit that lists a patch deletes rows of it without tombstones.
+    PatchDropsTombstones,
+    /// A retrieval trims tombstones that are newer than a patch that has followed it.
+    RetrievalTrimsAnyTombstone,
 
     // Flushes and compactions.
     /// A flush trims its leaves before its run is published.

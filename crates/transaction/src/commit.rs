@@ -367,7 +367,8 @@ impl Transaction {
             .map(|(want, write)| {
                 // The manifest does not have the runs that this very commit lists.
                 let is_needed = || {
-                    self.attempt.patched.iter().any(|(tree, _)| *tree == write.tree)
+                    (self.attempt.patched.iter().any(|(tree, _)| *tree == write.tree)
+                        && !shared.runtime.planted(Bug::PatchDropsTombstones))
                         || self.database.needs_tombstone(write.tree, &latched.leaf(want), write.key)
                 };
                 let tombstone = || is_needed().then_some(TOMBSTONE);

@@ -89,6 +89,28 @@ const MOMENTS_OF_RUNS: &[&str] = &[
     "transaction: a run was deleted",
 ];
 
+/// The steps that every flush, compaction and retrieval takes.
+pub const STEPS_OF_RUNS: &[&str] = &[
+    "flush: a leaf was marked",
+    "flush: copied",
+    "runs: a write began",
+    "flush: written",
+    "transaction: an edit of a manifest is about",
+    "transaction: an edit of a manifest was committed",
+    "flush: published",
+    "flush: a leaf was trimmed",
+    "compaction: merged",
+    "compaction: published",
+    "compaction: a run was deleted",
+    "retrieval: marked",
+    "retrieval: promoted",
+    "retrieval: published",
+    "retrieval: trimmed",
+];
+
+/// How many kinds of fault [`Faults::strike_step`] knows.
+pub const FAULTS_AT_A_STEP: u64 = 12;
+
 /// Stands for a change of membership, as the page layer takes it up.
 const ADOPTION: &str = "adoption";
 
@@ -219,6 +241,35 @@ impl Faults {
             _ => {}
         }
         self.run.rush(50 * MILLISECOND);
+    }
+
+    /// Waits for as long as it takes to catch an instance at `step`, and has just this `fault` come then.
+    pub async fn strike_step(&self, step: &'static str, fault: u64) {
+        let victim = self.catch(step, 2 * PATIENCE).await;
+        let victim = victim.unwrap_or_else(|| panic!("nobody came to {step:?}"));
+        if fault < 4 {
+            if fault > 0 {
+                victim.resume();
+                [Process::kill, Process::cut_power, Process::hang][fault as usize - 1](&victim);
+            }
+            self.world.sleep(self.length()).await;
+            return victim.revive();
+        }
+        victim.resume();
+        match fault {
+            4 => self.isolate(&victim).await,
+            5 => self.harm(self.any_node(), self.length()).await,
+            6 => self.harm(self.any_disk(), self.length()).await,
+            7 => self.blackout().await,
+            8 => self.split().await,
+            9 => self.trouble_devices().await,
+            10 => self.drain().await,
+            _ => self.deaths_in_a_row().await,
+        }
+    }
+
+    pub fn run(&self) -> &Run {
+        &self.run
     }
 
     /// The others cut their logs, so that of instance `id` keeps changes older than some that are gone.

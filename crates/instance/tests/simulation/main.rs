@@ -8,6 +8,7 @@
 //! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
 //! watches every disk write, lock and extent.
 
+mod backlog;
 mod backups;
 mod batches;
 mod bounds;

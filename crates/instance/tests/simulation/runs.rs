@@ -12,9 +12,10 @@ use conclave_simulator::{World, catch_bug, simulate};
 use conclave_storage::{Options, Priority};
 use futures::future::join_all;
 
+use crate::backlog;
 use crate::connection::Statement;
 use crate::drains::{ask, code, connect};
-use crate::faults::Faults;
+use crate::faults::{FAULTS_AT_A_STEP, Faults, STEPS_OF_RUNS};
 use crate::files::inside;
 use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, scenario_of, scenario_with};
 use crate::shape::Shape;
@@ -77,6 +78,34 @@ fn a_flush_or_a_compaction_may_be_struck_at_any_step() {
         "transaction: what was read had been flushed",
         "tree: a trim came after a later copy",
     ]);
+}
+
+/// Leaves nothing to chance: the seeds divide the pairs of a step and a fault among them.
+#[test]
+fn every_fault_strikes_at_every_step() {
+    const FAULTS_PER_SEED: u64 = 4;
+    let (steps, groups) = (STEPS_OF_RUNS.len() as u64, FAULTS_AT_A_STEP / FAULTS_PER_SEED);
+    simulate(0..steps * groups, |world| async move {
+        let step = STEPS_OF_RUNS[(world.seed() % steps) as usize];
+        let first = world.seed() / steps % groups * FAULTS_PER_SEED;
+        let mut shape = Shape::draw(&world);
+        shape.layout.instances = shape.layout.instances.clamp(2, 3);
+        (shape.accounts, shape.banks, shape.shelves, shape.players) = (12, 2, 0, 0);
+        let settings = &mut shape.settings;
+        // Small extents, so that no step is put off for its padding.
+        (settings.storage.extent_size, settings.transaction.runs.run_bytes) = (64 << 10, 32 << 10);
+        (settings.compaction.slice_bytes, settings.compaction.delta_bytes) = (4 << 10, 2 << 10);
+        let strike = async |faults: &Faults| {
+            let run = faults.run();
+            let _consumer = run.runtime.spawn_owned(backlog::consume(run.clone()));
+            for fault in first..first + FAULTS_PER_SEED {
+                faults.strike_step(step, fault).await;
+            }
+            // The consumer judges what the last fault has left.
+            run.world.within(PATIENCE, run.settle_down()).await;
+        };
+        scenario_with(world, shape, strike).await;
+    });
 }
 
 /// Every copy of every extent of the files whose names begin so.
