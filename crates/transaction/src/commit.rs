@@ -120,6 +120,7 @@ impl Transaction {
     /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
     /// is free if nothing was read since it last did.
     pub async fn confirm(&mut self) -> Result<()> {
+        self.note_activity();
         if !self.attempt.unconfirmed {
             self.let_go();
             return Ok(());

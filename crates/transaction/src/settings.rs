@@ -27,7 +27,7 @@ pub struct Settings {
     pub queue_lease: Duration,
     /// How long a commit waits for rows that others have been shown.
     pub commit_wait_limit: Duration,
-    /// A transaction that arrived whole does not wait for one that has had its row for so long.
+    /// A transaction that arrived whole does not wait for one whose client has been silent for so long.
     pub idle_holder_limit: Duration,
     /// How often the queues are searched for holders that are dead, or have had their time.
     pub queue_check_interval: Duration,

@@ -112,6 +112,22 @@ fn an_idle_holder_keeps_whole_transactions_waiting_only_once_and_briefly() {
 }
 
 #[test]
+fn a_holder_that_is_getting_on_is_not_overtaken() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = hot_table(&world).await;
+        a.run(&format!("BEGIN; {ADD}")).await;
+        let holder = async {
+            for _ in 0..15 {
+                world.sleep(Duration::from_millis(100)).await;
+                a.run("SELECT n FROM t WHERE id = 2").await;
+            }
+            a.run("COMMIT").await;
+        };
+        assert_eq!(join(b.run(ADD), holder).await.0, "2");
+    });
+}
+
+#[test]
 fn a_transaction_outlives_its_hub_at_any_step() {
     let coverage = simulate(0..16, |world| async move {
         let (cluster, mut a, mut b) = hot_table(&world).await;

@@ -52,6 +52,8 @@ enum Message {
     /// Rows of this one's tree are being shown to their holders.
     Locking(RowHash),
     Overtake(RowHash, Option<Owner>),
+    /// From a holder whose client is getting on.
+    Active(Owner),
     Leave(Owner),
     /// From a holder that a failure has blocked.
     Dismiss(Owner),
@@ -82,6 +84,8 @@ pub(crate) struct Places {
     wait: Option<Wait>,
     /// So others are probably waiting for it in their turn.
     pub has_waited: bool,
+    /// When the masters last heard of it.
+    told_at: Instant,
 }
 
 struct Wait {
@@ -170,6 +174,7 @@ impl Queues {
             }
             Message::Locking(row) => self.locked.add(row, now + 2 * self.lease),
             Message::Overtake(row, owner) => self.table.lock().overtake(row, owner),
+            Message::Active(owner) => self.table.lock().note_activity(owner, now),
             Message::Leave(owner) => self.table.lock().leave(owner, now, &mut verdicts),
             Message::Dismiss(owner) => self.table.lock().dismiss(owner, &mut verdicts),
             Message::Verdict { number, verdict } => {
@@ -213,6 +218,7 @@ impl Queues {
             if table.overtake_idle(ago(idle_limit), &mut verdicts) {
                 self.runtime.probe("queue: commits overtook an idle holder");
             }
+            table.urge_commits();
             drop(table);
             self.tell(verdicts);
         }
@@ -230,6 +236,7 @@ impl Places {
             held,
             wait: None,
             has_waited: false,
+            told_at: Instant::default(),
         })
     }
 
@@ -283,12 +290,21 @@ impl Places {
         queues.waiting.lock().insert(number, (master, sender));
         queues.send(master, Message::Join { owner: self.owner, row, number, purpose });
         self.masters.extend((!self.masters.contains(&master)).then_some(master));
+        self.told_at = queues.runtime.now();
         self.wait = Some(Wait { row, number, deadline, verdict });
     }
 
     fn stop_waiting(&mut self) {
         if let Some(wait) = self.wait.take() {
             self.queues.waiting.lock().remove(&wait.number);
+        }
+    }
+
+    /// Keeps commits from taking a holder for idle, if it is called more often than `idle_limit`.
+    pub fn note_activity(&mut self, now: Instant, idle_limit: Duration) {
+        if now.duration_since(self.told_at) >= idle_limit / 8 {
+            self.told_at = now;
+            self.masters.iter().for_each(|&it| self.queues.send(it, Message::Active(self.owner)));
         }
     }
 

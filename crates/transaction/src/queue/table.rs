@@ -4,7 +4,8 @@
 //! its second row, while everyone who wants the first stands still. So a row goes to the waiter
 //! with the greatest *weight*: itself, and all who wait for it, directly or not. Keeping the weights
 //! means following each chain of waits, which also finds every deadlock as it forms.
-//! Those who only want to commit go before all others, since they are soon done.
+//! Those who only want to commit go before all others, since they are soon done. They cannot wait for
+//! long, and would then spoil the holder's transaction, so their weight grows as they wait.
 
 use std::collections::VecDeque;
 
@@ -15,6 +16,10 @@ use smallvec::SmallVec;
 
 /// The waiter that came first gets the row once it has been passed over this often.
 const PASSES_MAX: u32 = 7;
+
+/// How much a commit's own weight grows at each check of the queues, and how far.
+const URGENCY_GROWTH: i64 = 8;
+const URGENCY_MAX: i64 = 1 << 24;
 
 pub(crate) type RowHash = u64;
 
@@ -79,7 +84,7 @@ struct Queue {
     held_since: Instant,
     waiters: VecDeque<Waiter>,
     /// The sum of the waiters'.
-    weight: i32,
+    weight: i64,
     /// How often the first waiter has been passed over.
     passes: u32,
 }
@@ -87,7 +92,9 @@ struct Queue {
 struct Waiter {
     owner: Owner,
     purpose: Purpose,
-    weight: i32,
+    weight: i64,
+    /// Its own part of that.
+    urgency: i64,
     address: Address,
 }
 
@@ -95,6 +102,8 @@ struct Party {
     runs_on: Member,
     held: SmallVec<[RowHash; 4]>,
     awaited: Option<RowHash>,
+    /// When its client was last answered, or it last asked for a row or got one.
+    active_at: Instant,
 }
 
 impl Table {
@@ -132,8 +141,9 @@ impl Table {
             return Some(Verdict::Elsewhere(heir));
         }
         let runs_on = address.0;
-        let party = Party { runs_on, held: SmallVec::new(), awaited: None };
-        self.parties.entry(owner).or_insert(party).runs_on = runs_on;
+        let party = Party { runs_on, held: SmallVec::new(), awaited: None, active_at: now };
+        let party = self.parties.entry(owner).or_insert(party);
+        (party.runs_on, party.active_at) = (runs_on, now);
         self.stop_waiting(owner);
         let is_shown = !purpose.is_commit();
         let Some(queue) = self.rows.get_mut(&row) else {
@@ -164,11 +174,29 @@ impl Table {
             return Some(Verdict::Deadlock);
         }
         let behind = self.parties[&owner].held.iter().map(|held| self.rows[held].weight);
-        let weight = 1 + behind.sum::<i32>();
-        self.queue(row).waiters.push_back(Waiter { owner, purpose, weight, address });
+        let weight = 1 + behind.sum::<i64>();
+        self.queue(row).waiters.push_back(Waiter { owner, purpose, weight, urgency: 1, address });
         self.party(owner).awaited = Some(row);
         self.add_weight(row, weight);
         None
+    }
+
+    pub fn note_activity(&mut self, owner: Owner, now: Instant) {
+        self.parties.get_mut(&owner).into_iter().for_each(|party| party.active_at = now);
+    }
+
+    /// Hastens whoever keeps a commit waiting.
+    pub fn urge_commits(&mut self) {
+        let mut gains = Vec::new();
+        for (&row, queue) in &mut self.rows {
+            let is_urged = |it: &&mut Waiter| it.purpose.is_commit() && it.urgency < URGENCY_MAX;
+            for waiter in queue.waiters.iter_mut().filter(is_urged) {
+                let gain = waiter.urgency * (URGENCY_GROWTH - 1);
+                (waiter.urgency, waiter.weight) = (waiter.urgency + gain, waiter.weight + gain);
+                gains.push((row, gain));
+            }
+        }
+        gains.into_iter().for_each(|(row, gain)| self.add_weight(row, gain));
     }
 
     pub fn leave(&mut self, owner: Owner, now: Instant, verdicts: &mut Verdicts) {
@@ -224,7 +252,8 @@ impl Table {
     pub fn overtake_idle(&mut self, cutoff: Instant, verdicts: &mut Verdicts) -> bool {
         let is_hasty = |waiter: &Waiter| waiter.purpose == Purpose::HastyCommit;
         let wanted = self.rows.iter().filter(|(_, queue)| queue.waiters.iter().any(is_hasty));
-        let is_idle = |&row: &RowHash| self.end_of_chain(row).held_since < cutoff;
+        let is_idle =
+            |&row: &RowHash| self.parties[&self.end_of_chain(row).holder].active_at < cutoff;
         let stale = Vec::from_iter(wanted.map(|(&row, _)| row).filter(is_idle));
         for &row in &stale {
             self.queue(row).is_overtaken = true;
@@ -245,7 +274,7 @@ impl Table {
         (queue.holder, queue.weight) = (next.owner, weight - next.weight);
         (queue.is_shown, queue.is_overtaken) = (!next.purpose.is_commit(), false);
         let party = self.party(next.owner);
-        party.awaited = None;
+        (party.awaited, party.active_at) = (None, now);
         party.held.push(row);
         party.held.clone().into_iter().for_each(|held| self.queue(held).held_since = now);
         verdicts.push((next.address, Verdict::HandedOn));
@@ -268,7 +297,7 @@ impl Table {
         }
     }
 
-    fn add_weight(&mut self, mut row: RowHash, weight: i32) {
+    fn add_weight(&mut self, mut row: RowHash, weight: i64) {
         loop {
             let queue = self.queue(row);
             queue.weight += weight;
@@ -345,6 +374,17 @@ mod tests {
     }
 
     #[test]
+    fn whoever_has_long_kept_a_commit_waiting_goes_before_one_with_a_longer_queue() {
+        let mut table = Table::default();
+        for (number, row) in [(0, 0), (1, 1), (1, 0), (2, 2), (2, 0), (3, 1), (4, 1), (5, 1)] {
+            join(&mut table, number, row);
+        }
+        table.join(Owner(MEMBER, 6), 2, (MEMBER, 6), Purpose::HastyCommit, NOW);
+        table.urge_commits();
+        assert_eq!(leave(&mut table, 0), [2]);
+    }
+
+    #[test]
     fn time_spent_waiting_does_not_count_against_a_holder() {
         let (mut table, mut verdicts) = (Table::default(), Verdicts::new());
         for (number, row) in [(0, 0), (1, 1), (1, 0), (2, 1)] {
@@ -365,13 +405,15 @@ mod tests {
                     0 => drop(leave(&mut table, number)),
                     1 if row == 0 => table.dismiss(Owner(MEMBER, number), &mut Verdicts::new()),
                     1 if row == 1 => drop(table.expire(Instant::from_nanos(2), NOW, &mut Verdicts::new())),
+                    1 => table.urge_commits(),
+                    2 => drop(table.join(Owner(MEMBER, number), row, (MEMBER, number), Purpose::Commit, NOW)),
                     _ => drop(join(&mut table, number, row)),
                 }
                 for queue in table.rows.values() {
-                    prop_assert_eq!(queue.weight, queue.waiters.iter().map(|it| it.weight).sum::<i32>());
+                    prop_assert_eq!(queue.weight, queue.waiters.iter().map(|it| it.weight).sum::<i64>());
                     for waiter in &queue.waiters {
                         let behind = table.parties[&waiter.owner].held.iter().map(|row| table.rows[row].weight);
-                        prop_assert_eq!(waiter.weight, 1 + behind.sum::<i32>());
+                        prop_assert_eq!(waiter.weight, waiter.urgency + behind.sum::<i64>());
                     }
                 }
             }

@@ -97,6 +97,13 @@ impl Transaction {
         }
     }
 
+    pub(crate) fn note_activity(&mut self) {
+        let Shared { runtime, settings, .. } = &*self.database.0;
+        if let Some(places) = &mut self.places {
+            places.note_activity(runtime.now(), settings.idle_holder_limit);
+        }
+    }
+
     async fn join_to_show(&mut self, row: RowHash, purpose: Purpose) -> Result<bool> {
         self.will_write = true;
         // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
