@@ -33,6 +33,13 @@ impl Deadline {
         self.began.store(now.as_nanos(), Ordering::Relaxed);
     }
 
+    /// Starts it anew, unless it has been lifted.
+    pub fn renew(&self, now: Instant) {
+        if self.began.load(Ordering::Relaxed) != u64::MAX {
+            self.start(now);
+        }
+    }
+
     pub fn lift(&self) {
         self.began.store(u64::MAX, Ordering::Relaxed);
     }

@@ -15,7 +15,7 @@ use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::{Stocks, Tenancies};
 use crate::memory::Budget;
 use crate::plan::Samples;
-use crate::session::{HostedSessions, sweep_temporary_schemas};
+use crate::session::{BatchTurns, HostedSessions, sweep_temporary_schemas};
 use crate::statement::StatementCache;
 use crate::stop::{Flow, Stop, not_serving};
 
@@ -114,7 +114,7 @@ struct Shared {
     stocks: Stocks,
     tenancies: Arc<Tenancies>,
     hosted_sessions: HostedSessions,
-    batch_turns: Semaphore,
+    batch_turns: BatchTurns,
     pulse: Pulse,
     budget: Arc<Budget>,
     spill_budget: Arc<Budget>,
@@ -131,7 +131,7 @@ impl Engine {
     /// Starts serving, also the transactions that other instances forward.
     pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Self {
         let (catalogs, statements, stocks, hosted_sessions) = Default::default();
-        let batch_turns = Semaphore::new(runtime.parallelism().div_ceil(2).max(2));
+        let batch_turns = BatchTurns::new(runtime.parallelism().div_ceil(2).max(2));
         let engine = Self(
             Arc::new(Shared {
                 spill_budget: Budget::new(settings.spill_bytes),
@@ -330,8 +330,7 @@ impl Engine {
         &self.0.sessions
     }
 
-    /// Other instances' batches leave some of the threads to small transactions.
-    pub(crate) fn batch_turns(&self) -> &Semaphore {
+    pub(crate) fn batch_turns(&self) -> &BatchTurns {
         &self.0.batch_turns
     }
 

@@ -49,7 +49,7 @@ use tempfile::TempDir;
 
 pub use self::disks::Reshaping;
 pub use self::instances::Drain;
-use self::network::{Network, Route};
+use self::network::{Delay, Network, Route};
 
 /// How long anything may take that should take a few seconds. It is generous because the machine
 /// may be small and busy; how fast things happen is for benchmarks to say.
@@ -504,7 +504,12 @@ impl Testbed {
 
     /// Whatever `from` sends reaches `to` at least `delay` late.
     pub fn delay(&self, from: Process, to: Process, delay: Duration) {
-        self.network().delays.update(|delays| delays.insert((from, to), delay));
+        self.network().delays.update(|delays| delays.insert((from, to), Delay::Always(delay)));
+    }
+
+    /// One packet in `odds` that `from` sends to `to` has to be sent again.
+    pub fn lose(&self, from: Process, to: Process, odds: u32) {
+        self.network().delays.update(|delays| delays.insert((from, to), Delay::Lossy(odds)));
     }
 
     /// Mends every link.

@@ -34,7 +34,28 @@ pub(crate) struct Route {
 type Cuts = Watched<BTreeSet<(Process, Process)>>;
 
 /// For how long what a sender sends to a receiver is held up.
-type Delays = Watched<BTreeMap<(Process, Process), Duration>>;
+type Delays = Watched<BTreeMap<(Process, Process), Delay>>;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Delay {
+    Always(Duration),
+    /// One chunk in so many is lost, and comes when TCP has sent it again.
+    Lossy(u32),
+}
+
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+impl Delay {
+    /// Of a link's chunk of this number. Losses are spread evenly, but in no rhythm.
+    fn of_chunk(self, number: u32) -> Option<Duration> {
+        match self {
+            Self::Always(delay) => Some(delay),
+            Self::Lossy(odds) => {
+                (number.wrapping_mul(0x9E37_79B9) < u32::MAX / odds).then_some(RETRANSMISSION)
+            }
+        }
+    }
+}
 
 pub(crate) struct Network {
     executor: tokio::runtime::Runtime,
@@ -136,9 +157,10 @@ async fn pump(
     let (sender, mut receiver) = tokio::sync::mpsc::channel(CHUNKS_IN_FLIGHT);
     let receive = async {
         let mut buffer = vec![0; CHUNK_BYTES];
-        loop {
+        for number in 1.. {
             let length = from.read(&mut buffer).await.unwrap_or(0);
             let delay = delays.read(|delays| delays.get(&link).copied());
+            let delay = delay.and_then(|delay| delay.of_chunk(number));
             let due = delay.map(|delay| tokio::time::Instant::now() + delay);
             if sender.send((due, buffer[..length].to_vec())).await.is_err() || length == 0 {
                 return;

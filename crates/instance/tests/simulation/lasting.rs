@@ -79,6 +79,28 @@ fn the_work_leaves_a_slow_hub_however_unlucky_the_others_are() {
     simulate(0..12, |world| slow_down_the_hub(world, true));
 }
 
+#[test]
+fn the_work_leaves_a_hub_whose_link_is_lossy() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 3).await;
+        let _load = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        world.configure(|settings| settings.buggify = false);
+        let lossy = LinkQuality { delay: Duration::ZERO..MILLISECOND, loss: 0.2 };
+        for other in [cluster.nodes(), cluster.disks()].concat() {
+            world.set_link_quality(&cluster.node(hub), &other, lossy.clone());
+        }
+        world.sleep(3 * SECOND).await;
+        let mut connection = connect(&cluster, hub % 3 + 1).await.unwrap();
+        for row in 1..=20 {
+            let paid = world.within(SECOND / 4, ask(&mut connection, &increment(row))).await;
+            assert_eq!(code(&paid), None);
+            world.sleep(SECOND / 4).await;
+        }
+    });
+}
+
 /// Where the simulator puts a sound instance to sleep, for up to 2 s, while others wait for pages.
 const STALLS: [&str; 2] =
     ["pages: dawdle with coalesced pages", "pages: hear of a generation late"];

@@ -24,7 +24,7 @@ use conclave_transaction::AccessSet;
 use conclave_value::{SqlError, timestamp_of};
 
 pub use self::cancel::Canceller;
-pub(crate) use self::forward::serve;
+pub(crate) use self::forward::{BatchTurns, serve};
 use self::names::Names;
 pub(crate) use self::remote::HostedSessions;
 use self::script::{Ending, Script};

@@ -17,6 +17,7 @@ use super::remote::RemoteSession;
 use super::step::Step;
 use crate::catalog::Table;
 use crate::change::Changer;
+use crate::deadline::Deadline;
 use crate::execute::{Executor, Origin, Work};
 use crate::plan::Body;
 use crate::stop::{Flow, Stop};
@@ -355,6 +356,7 @@ impl Script {
             self.work.read_catalog(engine).await?;
             forwarded.require_version(&self.work.catalog)?;
         }
+        let deadline = origin.as_ref().map(|origin| &origin.identity.deadline);
         let origin = origin.map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
         let (mut failed, mut mark) = (None, executor.work.answers.mark());
@@ -415,12 +417,17 @@ impl Script {
             return Box::pin(settled.commit(&mut executor)).await.map(|()| (ending, failed));
         }
         drop(executor);
-        self.conclude(engine, ending).await.map(|()| (ending, failed))
+        self.conclude(engine, deadline, ending).await.map(|()| (ending, failed))
     }
 
     /// Commits or confirms what has been run.
     #[inline]
-    async fn conclude(&mut self, engine: &Engine, ending: Ending) -> Flow<()> {
+    async fn conclude(
+        &mut self,
+        engine: &Engine,
+        deadline: Option<&Deadline>,
+        ending: Ending,
+    ) -> Flow<()> {
         if ending == Ending::Stays {
             self.work.weigh(engine, 0)?;
         }
@@ -428,7 +435,9 @@ impl Script {
             self.begin_commit();
         }
         let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
-        if transaction.is_batch() && Box::pin(send_batch(engine, transaction, commits)).await? {
+        if transaction.is_batch()
+            && Box::pin(send_batch(engine, transaction, deadline, commits)).await?
+        {
             return Ok(());
         }
         match (commits, &self.site) {

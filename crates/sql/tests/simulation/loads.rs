@@ -51,6 +51,30 @@ fn loads_at_the_same_time_all_succeed_and_lose_no_writer() {
 }
 
 #[test]
+fn batches_that_wait_long_for_a_hub_that_is_merely_slow_all_succeed() {
+    simulate(0..2, |world| async move {
+        let open = async |runtime, database: conclave_transaction::Database| {
+            database.slow_large_commits(true);
+            Engine::start(runtime, Router::small(&database), Settings::default())
+        };
+        let cluster = testing::start(&world, 2, Default::default(), open).await;
+        cluster.whole().await;
+        let mut first = connect(&cluster, 1).await;
+        first.run("CREATE TABLE t (id int PRIMARY KEY, name text)").await;
+        world.configure(|settings| settings.buggify = false);
+        world.sleep(Duration::from_secs(2)).await;
+        let load = async |number: i32| {
+            let mut connection = connect(&cluster, 1).await;
+            let ids = 1000 * number..1000 * number + 500;
+            assert_eq!(copy(&mut connection, "t", ids).await.unwrap(), "COPY 500");
+        };
+        join_all((0..60).map(load)).await;
+        assert_eq!(first.run("SELECT count(*) FROM t").await, "30000");
+    })
+    .assert_reached(&["sql: a batch is still queued on the hub"]);
+}
+
+#[test]
 fn batches_are_committed_by_the_hub_and_refused_as_they_would_be_anywhere() {
     simulate(0..3, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;

@@ -90,6 +90,8 @@ pub enum Fault {
     SlowLinksOfAll,
     /// All that the hub sends or is sent is 30 ms late
     SlowLinkOfHub,
+    /// One packet in five that the hub sends or is sent is lost
+    LossyLinkOfHub,
     /// One thread of the hub stops in the middle of a task
     DeadlockedHub,
     /// The hub dies, and others at random moments of its recovery
@@ -264,6 +266,7 @@ impl Fault {
             Self::LimpingOne => slow::limp(stage, one),
             Self::SlowLinksOfAll => slow::slow_all_links(stage),
             Self::SlowLinkOfHub => slow::slow_link(stage, hub),
+            Self::LossyLinkOfHub => slow::lossy_link(stage, hub),
             Self::DeadlockedHub => slow::deadlock(stage, hub),
             Self::KillDuringRecovery => instances::kill_during_recovery(stage, hub),
             Self::KillWhileSealing => instances::kill_while_sealing(stage, control, hub),

@@ -53,6 +53,17 @@ pub fn slow_link(stage: &mut Stage, victim: u16) {
     cluster.heal();
 }
 
+pub fn lossy_link(stage: &mut Stage, victim: u16) {
+    let (cluster, process) = (stage.cluster, Process::Instance(victim));
+    stage.strike(&[victim], Some(STALL_BOUND_SECONDS));
+    for other in [cluster.instances(), cluster.disks()].concat() {
+        cluster.lose(process, other, 5);
+        cluster.lose(other, process, 5);
+    }
+    outlast(stage, victim);
+    cluster.heal();
+}
+
 /// Nobody may be evicted, and the hub must stay where it is.
 pub fn slow_all_links(stage: &mut Stage) {
     let roles = |stage: &Stage| (stage.cluster.status().epoch, stage.hub());

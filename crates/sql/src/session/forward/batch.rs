@@ -2,15 +2,22 @@
 //!
 //! The hub runs no SQL for it. The schema version is among the reads that it checks.
 
+use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use conclave_routing::RequestId;
+use conclave_runtime::Runtime;
 use conclave_transaction::{Error, Transaction};
 use conclave_types::codec;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::hub::SILENCE_WHEN_UNSURE;
 use super::message::{Message, Reply};
-use crate::Engine;
+use crate::deadline::Deadline;
 use crate::stop::{Flow, Stop};
+use crate::{Engine, Settings};
 
 /// A larger batch fetches its leaves instead. A message may have twice as much.
 const BATCH_BYTES_MAX: usize = 16 << 20;
@@ -19,6 +26,7 @@ const BATCH_BYTES_MAX: usize = 16 << 20;
 pub(in crate::session) async fn send_batch(
     engine: &Engine,
     transaction: &mut Transaction,
+    deadline: Option<&Deadline>,
     commits: bool,
 ) -> Flow<bool> {
     let has_work = commits || transaction.is_unconfirmed();
@@ -28,24 +36,61 @@ pub(in crate::session) async fn send_batch(
     if request.len() > BATCH_BYTES_MAX {
         return Ok(false);
     }
-    let reply = match engine.router().forward(transaction, hub, &request).await {
-        Err(Error::Unknown) if !commits => return Err(Error::Unavailable.into()),
-        reply => reply?,
-    };
-    match codec::decode(&reply).map_err(|_| Error::Unknown)? {
-        Reply::Judged { stands } => {
-            engine.runtime().probe("sql: the hub judged a batch");
-            transaction.hear_verdict(stands);
-            if stands { Ok(true) } else { Err(Stop::Conflict) }
+    loop {
+        let reply = match engine.router().forward(transaction, hub, &request).await {
+            Err(Error::Unknown) if !commits => return Err(Error::Unavailable.into()),
+            reply => reply?,
+        };
+        return match codec::decode(&reply).map_err(|_| Error::Unknown)? {
+            Reply::Queued => {
+                engine.runtime().probe("sql: a batch is still queued on the hub");
+                deadline.inspect(|deadline| deadline.renew(engine.runtime().now()));
+                continue;
+            }
+            Reply::Judged { stands } => {
+                engine.runtime().probe("sql: the hub judged a batch");
+                transaction.hear_verdict(stands);
+                if stands { Ok(true) } else { Err(Stop::Conflict) }
+            }
+            Reply::Lost(error) => Err(Stop::Lost(error)),
+            _ => Ok(false),
+        };
+    }
+}
+
+/// Other instances' batches leave some of the hub's threads to small transactions.
+pub(crate) struct BatchTurns {
+    free: Semaphore,
+    taken: AtomicU64,
+}
+
+impl BatchTurns {
+    pub fn new(count: usize) -> Self {
+        Self { free: Semaphore::new(count), taken: AtomicU64::new(0) }
+    }
+
+    /// Gives up on a queue that is long but moves. Its origin must hear of that, or it would take the
+    /// silence for a failure, and the outcome for unknown. One that stands still is a failure.
+    async fn take(&self, runtime: &Runtime, settings: &Settings) -> Option<SemaphorePermit<'_>> {
+        let (mut turn, before) = (pin!(self.free.acquire()), self.taken.load(Relaxed));
+        loop {
+            match runtime.timeout(settings.queued_report_interval, &mut turn).await {
+                Ok(turn) => {
+                    self.taken.fetch_add(1, Relaxed);
+                    return turn.ok();
+                }
+                Err(_) if self.taken.load(Relaxed) > before => return None,
+                Err(_) => {}
+            }
         }
-        Reply::Lost(error) => Err(Stop::Lost(error)),
-        _ => Ok(false),
     }
 }
 
 /// Returns the reply, unless the batch stands.
 pub(super) async fn serve(engine: Engine, id: RequestId, request: Bytes) -> Option<Vec<u8>> {
-    let _turn = engine.batch_turns().acquire().await;
+    let Some(_turn) = engine.batch_turns().take(engine.runtime(), engine.settings()).await else {
+        return Some(codec::encode(&Reply::Queued));
+    };
     let (_, batch): (Message, _) = codec::decode_prefix(&request).expect("it was decoded");
     let (router, reply) = (engine.router(), codec::encode(&Reply::Judged { stands: true }));
     let mut transaction = router.begin_forwarded(id);

@@ -86,7 +86,7 @@ pub(super) enum Reply<'a> {
         drawn: Cow<'a, Drawn>,
         draws: Cow<'a, Draws>,
     },
-    /// It is still waiting for a row. Send the same again.
+    /// It is still waiting for a row, or for its turn. Send the same again.
     Queued,
     Lost(SqlError),
     Declined,

@@ -79,7 +79,7 @@ impl Script {
                 Reply::Queued => {
                     runtime.probe("sql: a transaction is still queued on the hub");
                     deadlines.require_time_to_queue(runtime)?;
-                    identity.deadline.suspended(runtime, async {}).await;
+                    identity.deadline.renew(runtime.now());
                 }
                 Reply::Judged { .. } => return Err(Error::Unknown.into()),
                 Reply::Lost(error) => {
