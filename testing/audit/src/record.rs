@@ -28,8 +28,7 @@ pub struct Record {
     pub exchanges: Vec<Exchange>,
     /// The payments that were loaded before the run, as if settled at its first moment.
     pub past: Vec<Exchange>,
-    /// What was sent to a list under each grant of its advisory lock.
-    pub tenures: Vec<(List, Vec<Item>)>,
+    pub tenures: Vec<Tenure>,
     pub episodes: Vec<Episode>,
     pub filings: Vec<Filing>,
     pub backups: Vec<Backup>,
@@ -91,7 +90,7 @@ pub enum Work {
     Recall(Option<Recollection>),
     Deed(Deed),
     Survey(Option<Box<Survey>>),
-    /// Taking an advisory lock, or releasing it.
+    /// Taking a lock, or releasing it.
     Lock,
     /// A change to a row that only this instance ever touches.
     OwnRow,
@@ -137,6 +136,15 @@ impl Shape {
     pub fn is_one_row(self) -> bool {
         !matches!(self, Self::Ranged | Self::Indexed | Self::Keyless)
     }
+}
+
+/// What was done to a list under one grant of its advisory lock.
+#[derive(Debug)]
+pub struct Tenure {
+    pub list: List,
+    /// Its length at the start, if that was read.
+    pub found: Option<usize>,
+    pub items: Vec<Item>,
 }
 
 /// A bank, and its reference.

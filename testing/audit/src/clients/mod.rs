@@ -267,6 +267,7 @@ impl Crowd {
         let at = |number: u16| self.client(runtime, (number - 1) % self.instances() + 1);
         let mut roles = vec![office::manage(at(1)).boxed()];
         roles.extend((1..=CLERKS).map(|clerk| office::assist(at(clerk as u16), clerk).boxed()));
+        roles.extend((1..=6).map(|number| locks::keep_gate(at(number)).boxed()));
         for home in 1..=self.instances() {
             roles.extend(
                 [false, true].map(|is_thorough| office::survey(at(home), is_thorough).boxed()),

@@ -51,6 +51,8 @@ pub enum Fault {
     KillInLargeWork,
     /// An instance pauses in the middle of a large change
     PauseInLargeWork,
+    /// Instances other than the hub die in turn, while their clients write under advisory locks
+    KillLockHolders,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
     /// The hub gets SIGTERM
@@ -213,7 +215,8 @@ impl Fault {
         &[Self::KillStandby, Self::KillHubAndStandby, Self::KillHubAheadOfStandby];
 
     /// These bring the back office into their round.
-    pub const OF_THE_OFFICE: &[Self] = &[Self::KillInLargeWork, Self::PauseInLargeWork];
+    pub const OF_THE_OFFICE: &[Self] =
+        &[Self::KillInLargeWork, Self::PauseInLargeWork, Self::KillLockHolders];
 
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
@@ -244,6 +247,7 @@ impl Fault {
             }
             Self::KillInLargeWork => office::kill_at_each_step(stage),
             Self::PauseInLargeWork => office::pause_manager(stage, any(&[one, hub])),
+            Self::KillLockHolders => office::kill_lock_holders(stage),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),
             Self::InterruptHub => drains::interrupt(stage, hub),

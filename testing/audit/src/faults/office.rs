@@ -1,4 +1,4 @@
-//! Instances that fail in the middle of large work.
+//! Instances that fail in the middle of large work, or with advisory locks.
 
 use conclave_testbed::Process;
 
@@ -27,6 +27,17 @@ pub fn kill_at_each_step(stage: &mut Stage) {
         kill();
         stage.crowd.seat_manager(None);
         relaunch(stage, &[victim]);
+    }
+}
+
+/// A write that the hub has of theirs must not commit once the lock has gone to another.
+pub fn kill_lock_holders(stage: &mut Stage) {
+    for attempt in 0..6 {
+        if attempt > 0 {
+            stage.repeat();
+            sleep_up_to(2000);
+        }
+        instances::kill(stage, &[stage.any_but(&[stage.hub()])]);
     }
 }
 
