@@ -15,7 +15,7 @@ pub const CLERKS: usize = 4;
 pub const MANAGER: usize = 0;
 
 /// After so many jobs, there has been one of each kind.
-pub const JOB_KINDS: usize = 14;
+pub const JOB_KINDS: usize = 15;
 
 /// Values are below this.
 pub const MODULUS: i64 = 1_000_003;
@@ -45,12 +45,16 @@ pub enum Task {
     Insert(i64),
     /// Updates two thirds of a batch.
     Revalue(Ticket),
-    /// Deletes half of a batch.
+    /// Deletes half of a batch, unless one of those rows is referred to.
     Purge(Ticket),
+    /// The same, having deleted all references to the batch.
+    PurgeWithReferences(Ticket),
     /// Moves this batch and all earlier ones to another table.
     Archive(Ticket),
     /// Adds the constraint that no value is minus its ticket.
     Constrain,
+    /// Adds a unique index that allows its ticket's batch only one row.
+    CreateUniqueIndex,
     AddColumn,
     CreateIndex,
     DropIndex,
@@ -62,7 +66,9 @@ pub enum Task {
     Upsert(RowKey),
     Update(RowKey),
     Delete(RowKey),
-    /// Inserts a row that the job named by its batch cannot live with, if that is a load or a constraint.
+    /// Inserts a row that refers to this one by a foreign key.
+    Refer(RowKey),
+    /// Inserts this row and the clerk's next, which the job that their batch names cannot live with.
     Obstruct(RowKey),
 }
 
@@ -110,9 +116,11 @@ pub const WEIGHT: &str = "((number * 131 + batch) % 9973 + 1)";
 impl Task {
     pub fn clerk(self) -> usize {
         match self {
-            Self::Upsert(key) | Self::Update(key) | Self::Delete(key) | Self::Obstruct(key) => {
-                key.clerk()
-            }
+            Self::Upsert(key)
+            | Self::Update(key)
+            | Self::Delete(key)
+            | Self::Refer(key)
+            | Self::Obstruct(key) => key.clerk(),
             _ => MANAGER,
         }
     }

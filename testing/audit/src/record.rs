@@ -21,6 +21,7 @@ pub const NOT_SERVING: &str = "57P03";
 pub const DRAINED: &str = "57P01";
 pub const DUPLICATE_KEY: &str = "23505";
 pub const CHECK_VIOLATED: &str = "23514";
+pub const KEY_VIOLATED: &str = "23503";
 pub const DISKS_FULL: &str = "53100";
 
 #[derive(Debug, Default)]

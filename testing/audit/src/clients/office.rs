@@ -40,6 +40,8 @@ pub struct Shared {
     spared: AtomicI64,
     /// A job that a clerk should obstruct.
     target: AtomicI64,
+    /// A batch that is being purged, to which a clerk should refer.
+    purged: AtomicI64,
     /// Where jobs must run, or zero for anywhere.
     pub seat: AtomicU16,
     pub jobs_done: AtomicUsize,
@@ -56,7 +58,7 @@ impl Shared {
     }
 
     /// Every kind comes in its turn.
-    fn next_job(&self) -> Task {
+    fn next_job(&self, is_retry: bool) -> Task {
         let oldest = self.batches.lock().front().copied();
         let count = self.batches.lock().len();
         let Some((oldest, batch)) = oldest.zip(self.any_batch()) else {
@@ -73,10 +75,11 @@ impl Shared {
             Task::Constrain,
             Task::Archive(oldest),
             Task::Insert(BATCH_ROWS),
-            Task::Purge(batch),
+            if is_retry { Task::PurgeWithReferences(batch) } else { Task::Purge(batch) },
             Task::Duplicate,
             any_of(&[Task::Copy(SMALL_BATCH_ROWS), Task::Insert(SMALL_BATCH_ROWS)]),
             Task::AddColumn,
+            Task::CreateUniqueIndex,
             Task::Revalue(batch),
         ];
         match jobs[self.jobs_done.load(Ordering::Relaxed) % JOB_KINDS] {
@@ -94,14 +97,18 @@ pub async fn manage(mut client: Client) {
         let seat = office.seat.load(Ordering::Relaxed);
         client.instance = if seat == 0 { random_range(1..=crowd.instances()) } else { seat };
         client.session = None;
-        let deed = office.issue(office.next_job());
+        let deed = office.issue(office.next_job(is_retry));
         match deed.task {
-            Task::Revalue(batch) | Task::Purge(batch) | Task::Archive(batch)
+            Task::Purge(batch) => {
+                office.spared.store(batch, Ordering::Relaxed);
+                office.purged.store(batch, Ordering::Relaxed);
+            }
+            Task::Revalue(batch) | Task::PurgeWithReferences(batch) | Task::Archive(batch)
                 if random_bool(0.5) =>
             {
                 office.spared.store(batch, Ordering::Relaxed);
             }
-            Task::Constrain if random_bool(0.8) => {
+            Task::Constrain | Task::CreateUniqueIndex if random_bool(0.7) => {
                 office.target.store(deed.ticket, Ordering::Relaxed);
             }
             Task::Copy(_) | Task::Insert(_) if !is_retry => {
@@ -113,8 +120,9 @@ pub async fn manage(mut client: Client) {
             _ => {}
         }
         let outcome = client.ask(&request_for(deed), |_| Work::Deed(deed)).await;
-        office.spared.store(0, Ordering::Relaxed);
-        office.target.store(0, Ordering::Relaxed);
+        for hint in [&office.spared, &office.target, &office.purged] {
+            hint.store(0, Ordering::Relaxed);
+        }
         is_retry = outcome != Outcome::Committed;
         if !is_retry {
             office.jobs_done.fetch_add(1, Ordering::Relaxed);
@@ -136,9 +144,14 @@ pub async fn assist(mut client: Client, clerk: usize) {
     while client.rest(Duration::from_millis(20)).await {
         let rows = any_of(&[FEW_ROWS, SMALL_BATCH_ROWS, BATCH_ROWS]) / CLERKS as i64;
         let number = random_range(0..rows) * CLERKS as i64 + clerk as i64 - 1;
-        let target = if random_bool(0.05) { office.target.swap(0, Ordering::Relaxed) } else { 0 };
+        let take =
+            |hint: &AtomicI64| if random_bool(0.08) { hint.swap(0, Ordering::Relaxed) } else { 0 };
+        let (target, purged) = (take(&office.target), take(&office.purged));
         let task = match office.any_batch() {
             _ if target != 0 => Task::Obstruct(RowKey { batch: target, number }),
+            _ if purged != 0 => {
+                Task::Refer(RowKey { batch: purged, number: number / 20 * 20 + clerk as i64 - 1 })
+            }
             Some(batch) if batch != office.spared.load(Ordering::Relaxed) => {
                 any_of(&[Task::Upsert, Task::Update, Task::Delete])(RowKey { batch, number })
             }
@@ -228,6 +241,7 @@ fn sql_for(Deed { ticket, task }: Deed) -> String {
     let rows = "audit_rows (number, batch, value, padding)";
     let update = format!("UPDATE audit_rows SET value = (abs(value) * 31 + {ticket}) % {MODULUS}");
     let only = |RowKey { batch, number }| format!("WHERE number = {number} AND batch = {batch}");
+    let purge = |batch| format!("DELETE FROM audit_rows WHERE batch = {batch} AND number % 10 < 5");
     let summary = format!(
         "INSERT INTO audit_summaries SELECT {ticket}, count(*), sum(balance), sum(entries)"
     );
@@ -238,11 +252,13 @@ fn sql_for(Deed { ticket, task }: Deed) -> String {
              repeat('x', {PADDING_BYTES}) FROM generate_series(0, {count} - 1) n"
         ),
         Task::Revalue(batch) => format!("{update} WHERE batch = {batch} AND number % 3 <> 0"),
-        Task::Purge(batch) => {
-            format!("DELETE FROM audit_rows WHERE batch = {batch} AND number % 10 < 5")
+        Task::Purge(batch) => purge(batch),
+        Task::PurgeWithReferences(batch) => {
+            format!("DELETE FROM audit_references WHERE batch = {batch}; {}", purge(batch))
         }
         Task::Archive(last) => format!(
-            "WITH moved AS (DELETE FROM audit_rows WHERE batch <= {last} RETURNING number, batch, value) \
+            "DELETE FROM audit_references WHERE batch <= {last}; \
+             WITH moved AS (DELETE FROM audit_rows WHERE batch <= {last} RETURNING number, batch, value) \
              INSERT INTO audit_archive SELECT {ticket}, number, batch, value FROM moved"
         ),
         Task::Constrain => {
@@ -252,6 +268,11 @@ fn sql_for(Deed { ticket, task }: Deed) -> String {
             format!("ALTER TABLE audit_rows ADD COLUMN extra_{ticket} int DEFAULT 1")
         }
         Task::CreateIndex => "CREATE INDEX IF NOT EXISTS audit_values ON audit_rows (value)".into(),
+        Task::CreateUniqueIndex => {
+            format!(
+                "CREATE UNIQUE INDEX audit_only_{ticket} ON audit_rows (batch) WHERE batch = {ticket}"
+            )
+        }
         Task::DropIndex => "DROP INDEX IF EXISTS audit_values".into(),
         Task::Summarize => format!(
             "{summary}, (SELECT count(*) FROM audit_transfers), \
@@ -266,9 +287,17 @@ fn sql_for(Deed { ticket, task }: Deed) -> String {
              ON CONFLICT (number, batch) DO UPDATE SET value = excluded.value"
         ),
         Task::Update(key) => format!("{update} {}", only(key)),
-        Task::Delete(key) => format!("DELETE FROM audit_rows {}", only(key)),
+        Task::Delete(key) => {
+            format!("DELETE FROM audit_references {0}; DELETE FROM audit_rows {0}", only(key))
+        }
+        Task::Refer(RowKey { batch, number }) => {
+            format!(
+                "INSERT INTO audit_references VALUES ({number}, {batch}) ON CONFLICT DO NOTHING"
+            )
+        }
         Task::Obstruct(RowKey { batch, number }) => format!(
-            "INSERT INTO {rows} VALUES ({number}, {batch}, -{batch}, '') ON CONFLICT DO NOTHING"
+            "INSERT INTO {rows} VALUES ({number}, {batch}, -{batch}, ''), \
+             ({number} + {CLERKS}, {batch}, -{batch}, '') ON CONFLICT (number, batch) DO NOTHING"
         ),
     }
 }

@@ -1,8 +1,11 @@
-DROP TABLE IF EXISTS audit_deeds, audit_rows, audit_archive, audit_summaries, audit_copy,
+DROP TABLE IF EXISTS audit_deeds, audit_references, audit_rows, audit_archive, audit_summaries, audit_copy,
     audit_causes, audit_triggered, audit_deferred;
 
 CREATE TABLE audit_deeds (clerk bigint, number bigint, ticket bigint, jobs bigint, PRIMARY KEY (clerk, number));
 CREATE TABLE audit_rows (number bigint, batch bigint, value bigint NOT NULL, padding text, PRIMARY KEY (number, batch));
+CREATE TABLE audit_references (
+    number bigint, batch bigint, PRIMARY KEY (number, batch), FOREIGN KEY (number, batch) REFERENCES audit_rows
+);
 CREATE TABLE audit_archive (ticket bigint, number bigint, batch bigint, value bigint, PRIMARY KEY (ticket, number, batch));
 CREATE TABLE audit_summaries (
     ticket bigint PRIMARY KEY, accounts bigint, money bigint, entries bigint, transfers bigint, pulse bigint

@@ -1,7 +1,7 @@
 //! The back office against a serial run: its log is played again on a map in memory, and all that
 //! anybody saw must be a state of that map, at a time when it can have been current.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use conclave_types::{HashMap, HashSet};
 
@@ -10,7 +10,8 @@ use crate::deeds::{
     CLERKS, Deed, Digest, Holding, LOW_VALUE, MANAGER, Office, RowKey, Survey, Task, Ticket,
 };
 use crate::record::{
-    CHECK_VIOLATED, DUPLICATE_KEY, Exchange, Moment, OPENING_BALANCE, Record, Totals, Work,
+    CHECK_VIOLATED, DUPLICATE_KEY, Exchange, KEY_VIOLATED, Moment, OPENING_BALANCE, Record, Totals,
+    Work,
 };
 use crate::{Claim, Findings};
 
@@ -96,14 +97,23 @@ impl<'a> Log<'a> {
             Task::Obstruct(key) => Some(key.batch),
             _ => None,
         }));
+        let referred = HashSet::from_iter(done.values().filter_map(|it| match it.deed.task {
+            Task::Refer(key) => Some(key.batch),
+            _ => None,
+        }));
         for (exchange, Deed { ticket, task }) in deeds(self.record) {
             let is_earned = match (exchange.outcome.code(), task) {
-                (Some(CHECK_VIOLATED), Task::Obstruct(key)) => done.contains_key(&key.batch),
-                (Some(CHECK_VIOLATED), Task::Constrain)
-                | (Some(DUPLICATE_KEY), Task::Copy(_) | Task::Insert(_)) => {
-                    obstructed.contains(&ticket)
+                (Some(KEY_VIOLATED), Task::Refer(_)) => true,
+                (Some(KEY_VIOLATED), Task::Purge(batch)) => referred.contains(&batch),
+                (Some(CHECK_VIOLATED | DUPLICATE_KEY), Task::Obstruct(key)) => {
+                    done.contains_key(&key.batch)
                 }
-                (code, _) => !matches!(code, Some(CHECK_VIOLATED | DUPLICATE_KEY)),
+                (Some(CHECK_VIOLATED), Task::Constrain)
+                | (
+                    Some(DUPLICATE_KEY),
+                    Task::Copy(_) | Task::Insert(_) | Task::CreateUniqueIndex,
+                ) => obstructed.contains(&ticket),
+                (code, _) => !matches!(code, Some(CHECK_VIOLATED | DUPLICATE_KEY | KEY_VIOLATED)),
             };
             if exchange.is_committed() && !done.contains_key(&ticket) {
                 findings.note(Claim::Durable, format!("it is not in the log: {exchange}"));
@@ -196,7 +206,9 @@ impl<'a> Log<'a> {
 struct SerialRun {
     rows: BTreeMap<RowKey, i64>,
     holdings: [Holding; CLERKS],
-    forbidden_values: HashSet<i64>,
+    references: BTreeSet<RowKey>,
+    /// Those that a constraint or a unique index keeps obstacles out of.
+    closed_batches: HashSet<Ticket>,
     archives: BTreeMap<Ticket, Digest>,
     /// What a clerk held after so many jobs and so many deeds of its own.
     states: HashMap<(usize, usize, usize), Holding>,
@@ -228,36 +240,46 @@ impl SerialRun {
                     self.set(key, Some(deed.revalues(value)));
                 }
             }
-            Task::Purge(batch) => {
+            Task::Purge(batch) | Task::PurgeWithReferences(batch) => {
+                self.references.retain(|key| key.batch != batch || task == Task::Purge(batch));
                 for (key, _) in self.select(|key| key.batch == batch && key.number % 10 < 5) {
                     self.set(key, None);
                 }
             }
             Task::Archive(last) => {
+                self.references.retain(|key| key.batch > last);
                 for (key, value) in self.select(|key| key.batch <= last) {
                     self.set(key, None);
                     tally(self.archives.entry(ticket).or_default(), key, value, 1);
                 }
             }
-            Task::Constrain if self.rows.values().any(|&value| value == -ticket) => {
-                return Err("a row breaks the constraint that it added");
+            Task::Constrain | Task::CreateUniqueIndex => {
+                self.closed_batches.insert(ticket);
+                if self.rows.keys().any(|key| key.batch == ticket) {
+                    return Err("a row breaks the constraint that it added");
+                }
             }
-            Task::Constrain => _ = self.forbidden_values.insert(-ticket),
             Task::Upsert(key) => _ = self.set(key, Some(ticket % LOW_VALUE)),
             Task::Update(key) => {
                 self.set(key, self.rows.get(&key).map(|&it| deed.revalues(it)));
             }
-            Task::Delete(key) => _ = self.set(key, None),
+            Task::Delete(key) => _ = (self.references.remove(&key), self.set(key, None)),
+            Task::Refer(key) => _ = self.references.insert(key),
             Task::Obstruct(key) => {
-                self.set(key, self.rows.get(&key).copied().or(Some(-key.batch)));
-                if self.forbidden_values.contains(&-key.batch) {
+                for key in [key, RowKey { number: key.number + CLERKS as i64, ..key }] {
+                    self.set(key, self.rows.get(&key).copied().or(Some(-key.batch)));
+                }
+                if self.closed_batches.contains(&key.batch) {
                     return Err("it broke a constraint");
                 }
             }
             Task::AddColumn | Task::CreateIndex | Task::DropIndex => {}
             Task::Summarize | Task::Duplicate => {}
         }
-        Ok(())
+        match self.references.extract_if(.., |key| !self.rows.contains_key(key)).count() {
+            0 => Ok(()),
+            _ => Err("it left a reference to no row"),
+        }
     }
 
     fn select(&self, passes: impl Fn(RowKey) -> bool) -> Vec<(RowKey, i64)> {
@@ -297,17 +319,24 @@ mod tests {
         exchange(0, 9, outcome, Work::Deed(Deed { ticket, task }))
     }
 
-    /// The first clerk's only row has this value, after so many jobs and one deed of the clerk's.
-    fn survey(jobs: usize, value: i64) -> Survey {
+    /// The first clerk's rows have these values, after so many jobs and one deed of the clerk's.
+    fn survey(jobs: usize, values: &[i64]) -> Survey {
         let mut holdings = [Holding::default(); CLERKS];
-        holdings[0] = [[1, ROW.weight() * value]; 2];
+        for (&value, number) in values.iter().zip((0..).step_by(CLERKS)) {
+            holdings[0].iter_mut().for_each(|it| tally(it, RowKey { number, ..ROW }, value, 1));
+        }
         Survey { progress: [jobs, 1, 0, 0, 0], pulse: 0, holdings: Some(holdings) }
     }
 
     /// Job 1 is logged if `jobs` is one, and the clerk's deed 2 after `jobs_before` jobs.
-    fn broken(exchanges: &[Exchange], jobs: usize, jobs_before: usize, value: i64) -> Vec<Claim> {
+    fn broken(
+        exchanges: &[Exchange],
+        jobs: usize,
+        jobs_before: usize,
+        values: &[i64],
+    ) -> Vec<Claim> {
         let log = [vec![(1, 0); jobs], vec![(2, jobs_before)], vec![], vec![], vec![]];
-        let office = Some(Office { log, survey: survey(jobs, value), ..Office::default() });
+        let office = Some(Office { log, survey: survey(jobs, values), ..Office::default() });
         let remains = Some(Remains { office, ..Remains::default() });
         let mut findings = Findings::default();
         check(
@@ -320,8 +349,11 @@ mod tests {
     #[test]
     fn the_rows_are_those_of_a_serial_run_in_the_order_of_the_log() {
         let deeds = [deed(1, Task::Insert(1), Committed), deed(2, Task::Update(ROW), Committed)];
-        assert_eq!([broken(&deeds, 1, 0, 1), broken(&deeds, 1, 1, 33)], [[]; 2]);
-        assert_eq!([broken(&deeds, 1, 0, 33), broken(&deeds, 1, 1, 1)], [[Claim::LargeWork]; 2]);
+        assert_eq!([broken(&deeds, 1, 0, &[1]), broken(&deeds, 1, 1, &[33])], [[]; 2]);
+        assert_eq!(
+            [broken(&deeds, 1, 0, &[33]), broken(&deeds, 1, 1, &[1])],
+            [[Claim::LargeWork]; 2]
+        );
     }
 
     #[test]
@@ -330,7 +362,7 @@ mod tests {
             let early = Survey { progress: [0, 1, 0, 0, 0], ..Survey::default() };
             let look = exchange(at, at, Committed, Work::Survey(Some(early.into())));
             let (load, update) = (Task::Insert(1), Task::Update(ROW));
-            broken(&[deed(1, load, Committed), deed(2, update, Committed), look], 1, 0, 1)
+            broken(&[deed(1, load, Committed), deed(2, update, Committed), look], 1, 0, &[1])
         };
         assert_eq!((judged(5), judged(10)), (vec![], vec![Claim::LargeWork]));
     }
@@ -338,9 +370,16 @@ mod tests {
     #[test]
     fn a_job_and_its_obstacle_cannot_both_succeed() {
         let both = |job, outcome| [deed(1, job, outcome), deed(2, Task::Obstruct(ROW), Committed)];
-        assert_eq!(broken(&both(Task::Constrain, refused(CHECK_VIOLATED)), 0, 0, -1), []);
-        assert_eq!(broken(&both(Task::Constrain, Committed), 1, 0, -1), [Claim::LargeWork]);
-        assert_eq!(broken(&both(Task::Constrain, Committed), 1, 1, -1), [Claim::LargeWork]);
-        assert_eq!(broken(&both(Task::Insert(1), Committed), 1, 0, 1), [Claim::LargeWork]);
+        assert_eq!(broken(&both(Task::Constrain, refused(CHECK_VIOLATED)), 0, 0, &[-1, -1]), []);
+        assert_eq!(broken(&both(Task::Constrain, Committed), 1, 0, &[-1, -1]), [Claim::LargeWork]);
+        assert_eq!(broken(&both(Task::Constrain, Committed), 1, 1, &[-1, -1]), [Claim::LargeWork]);
+        assert_eq!(broken(&both(Task::Insert(1), Committed), 1, 0, &[1, -1]), [Claim::LargeWork]);
+    }
+
+    #[test]
+    fn a_reference_needs_its_row() {
+        let deeds = [deed(1, Task::Insert(1), Committed), deed(2, Task::Refer(ROW), Committed)];
+        assert_eq!(broken(&deeds, 1, 1, &[1]), []);
+        assert_eq!(broken(&deeds, 1, 0, &[1]), [Claim::LargeWork]);
     }
 }

@@ -7,8 +7,8 @@ use conclave_instance::admin::Error;
 use super::Faults;
 use crate::deeds::{JOB_KINDS, MANAGER};
 use crate::record::{
-    CHECK_VIOLATED, DRAINED, DUPLICATE_KEY, Exchange, Filing, Form, NOT_SERVING, Outcome, Record,
-    Step, Work,
+    CHECK_VIOLATED, DRAINED, DUPLICATE_KEY, Exchange, Filing, Form, KEY_VIOLATED, NOT_SERVING,
+    Outcome, Record, Step, Work,
 };
 use crate::{Claim, Findings};
 
@@ -25,6 +25,7 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
             {
                 true
             }
+            (outcome, Work::Deed(_)) if outcome.code() == Some(KEY_VIOLATED) => true,
             (outcome, _) => exchange.is_committed() || outcome.is_inconclusive(),
         };
         if !is_earned {
