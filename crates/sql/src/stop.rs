@@ -25,7 +25,7 @@ pub(crate) enum Stop {
     /// It reads or changes so much that it must run again as a draft.
     Long,
     /// It would read a table that this hold bars. It must wait, and then run again.
-    Barred(Hold),
+    Barred(Box<Hold>),
     /// Forwarded work needs its session or its client, or runs long: the origin must run it.
     Declined,
     /// Forwarded work has waited for a row as long as its origin allowed. It keeps its place.
@@ -34,6 +34,9 @@ pub(crate) enum Stop {
     Dismissed,
     Disconnected,
 }
+
+// Every step of a statement returns one, and a larger one is copied through memory.
+const _: () = assert!(size_of::<Flow<()>>() <= 16);
 
 /// Makes a [`SqlError`] from the name of a state and a format.
 macro_rules! error {

@@ -103,8 +103,11 @@ impl<'a> Latches<'a> {
     }
 
     fn index_of(&self, page: PageId) -> usize {
-        let found = self.held.binary_search_by_key(&page, |(page, _)| *page);
-        found.unwrap_or_else(|_| panic!("page {page} is not latched"))
+        let found = match self.held.spilled() {
+            true => self.held.binary_search_by_key(&page, |(page, _)| *page).ok(),
+            false => self.held.iter().position(|(held, _)| *held == page),
+        };
+        found.unwrap_or_else(|| panic!("page {page} is not latched"))
     }
 }
 

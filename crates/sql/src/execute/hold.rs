@@ -140,7 +140,7 @@ impl Executor<'_> {
             self.note_use_in_draft(table);
         }
         match self.catalog().hold_on(table.tree) {
-            Some(hold) if self.bars(hold) => Err(Stop::Barred(hold)),
+            Some(hold) if self.bars(hold) => Err(Stop::Barred(Box::new(hold))),
             _ => Ok(()),
         }
     }

@@ -366,7 +366,7 @@ impl Script {
             let statement = executor.work.statement;
             mark = executor.work.answers.mark();
             let outcome = match self.block.perform(step, &mut executor).await {
-                Err(Stop::Barred(hold)) => Box::pin(executor.wait_out(hold)).await,
+                Err(Stop::Barred(hold)) => Box::pin(executor.wait_out(*hold)).await,
                 outcome => outcome,
             };
             let outcome = match outcome {
@@ -397,8 +397,8 @@ impl Script {
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
-            if let Stop::Barred(hold) = stop {
-                Box::pin(executor.wait_out(hold)).await?;
+            if let Stop::Barred(hold) = &stop {
+                Box::pin(executor.wait_out(**hold)).await?;
             }
             let Stop::Error(error) = stop else { return Err(stop) };
             // It is the last step that fails, if the client has yet to hear of it.
