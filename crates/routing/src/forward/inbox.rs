@@ -20,10 +20,6 @@ use tokio::sync::{Notify, oneshot};
 /// How many a worker starts before it looks at its other work, and lets other tasks run.
 const BATCH_MAX: usize = 8;
 
-static BATCH: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("TRIAL_BATCH").map_or(BATCH_MAX, |it| it.parse().unwrap())
-});
-
 /// More would commit more on cold rows, but only get in each other's way on hot ones.
 const WORKERS_MAX: usize = 12;
 
@@ -56,7 +52,7 @@ impl<T: Send + 'static> Inbox<T> {
     }
 
     /// Starts the workers, which `run` each request and pass what comes of it to `finish`.
-    pub fn start<F: Future<Output: Send> + Unpin + Send + 'static>(
+    pub fn start<F: Future<Output: Send> + Send + 'static>(
         self: &Arc<Self>,
         run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
         finish: impl Fn(F::Output) + Clone + Send + 'static,
@@ -95,7 +91,7 @@ impl<T: Send + 'static> Inbox<T> {
     /// Whoever leaves some behind calls another worker, so no more are woken than are needed.
     fn take(&self, batch: &mut Vec<Entry<T>>) {
         let mut waiting = self.waiting.lock();
-        let count = waiting.len().min(*BATCH);
+        let count = waiting.len().min(BATCH_MAX);
         batch.extend(waiting.drain(..count));
         let some_left = !waiting.is_empty();
         drop(waiting);
@@ -104,13 +100,8 @@ impl<T: Send + 'static> Inbox<T> {
         }
     }
 
-    async fn work<F: Future + Unpin>(
-        self: Arc<Self>,
-        run: impl Fn(T) -> F,
-        finish: impl Fn(F::Output),
-    ) {
+    async fn work<F: Future>(self: Arc<Self>, run: impl Fn(T) -> F, finish: impl Fn(F::Output)) {
         let (mut running, mut batch) = (FuturesUnordered::new(), Vec::new());
-        let (is_staged, mut staged) = (std::env::var("TRIAL_STAGED").is_ok(), Vec::new());
         loop {
             self.take(&mut batch);
             if batch.is_empty() {
@@ -118,21 +109,6 @@ impl<T: Send + 'static> Inbox<T> {
                     biased;
                     Some(outcome) = running.next() => finish(outcome),
                     () = self.arrival.notified() => continue,
-                }
-            }
-            for entry in batch.drain(..if is_staged { batch.len() } else { 0 }) {
-                if let Entry::Request(request) = entry {
-                    let mut future = run(request);
-                    match (&mut future).now_or_never() {
-                        Some(outcome) => finish(outcome),
-                        None => staged.push(future),
-                    }
-                }
-            }
-            for future in staged.drain(..) {
-                running.push(future);
-                while let Some(Some(outcome)) = running.next().now_or_never() {
-                    finish(outcome);
                 }
             }
             // One at a time, so that each is given the memory that the last has just warmed.

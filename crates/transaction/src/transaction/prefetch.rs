@@ -35,14 +35,6 @@ impl Transaction {
         }
     }
 
-    /// The same, if all the leaves are here.
-    pub fn warm(&mut self, access_set: &AccessSet) {
-        let mut wants: SmallVec<[Want; 8]> = access_set.wants().collect();
-        if self.database.0.forest.warm(&mut wants) {
-            (self.attempt.prefetched, self.attempt.landmarks) = (true, Landmarks::of(&wants));
-        }
-    }
-
     /// Lets go of the leaves that were fetched, or are being, when the work is to run elsewhere.
     pub fn abandon_prefetch(&mut self) {
         self.attempt.prefetched = false;

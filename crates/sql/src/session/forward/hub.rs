@@ -86,20 +86,6 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     {
         script.predict(0, &mut access_set);
     }
-    static STAGED: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_STAGED").is_ok());
-    if *STAGED && name.is_none() {
-        script.work.transaction.warm(&access_set);
-        let mut has_paused = false;
-        std::future::poll_fn(|context| match std::mem::replace(&mut has_paused, true) {
-            true => std::task::Poll::Ready(()),
-            false => {
-                context.waker().wake_by_ref();
-                std::task::Poll::Pending
-            }
-        })
-        .await;
-    }
     let began = engine.runtime().now();
     let outcome = script.run(&engine, None, &access_set).await;
     let was_blocked = || engine.runtime().now() - began >= BLOCKED_AFTER;
