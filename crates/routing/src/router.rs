@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_profile::{Profiler, Wait};
-use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction};
+use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction, TreeId};
 use conclave_types::Member;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,11 @@ impl Router {
     /// is counted, and the counts decide what is hot: so ask for all that a client sends.
     pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
         self.placement.route(access_set)
+    }
+
+    /// Whether small transactions are likely to be using the tree all the time.
+    pub fn is_busy(&self, tree: TreeId) -> bool {
+        self.placement.is_hot(tree) || self.database.is_busy()
     }
 
     /// There is none just after a start, or without forwarding.

@@ -115,6 +115,8 @@ bugs! {
     // Large work.
     /// A draft commits although what it read has changed.
     DraftIgnoresChanges,
+    /// Trees that a draft builds do not follow the rows that others change.
+    RebuildIgnoresChanges,
     /// A hold never keeps readers out.
     HoldsAdmitReaders,
     /// A patch is listed beneath leaves that were not flushed.

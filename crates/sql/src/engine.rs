@@ -35,6 +35,9 @@ pub struct Settings {
     pub batch_rows: usize,
     /// An insert whose rows take more memory than this becomes a bulk load.
     pub load_threshold_bytes: usize,
+    /// On a busy table, so does a change of more rows and index entries than this. Its commit would keep
+    /// that many leaves latched.
+    pub busy_entries_max: usize,
     /// A table with fewer rows is indexed or checked without keeping its writers out.
     pub small_table_rows: usize,
     /// Unless they take more than this, since all their leaves must fit the cache at once.
@@ -74,6 +77,7 @@ impl Default for Settings {
             client_memory_bytes: 384 << 20,
             batch_rows: 24,
             load_threshold_bytes: 24 << 20,
+            busy_entries_max: 32_768,
             small_table_rows: 2000,
             small_table_bytes: 2 << 20,
             stream_chunk_bytes: 128 << 10,

@@ -59,7 +59,7 @@ mod statement;
 mod stop;
 mod system;
 
-pub use activity::{Blockage, Pid, Report};
+pub use activity::{Blockage, Pid, Progress, Report, Stage};
 pub use busiest::Busy;
 pub use engine::{Engine, Login, Settings};
 pub use memory::Charge;

@@ -50,7 +50,7 @@ pub struct Confirmation(Stamp);
 
 /// Why a transaction could not be validated and applied just now. None of these has changed anything.
 enum Obstacle {
-    Changed,
+    Changed(TreeId),
     MissingLeaves,
     Split(Vec<(usize, KeyBuffer)>),
     Flushed(Vec<(usize, Generation)>),
@@ -239,15 +239,27 @@ impl Transaction {
             Box::pin(self.settle_assumptions()).await?;
         }
         let mut supplies = Supplies::default();
+        let (is_large, mut turn) = (self.is_large(), None);
+        if is_large {
+            let supplies = matches!(goal, Goal::Apply { .. }).then_some(&mut supplies);
+            turn = Box::pin(self.await_large_turn(supplies)).await;
+        }
         let mut patience = self.database.patience();
         let mut located = Located::new();
         loop {
-            match self.try_validate_and_apply(goal, &located, &mut supplies) {
+            let began = is_large.then(|| self.database.0.runtime.now());
+            let outcome = self.try_validate_and_apply(goal, &located, &mut supplies);
+            began.inspect(|&began| self.database.rest_after_large_commit(began));
+            drop(turn.take());
+            match outcome {
                 Ok(validated) => {
                     self.let_go();
                     return Ok(validated);
                 }
-                Err(Obstacle::Changed) => return Err(Error::Conflict),
+                Err(Obstacle::Changed(tree)) => {
+                    self.attempt.changed_tree = Some(tree);
+                    return Err(Error::Conflict);
+                }
                 Err(obstacle) => {
                     patience.check(&self.database.0.runtime)?;
                     Box::pin(self.overcome(obstacle, goal, &mut located, &mut supplies)).await?;
@@ -265,7 +277,7 @@ impl Transaction {
     ) -> Result<()> {
         let shared = &self.database.0;
         match obstacle {
-            Obstacle::Changed => return Err(Error::Conflict),
+            Obstacle::Changed(_) => return Err(Error::Conflict),
             Obstacle::MissingLeaves => {
                 let mut wants = wants(&self.attempt, goal, located);
                 let waiting = self.stopwatch.wait(Wait::PageTransfer);
@@ -329,7 +341,7 @@ impl Transaction {
         let latched = shared.forest.latch(&wants).ok_or(Obstacle::MissingLeaves)?;
         match self.attempt.reads.check(&self.database, &latched) {
             Verdict::Stand => {}
-            Verdict::Changed => return Err(Obstacle::Changed),
+            Verdict::Changed(tree) => return Err(Obstacle::Changed(tree)),
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
             Verdict::Flushed(flushed) => return Err(Obstacle::Flushed(flushed)),
         }

@@ -14,6 +14,7 @@ use conclave_types::Member;
 use crate::clutter::ClutterMeter;
 use crate::fresh::FreshTrees;
 use crate::growth::GrowthMeter;
+use crate::large::LargeCommits;
 use crate::last_writes::LastWrites;
 use crate::lookups::LookupMeter;
 use crate::manifest::Manifests;
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub settings: Settings,
     pub memory: Budget,
     pub turns: Turns,
+    pub large_commits: LargeCommits,
     pub snapshots: Snapshots,
     pub queues: Arc<Queues>,
     pub last_writes: LastWrites,
@@ -113,7 +115,8 @@ impl Database {
             pages: pages.clone(),
             forest: forest.clone(),
             memory: Budget::new(settings.transaction_memory_bytes),
-            turns: Turns::new(runtime.clone(), settings.turn_limit),
+            turns: Turns::new(runtime.clone()),
+            large_commits: LargeCommits::default(),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
             last_writes: LastWrites::new(),
             proofs: Proofs::default(),
@@ -132,6 +135,7 @@ impl Database {
         }));
         database.serve_notices();
         database.serve_as_proxy();
+        runtime.spawn(database.clone().watch_traffic());
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().spill_before_images());
         runtime.spawn(database.clone().stop_keeping_last_writes());

@@ -17,7 +17,7 @@
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
-//! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
+//! | `turns`, `queue`, `large` | fairness to those that keep losing, lock a row, or are small |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `memory` | what transactions may hold |
 //! | `hooks` | all that it knows of the layer that decides where it runs |
@@ -60,6 +60,7 @@ mod findings;
 mod fresh;
 mod growth;
 mod hooks;
+mod large;
 mod last_writes;
 mod lookups;
 mod manifest;

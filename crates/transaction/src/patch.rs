@@ -2,9 +2,9 @@
 //!
 //! That changes answers without touching a leaf, which takes four things (journal 162):
 //!
-//! 1. **Older entries of the delta must lose.** The patch's range is flushed after the draft's snapshot.
-//!    What is in the delta afterwards has been written since, and the draft's rounds show that the
-//!    patch has no such key.
+//! 1. **Older entries of the delta must lose.** After the draft's snapshot, each key of the patch is
+//!    either seen to be left to the runs by its leaf, or flushed. An entry that it has afterwards has been
+//!    written since, and the draft's rounds show that there is none.
 //! 2. **Transactions under way must notice.** The layer above changes a row that they have all read.
 //! 3. **No older manifest may be used afterwards.** Before that layer acts on the row's new value, it
 //!    calls [`Database::heed_patches`]. Findings from below a manifest's floor are ignored.
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use conclave_runs::{Levels, Listed, NewRun, Rank, Scan};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, Key, TreeId};
-use conclave_types::{Direction, KeyBuffer, KeyRange, codec};
+use conclave_types::{Direction, KeyBuffer, KeyRange, codec, key_after};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -156,7 +156,7 @@ impl PatchReader {
 }
 
 impl Database {
-    /// For whoever flushes this member's trees. There is at most one request for each draft.
+    /// For whoever flushes this member's trees. Each draft has a few requests at most.
     pub fn flush_requests(&self) -> mpsc::UnboundedReceiver<FlushRequest> {
         let (sender, receiver) = mpsc::unbounded_channel();
         *self.0.patching.flusher.lock() = Some(sender);
@@ -168,11 +168,37 @@ impl Database {
     }
 
     pub(crate) async fn flush_beneath(&self, tree: TreeId, patch: &Patch) -> Result<()> {
-        let Some(range) = patch.keys() else { return Ok(()) };
+        let Some(low) = self.first_hidden(tree, patch, Direction::Forward).await? else {
+            self.0.runtime.probe("transaction: a patch needed no flush");
+            return Ok(());
+        };
+        let last = self.first_hidden(tree, patch, Direction::Backward).await?;
+        let range = KeyRange::new(&low, &key_after(last.as_ref().unwrap_or(&low).max(&low)));
         let (done, outcome) = oneshot::channel();
         let flusher = self.0.patching.flusher.lock().clone().expect("patches need a flusher");
         flusher.send(FlushRequest { tree, range, done }).map_err(|_| Error::Unavailable)?;
         outcome.await.map_err(|_| Error::Unavailable)?
+    }
+
+    /// The first key of the patch whose leaf has an entry for it, or does not defer to the runs.
+    async fn first_hidden(
+        &self,
+        tree: TreeId,
+        patch: &Patch,
+        direction: Direction,
+    ) -> Result<Option<KeyBuffer>> {
+        let mut reader = patch.reader_of(KeyRange::all(), direction);
+        while !reader.rest().is_empty() {
+            let entries = reader.next(self).await?.ordered(direction);
+            let keys = Vec::from_iter(entries.iter().map(|(key, _)| key));
+            let hidden = self.decided_by_leaves(tree, &keys).await?;
+            let first =
+                if direction == Direction::Forward { hidden.first() } else { hidden.last() };
+            if let Some(&key) = first {
+                return Ok(Some(key.into()));
+            }
+        }
+        Ok(None)
     }
 
     /// Makes this member's manifests as new as the patches that [`Transaction::patch_count`] counted.

@@ -52,7 +52,7 @@ pub(crate) struct Segment {
 
 pub(crate) enum Verdict {
     Stand,
-    Changed,
+    Changed(TreeId),
     /// These segments now span several leaves. Each must be cut at the key, and checked again.
     Split(Vec<(usize, KeyBuffer)>),
     /// The leaves of these reads have been trimmed, by these generations. Their runs must be read again.
@@ -176,10 +176,8 @@ impl ReadSet {
         self.points.iter().map(|point| (point.tree, point.agrees_with > Generation::NONE))
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = PageId> {
-        let points = self.points.iter().map(|point| point.source);
-        let segments = self.segments.iter().filter_map(|segment| segment.source);
-        points.chain(segments).map(|source| source.page)
+    pub fn pages_outside(&self, trees: &[TreeId]) -> impl Iterator<Item = PageId> {
+        self.wants().filter(|want| !trees.contains(&want.tree)).filter_map(|want| want.near)
     }
 
     /// One leaf for each read, in the order that `check` expects.
@@ -206,7 +204,7 @@ impl ReadSet {
             }
             match Entry::of(&leaf, self.point_rows.row(index).0) {
                 Entry::Decided(value) if self.admits(index, value) => {}
-                Entry::Decided(_) => return Verdict::Changed,
+                Entry::Decided(_) => return Verdict::Changed(point.tree),
                 Entry::InRuns(trimmed) if database.suffices(point.agrees_with, trimmed) => {}
                 Entry::InRuns(trimmed) => flushed.push((index, trimmed)),
             }
@@ -223,7 +221,7 @@ impl ReadSet {
                     flushed.push((self.points.len() + index, trimmed));
                 }
                 None if segment.matches(&leaf) => {}
-                None => return Verdict::Changed,
+                None => return Verdict::Changed(segment.tree),
             }
         }
         match (cuts.is_empty(), flushed.is_empty()) {

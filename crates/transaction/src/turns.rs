@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 
 pub(crate) struct Turns {
     runtime: Runtime,
-    limit: Duration,
     taken: Arc<Taken>,
 }
 
@@ -45,13 +44,13 @@ pub(crate) struct Turn {
 }
 
 impl Turns {
-    pub fn new(runtime: Runtime, limit: Duration) -> Self {
-        Self { runtime, limit, taken: Arc::default() }
+    pub fn new(runtime: Runtime) -> Self {
+        Self { runtime, taken: Arc::default() }
     }
 
-    pub fn take(&self, age: Age, pages: impl Iterator<Item = PageId>) -> Turn {
+    pub fn take(&self, age: Age, pages: impl Iterator<Item = PageId>, limit: Duration) -> Turn {
         self.runtime.probe("transaction: took a turn");
-        let deadline = self.runtime.now() + self.limit;
+        let deadline = self.runtime.now() + limit;
         let over = Watched::new(false);
         let state = Arc::new(State { age, pages: pages.collect(), deadline, over });
         let mut all = self.taken.all.lock();

@@ -47,6 +47,10 @@ impl WriteSet {
         self.trees.iter().all(|(_, changes)| changes.is_empty())
     }
 
+    pub fn len(&self) -> usize {
+        self.trees.iter().map(|(_, changes)| changes.len()).sum()
+    }
+
     pub fn touches(&self, tree: TreeId) -> bool {
         self.changes(tree).is_some_and(|changes| !changes.is_empty())
     }

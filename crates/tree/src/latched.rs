@@ -34,6 +34,15 @@ pub struct Needs {
     pub(crate) log_bytes: usize,
 }
 
+impl Needs {
+    /// Rather more pages than the splits are likely to take, if entries of these sizes are added.
+    pub fn to_insert(sizes: impl Iterator<Item = usize>) -> Self {
+        const ENTRY_OVERHEAD: usize = 6;
+        let bytes: usize = sizes.map(|size| size + ENTRY_OVERHEAD).sum();
+        Self { spare_pages: bytes / (conclave_types::BLOCK_SIZE / 3), log_bytes: 0 }
+    }
+}
+
 /// Spare pages and log space, set aside for one commit. Begin with the default, which is nothing
 /// and is nearly always enough. Dropping it gives back what is left.
 #[derive(Default)]

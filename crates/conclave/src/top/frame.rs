@@ -46,6 +46,9 @@ pub struct Statement {
     pub seconds: f64,
     pub wait_event: Option<&'static str>,
     pub blocked_by: Vec<Pid>,
+    pub stage: Option<&'static str>,
+    pub rows_read: u64,
+    pub rows_written: u64,
     pub text: String,
 }
 
@@ -62,6 +65,9 @@ fn statements(lives: &[&Life]) -> Vec<Statement> {
         state: report.state(),
         seconds: report.transaction_age.unwrap_or_default().as_secs_f64(),
         wait_event: report.wait_event().map(|(_, name)| name),
+        stage: report.idle.is_none().then(|| report.progress.stage.name()),
+        rows_read: report.progress.rows_read,
+        rows_written: report.progress.rows_written,
         blocked_by: report.blocked_by,
         text: report.statement,
     };

@@ -41,14 +41,17 @@ fn statements(statements: &[Statement]) -> String {
         [
             it.pid.0.to_string(),
             printable(&it.user),
-            it.state.to_owned(),
+            it.stage.unwrap_or(it.state).to_owned(),
             format!("{:.1}", it.seconds),
+            it.rows_read.to_string(),
+            it.rows_written.to_string(),
             or_dash(it.wait_event),
             or_dash(it.blocked_by.first().map(|pid| pid.0)),
             printable(&it.text.split_whitespace().collect::<Vec<_>>().join(" ")),
         ]
     };
-    let headings = ["PID", "USER", "STATE", "SECONDS", "WAIT", "BLOCKER", "STATEMENT"];
+    let headings =
+        ["PID", "USER", "STATE", "SECONDS", "READ", "WRITTEN", "WAIT", "BLOCKER", "STATEMENT"];
     table(headings, statements.iter().map(row))
 }
 

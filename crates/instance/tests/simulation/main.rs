@@ -12,6 +12,7 @@ mod backlog;
 mod backups;
 mod batches;
 mod bounds;
+mod clearing;
 mod client;
 mod connection;
 mod coverage;

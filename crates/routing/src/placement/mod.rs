@@ -146,6 +146,10 @@ impl Placement {
         Some(hub.unwrap_or_else(|| successor(&view, routes.standbys)).member)
     }
 
+    pub fn is_hot(&self, tree: conclave_transaction::TreeId) -> bool {
+        self.routes.read().trees.is_hot(tree)
+    }
+
     pub fn hot_tree_count(&self) -> usize {
         self.routes.read().trees.hot.len()
     }

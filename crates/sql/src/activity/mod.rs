@@ -4,6 +4,7 @@
 //! else takes unless somebody is looking. Everything else is worked out by the one who looks: it
 //! asks each member for its records and its row queues (`survey`).
 
+mod progress;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ use conclave_types::{Member, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::progress::Meter;
+pub use self::progress::{Progress, Stage};
 pub(crate) use self::survey::{Signal, blocking_pids, send_signal, serve, survey};
 use crate::{Canceller, Engine, TransactionStatus, User};
 
@@ -58,6 +61,7 @@ pub struct Report {
     pub statement: String,
     pub blockage: Option<Blockage>,
     pub blocked_by: Vec<Pid>,
+    pub progress: Progress,
     /// The token of the holds that its transaction has on tables.
     pub(crate) hold: Option<u64>,
     // How long ago each began.
@@ -73,6 +77,7 @@ pub(crate) struct Activity {
     database: String,
     canceller: Canceller,
     state: Mutex<State>,
+    pub meter: Arc<Meter>,
 }
 
 #[derive(Default)]
@@ -94,7 +99,7 @@ struct State {
 impl Activity {
     pub fn new(user: &User, database: &str, canceller: &Canceller) -> Arc<Self> {
         let (user, database, canceller) = (user.clone(), database.to_owned(), canceller.clone());
-        Arc::new(Self { user, database, canceller, state: Mutex::default() })
+        Arc::new(Self { user, database, canceller, state: Mutex::default(), meter: Arc::default() })
     }
 
     pub fn describe_client(&self, application: &str, address: Option<&str>) {
@@ -112,6 +117,7 @@ impl Activity {
         if state.status == TransactionStatus::Idle {
             (state.transaction_at, state.hold) = (now, None);
         }
+        self.meter.reset();
         (state.is_running, state.statement_at, state.changed_at) = (true, now, now);
     }
 
@@ -147,6 +153,7 @@ impl Activity {
             statement: statement.replace('\0', ""),
             blockage: state.blockage,
             blocked_by: Vec::new(),
+            progress: self.meter.read(),
             hold: state.hold.filter(|_| is_in_transaction),
             session_age: now.duration_since(state.connected_at),
             transaction_age: is_in_transaction.then(|| now.duration_since(state.transaction_at)),

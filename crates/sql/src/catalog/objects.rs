@@ -460,7 +460,7 @@ pub(crate) struct Role {
     pub connection_limit: Option<u32>,
 }
 
-/// Keeps all writers but one transaction out of a table, for as long as its instance is a member.
+/// Keeps others than one transaction out of a table, for as long as its instance is a member.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hold {
     /// The tree of the table's rows.
@@ -468,6 +468,21 @@ pub(crate) struct Hold {
     pub member: Member,
     /// Drawn at random by the transaction.
     pub token: u64,
-    /// It keeps readers out as well, since its transaction's place in history is before its commit.
-    pub bars_readers: bool,
+    pub excludes: Exclusion,
+}
+
+/// Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Exclusion {
+    /// The commits of other drafts, whose patches would end its snapshot.
+    Drafts,
+    Writers,
+    /// Its transaction's place in history is before its commit.
+    Readers,
+}
+
+impl Hold {
+    pub fn stops_writers(&self) -> bool {
+        self.excludes >= Exclusion::Writers
+    }
 }

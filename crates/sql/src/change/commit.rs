@@ -9,7 +9,10 @@ use std::sync::Arc;
 use conclave_transaction::{Transaction, TreeId};
 
 use super::Changer;
-use crate::catalog::{Catalog, Change, Hold, Object, ObjectKey, read_hold, write_change};
+use crate::activity::Stage;
+use crate::catalog::{
+    Catalog, Change, Exclusion, Hold, Object, ObjectKey, read_hold, write_change,
+};
 use crate::execute::Executor;
 use crate::stop::{Flow, Stop};
 
@@ -35,20 +38,24 @@ impl Changer<'_, '_> {
         }
         let (held, read) = (Vec::from_iter(work.draft().targets.clone()), work.tables_only_read());
         let flush = work.transaction.flush_beneath_patches();
+        self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
         if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
-            self.catch_up_and_hold(&held, &read).await?;
+            let outcome = self.catch_up_and_hold(&held, &read).await;
+            // Writers need wait for the next run only if they are what has ended this one.
+            if outcome.is_err() && !self.executor.work.transaction.is_stale() {
+                self.executor.release_late_holds();
+            }
+            outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
         Ok(Settled { base, changes, held })
     }
 
     fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {
-        hold.is_some_and(|it| {
-            self.executor.is_mine(it) && (it.bars_readers || only_read.is_empty())
-        })
+        hold.is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
     }
 
     async fn catch_up_and_hold(&mut self, held: &[TreeId], read: &[TreeId]) -> Flow<()> {
@@ -61,7 +68,7 @@ impl Changer<'_, '_> {
                     break;
                 }
             }
-            let mut obstacle = self.executor.try_hold(held, !read.is_empty()).await?;
+            let mut obstacle = self.executor.try_hold(held, exclusion(read)).await?;
             if obstacle.is_none() {
                 self.catch_up().await?;
                 obstacle = self.bar_on(read).await?;
@@ -85,6 +92,10 @@ impl Changer<'_, '_> {
         }
         Ok(None)
     }
+}
+
+fn exclusion(only_read: &[TreeId]) -> Exclusion {
+    if only_read.is_empty() { Exclusion::Writers } else { Exclusion::Readers }
 }
 
 /// Whoever deletes from these would not know to look for children.
@@ -119,7 +130,10 @@ impl Settled {
         loop {
             match self.attempt(executor, &mut transaction).await {
                 Ok(true) => return Ok(()),
-                Ok(false) => return Err(Stop::Conflict),
+                Ok(false) => {
+                    executor.release_late_holds();
+                    return Err(Stop::Conflict);
+                }
                 Err(Stop::Conflict) => transaction.restart().await?,
                 Err(stop) => return Err(stop),
             }

@@ -10,14 +10,15 @@ use conclave_value::copy::{CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
 
 use super::Changer;
-use super::modify::{Changes, Staged};
+use super::modify::{Changes, Staged, Staging};
 use super::reuse::Recipe;
 use super::rewrite::touches_every_row;
 use super::write::{check_key_length, check_row};
+use crate::activity::{Meter, Stage};
 use crate::catalog::{ForeignKey, Object, Path, Table};
 use crate::execute::{Built, Concern, Executor, Frame, RowStore, TableReader, Work};
 use crate::memory::size_of_values;
-use crate::plan::{Action, CopyIn, Expression, Modify, Node, Plan};
+use crate::plan::{Action, CopyIn, Modify, Node, Plan};
 use crate::stop::{Flow, Stop};
 use crate::{Format, Response};
 
@@ -29,6 +30,7 @@ pub(super) struct Loader {
     table: Arc<Table>,
     loads: Vec<(Path, BulkLoad)>,
     buffers: [Vec<u8>; 3],
+    meter: Arc<Meter>,
 }
 
 impl Loader {
@@ -49,6 +51,7 @@ impl Loader {
             table: table.clone(),
             loads: paths.iter().map(load).collect(),
             buffers: Default::default(),
+            meter: executor.meter().cloned().unwrap_or_default(),
         }
     }
 
@@ -64,6 +67,7 @@ impl Loader {
         work: &mut Work,
     ) -> Flow<()> {
         let (table, [row_key, old_key, buffer]) = (&self.table, &mut self.buffers);
+        self.meter.count_written(1);
         table.encode_key(old.or(new).expect("there is a row"), row_key);
         for (path, load) in &mut self.loads {
             let (path, tree) = (*path, table.tree_of(*path));
@@ -108,6 +112,7 @@ impl Loader {
     ) -> Flow<Vec<T>> {
         let start = |(path, load)| (path, executor.engine.runtime().spawn_owned(finish(load)));
         let mut built = Vec::new();
+        executor.enter_stage(Stage::Merging);
         for (path, task) in Vec::from_iter(self.loads.into_iter().map(start)) {
             let outcome = executor.await_workers(task).await?.map_err(|_| Error::Unavailable)?;
             built.push(
@@ -115,6 +120,7 @@ impl Loader {
                     .map_err(|error| explain(&self.table, path, error, &executor.work.context))?,
             );
         }
+        executor.enter_stage(Stage::Running);
         Ok(built)
     }
 }
@@ -146,7 +152,9 @@ impl Changer<'_, '_> {
         let may_patch = is_alone && self.is_patchable(plan, modify);
         let mut changes = Changes::default();
         if !may_load && !may_patch {
-            return Ok(Staged::Rows(self.stage(modify, &mut changes, frame, usize::MAX).await?));
+            return Ok(Staged::Rows(
+                self.stage(modify, &mut changes, frame, Staging::UNLIMITED).await?,
+            ));
         }
         // To tell whether other tables are the same would take as long as reading them again.
         let is_pure = modify.is_insert() && plan.uses.tables.len() == 1;
@@ -158,9 +166,12 @@ impl Changer<'_, '_> {
         {
             return self.install(modify, load.built).await.map(|()| Staged::Loaded(load.count));
         }
-        let bytes_max = self.staged_bytes_max(modify, may_patch);
-        let staged = self.stage(modify, &mut changes, frame, bytes_max).await?;
-        if staged.bytes() <= bytes_max {
+        let limit = Staging {
+            bytes_max: self.staged_bytes_max(modify, may_patch),
+            rows_max: if may_patch { self.staged_rows_max(&modify.table) } else { usize::MAX },
+        };
+        let staged = self.stage(modify, &mut changes, frame, limit).await?;
+        if limit.admits(&staged) {
             return Ok(Staged::Rows(staged));
         }
         let (built, count) = if self.prepare_for_bulk(plan, modify, (may_load, may_patch)).await? {
@@ -193,6 +204,22 @@ impl Changer<'_, '_> {
         }
     }
 
+    fn staged_rows_max(&self, table: &Table) -> usize {
+        let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
+        let rows = settings.busy_entries_max / table.paths().count();
+        match work.is_draft() {
+            // Its commit has to fetch the leaves as well, while it holds the table.
+            true => rows / 4,
+            false if work.is_replayable && self.is_busy(table) => rows,
+            false => usize::MAX,
+        }
+    }
+
+    fn is_busy(&self, table: &Table) -> bool {
+        !self.executor.work.is_fresh(table.tree)
+            && self.executor.engine.router().is_busy(table.tree)
+    }
+
     /// Returns whether the table is to be patched, rather than written anew.
     async fn prepare_for_bulk(
         &mut self,
@@ -207,7 +234,7 @@ impl Changer<'_, '_> {
             self.executor.require_draft(&[])?;
         }
         let is_cheap = match modify.is_insert() {
-            true => self.is_small(table).await?,
+            true => !self.is_busy(table) && self.is_small(table).await?,
             false => touches_every_row(modify),
         };
         if may_patch && !(may_load && is_cheap) {
@@ -290,7 +317,7 @@ impl Changer<'_, '_> {
     }
 
     /// Gives the table these trees in place of those it has, and puts it in the catalog.
-    async fn switch_trees(
+    pub(super) async fn switch_trees(
         &mut self,
         mut table: Table,
         paths: &[Path],
@@ -306,18 +333,6 @@ impl Changer<'_, '_> {
         let name = table.name.clone();
         self.executor.work.put_object(Object::Table(Arc::new(table))).await?;
         Ok(self.executor.catalog().table(&name)?.clone())
-    }
-
-    /// Builds the last index of the table as it is newly defined, and puts it in the catalog.
-    pub(crate) async fn add_index(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
-        let (position, defined) = (old.indexes.len(), Arc::new(new.clone()));
-        let is_watched = self.prepare_to_watch(old).await?;
-        let built = self.build(old, &defined, &[Path::Index(position)], None).await;
-        if is_watched {
-            self.executor
-                .watch(&defined, &built, |trees| Concern::Index(position, trees[0].clone()));
-        }
-        self.switch_trees(new, &[Path::Index(position)], built?).await.map(drop)
     }
 
     /// Puts a stricter definition in the catalog, if every row meets it.
@@ -357,7 +372,7 @@ impl Changer<'_, '_> {
 
     /// Prepares for reading the table whole. Returns whether the reads are excused, and so must end in
     /// [`Executor::watch`]. A small table is simply read as part of the transaction.
-    async fn prepare_to_watch(&mut self, table: &Arc<Table>) -> Flow<bool> {
+    pub(super) async fn prepare_to_watch(&mut self, table: &Arc<Table>) -> Flow<bool> {
         self.executor.await_access(table).await?;
         if !self.executor.work.is_draft()
             && (self.executor.is_still(table) || self.is_small(table).await?)
@@ -367,59 +382,6 @@ impl Changer<'_, '_> {
         self.executor.require_draft(std::slice::from_ref(table))?;
         self.executor.work.transaction.excuse(&[table.tree]);
         Ok(true)
-    }
-
-    /// Writes `paths` of the table anew as it is newly defined, and puts it in the catalog. Writers are
-    /// kept out meanwhile. If there is a `filler`, it gives the values of one column, from the old row in its first slots.
-    pub(crate) async fn rebuild(
-        &mut self,
-        old: &Arc<Table>,
-        new: Table,
-        paths: &[Path],
-        filler: Option<(usize, &Expression, &mut Frame)>,
-    ) -> Flow<()> {
-        self.executor.await_access(old).await?;
-        if !self.executor.is_still(old) && !self.is_small(old).await? {
-            self.executor.require_draft(std::slice::from_ref(old))?;
-            self.executor.hold(std::slice::from_ref(old)).await?;
-        }
-        let trees = self.build(old, &Arc::new(new.clone()), paths, filler).await?;
-        self.switch_trees(new, paths, trees).await.map(drop)
-    }
-
-    async fn build(
-        &mut self,
-        old: &Arc<Table>,
-        new: &Arc<Table>,
-        paths: &[Path],
-        mut filler: Option<(usize, &Expression, &mut Frame)>,
-    ) -> Flow<Vec<FreshTree>> {
-        let (mut loader, mut reader) =
-            (Loader::new(self.executor, new, paths), TableReader::whole(old));
-        if self.executor.is_still(old) {
-            self.let_go().await?;
-        }
-        let (mut row, proven) = (Vec::new(), new.as_proven());
-        while let Some(before) = reader.next(self.executor).await? {
-            row.clear();
-            row.extend_from_slice(&before[..old.columns.len()]);
-            let opaque_key = before.get(old.columns.len()).cloned();
-            if let Some((column, value, frame)) = &mut filler {
-                frame.slots[..row.len()].clone_from_slice(&row);
-                row.resize(new.columns.len(), Value::Null);
-                row[*column] = self.executor.value(value, frame).await?;
-            }
-            row.resize(new.columns.len(), Value::Null);
-            new.generate(&mut row)?;
-            if new.key.is_empty() {
-                row.push(opaque_key.unwrap_or_else(|| {
-                    Value::Bytes(self.executor.engine.database().unique_key()[..].into())
-                }));
-            }
-            check_row(&proven, &row, &self.executor.work.context)?;
-            loader.push(&row, self.executor.work).await?;
-        }
-        loader.finish(self.executor).await
     }
 
     pub(super) async fn announce_copy(&mut self, copy: &CopyIn, table: &Table) -> Flow<()> {
@@ -439,7 +401,7 @@ impl Changer<'_, '_> {
     }
 
     /// No answer rests on this, so a draft does not keep what it reads for it.
-    async fn is_small(&mut self, table: &Arc<Table>) -> Flow<bool> {
+    pub(super) async fn is_small(&mut self, table: &Arc<Table>) -> Flow<bool> {
         if !self.executor.work.is_draft() {
             return self.ends_soon(table).await;
         }

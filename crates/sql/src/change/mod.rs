@@ -5,6 +5,7 @@ mod load;
 mod modify;
 mod parents;
 mod patch;
+mod rebuild;
 mod reference;
 mod reuse;
 mod rewrite;

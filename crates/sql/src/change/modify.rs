@@ -173,16 +173,16 @@ impl Changer<'_, '_> {
         }
     }
 
-    /// Works out changes until the source ends, or until they take more than `bytes_max`.
+    /// Works out changes until the source ends, or until they are beyond `limit`.
     pub(super) async fn stage(
         &mut self,
         modify: &Modify,
         changes: &mut Changes,
         frame: &mut Frame,
-        bytes_max: usize,
+        limit: Staging,
     ) -> Flow<RowStore> {
         let mut staged = RowStore::default();
-        while staged.bytes() <= bytes_max && self.next_change(modify, changes, frame).await? {
+        while limit.admits(&staged) && self.next_change(modify, changes, frame).await? {
             staged.push(frame.save(&modify.carried), self.executor.engine)?;
         }
         Ok(staged)
@@ -305,6 +305,7 @@ impl Changer<'_, '_> {
                 modify.carried.iter().copied(),
                 staged.get(position).expect("it is there"),
             );
+            self.executor.count_written(1);
             count += self.apply_and_return(modify, frame, &mut returned).await?;
         }
         Ok(count)
@@ -495,6 +496,21 @@ impl Changer<'_, '_> {
             }
         }
         Ok(None)
+    }
+}
+
+/// How many changes may be made one by one.
+#[derive(Clone, Copy)]
+pub(super) struct Staging {
+    pub bytes_max: usize,
+    pub rows_max: usize,
+}
+
+impl Staging {
+    pub const UNLIMITED: Self = Self { bytes_max: usize::MAX, rows_max: usize::MAX };
+
+    pub fn admits(self, staged: &RowStore) -> bool {
+        staged.bytes() <= self.bytes_max && staged.len() <= self.rows_max
     }
 }
 

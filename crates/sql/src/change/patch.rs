@@ -11,6 +11,7 @@ use super::modify::Changes;
 use super::parents::Parents;
 use super::watch::{decode_all, uses_once};
 use super::write::check_row;
+use crate::activity::Stage;
 use crate::catalog::{ForeignKey, Path, Table};
 use crate::execute::{Frame, RowStore};
 use crate::plan::{Action, Modify, Plan};
@@ -23,8 +24,8 @@ const BATCHES_PER_LOOK_UP: usize = 4;
 pub(super) enum Unchecked {
     /// The rows of this patch must have their parents.
     Parents(Arc<Table>, ForeignKey, Patch),
-    /// The rows that it has lost must have no children.
-    Children(Arc<Table>),
+    /// The rows that these patches, one for each path, have deleted must have no children.
+    Children(Arc<Table>, Vec<Patch>),
 }
 
 impl Modify {
@@ -107,6 +108,7 @@ impl Changer<'_, '_> {
     pub(super) async fn apply_patches(&mut self, modify: &Modify, patches: &[Patch]) -> Flow<()> {
         let table = &modify.table;
         self.begin_writing(table).await?;
+        self.executor.enter_stage(Stage::Checking);
         for (path, patch) in table.paths().zip(patches) {
             let claims_keys = modify.is_insert() && table.is_unique(path);
             if claims_keys && !self.is_vacant(table.tree_of(path), patch).await? {
@@ -126,7 +128,7 @@ impl Changer<'_, '_> {
             keys.map(|key| Unchecked::Parents(table.clone(), key.clone(), patches[0].clone())),
         );
         if matches!(modify.action, Action::Delete { .. }) {
-            self.unchecked.push(Unchecked::Children(table.clone()));
+            self.unchecked.push(Unchecked::Children(table.clone(), patches.to_vec()));
         }
         Ok(())
     }
@@ -161,6 +163,7 @@ impl Changer<'_, '_> {
                 transaction.get(tree, key, Intent::Read).await?;
                 return Err(table.duplicate_key(path, key, &self.executor.work.context).into());
             }
+            self.executor.count_read(entries.len());
             self.executor.pause().await?;
         }
     }
@@ -171,10 +174,18 @@ impl Changer<'_, '_> {
                 Unchecked::Parents(table, key, patch) => {
                     self.require_parents(&table, &key, &patch).await?
                 }
-                Unchecked::Children(table) => {
+                Unchecked::Children(table, patches) => {
                     for referrer in self.executor.catalog().referrers(&table).to_vec() {
+                        let is_referred = |&(path, _): &(Path, _)| {
+                            Some(path) == table.unique_path_on(&referrer.key().parent_columns)
+                        };
+                        let (_, patch) = table
+                            .paths()
+                            .zip(&patches)
+                            .find(is_referred)
+                            .expect("a referenced key cannot be dropped");
                         if let Some(values) =
-                            self.find_orphan(&referrer.child, referrer.key(), false).await?
+                            self.find_orphan(&referrer.child, referrer.key(), Some(patch)).await?
                         {
                             return Err(self.still_referenced(&referrer, &values)?.into());
                         }
@@ -191,12 +202,12 @@ impl Changer<'_, '_> {
         key: &ForeignKey,
         patch: &Patch,
     ) -> Flow<()> {
-        let (mut parents, mut reader) =
-            (Parents::new(key, &self.parent_of(key)?, true), patch.reader());
+        let (parent, mut reader) = (self.parent_of(key)?, patch.reader());
+        let mut parents = Parents::new(self.executor, key, &parent, true);
         loop {
             let rows =
                 self.executor.work.transaction.scan_patch(table.tree, &mut reader, true).await?;
-            decode_all(table, &rows)?.iter().for_each(|row| parents.add(row));
+            decode_all(table, &rows)?.iter().try_for_each(|row| parents.add(row))?;
             if (parents.is_full() || rows.is_empty())
                 && let Some(values) = parents.find_missing(self.executor).await?
             {

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::{Intent, KEY_LENGTH_MAX};
+use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, prefix_end};
 use conclave_value::{Value, key};
 
 use super::Changer;
 use super::parents::Parents;
 use super::write::differ;
-use crate::catalog::{Catalog, ForeignKey, Referrer, Table};
+use crate::catalog::{Catalog, ForeignKey, Path, Referrer, Table};
 use crate::execute::{Concern, Duty, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
@@ -139,12 +139,13 @@ impl Changer<'_, '_> {
             };
             let position = all.iter().position(is_same).unwrap_or(all.len());
             if position == all.len() {
+                let parent = self.parent_of(referrer.key())?;
                 all.push((
                     referrer.clone(),
-                    Parents::new(referrer.key(), &self.parent_of(referrer.key())?, true),
+                    Parents::new(self.executor, referrer.key(), &parent, true),
                 ));
             }
-            all[position].1.add_values(values);
+            all[position].1.add_values(&values)?;
         }
         for (referrer, mut parents) in all {
             if let Some(values) = parents.find_missing(self.executor).await? {
@@ -212,7 +213,7 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         const REMEMBERED_MAX: usize = 100_000;
         if self.executor.work.is_draft() {
-            let orphan = self.find_orphan(child, key, true).await?;
+            let orphan = self.find_orphan(child, key, None).await?;
             return orphan.map_or(Ok(()), |values| Err(self.lacks_parent(child, key, &values)));
         }
         let (mut reader, mut verified) =
@@ -233,30 +234,23 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// For a draft, which then watches the table: the values of a row that has no parent.
+    /// For a draft, which then watches the table: the values of a row that has no parent. Either the key is
+    /// new, or parents have been `deleted` by a patch of the tree that it refers to.
     pub(super) async fn find_orphan(
         &mut self,
         child: &Arc<Table>,
         key: &ForeignKey,
-        is_new: bool,
+        deleted: Option<&Patch>,
     ) -> Flow<Option<Vec<Value>>> {
         self.executor.admit_reader(child)?;
-        let (parent, mut reader) = (self.parent_of(key)?, TableReader::whole(child));
-        let mut parents = Parents::new(key, &parent, is_new);
-        self.executor.work.transaction.excuse(&[child.tree]);
-        let search = async {
-            loop {
-                let is_done =
-                    reader.next(self.executor).await?.map(|row| parents.add(row)).is_none();
-                if is_done || parents.is_full() {
-                    match parents.find_missing(self.executor).await? {
-                        None if !is_done => {}
-                        missing => return Ok(missing),
-                    }
-                }
-            }
+        let (parent, is_new) = (self.parent_of(key)?, deleted.is_none());
+        let parents = Parents::new(self.executor, key, &parent, is_new);
+        let path = child.plain_paths().find(|&it| child.columns_of(it).starts_with(&key.columns));
+        self.executor.work.transaction.excuse(&Vec::from_iter(child.trees()));
+        let outcome = match path.zip(deleted) {
+            Some((path, deleted)) => self.search_index((child, path), key, deleted, parents).await,
+            None => self.search_table(child, parents).await,
         };
-        let outcome = search.await;
         self.executor.watch(child, &outcome, |_| Concern::Parent {
             key: key.clone(),
             parent,
@@ -266,6 +260,52 @@ impl Changer<'_, '_> {
             self.executor.work.transaction.read_whole(child.tree);
         }
         outcome
+    }
+
+    async fn search_table(
+        &mut self,
+        child: &Arc<Table>,
+        mut parents: Parents,
+    ) -> Flow<Option<Vec<Value>>> {
+        let mut reader = TableReader::whole(child);
+        while let Some(row) = reader.next(self.executor).await? {
+            parents.add(row)?;
+            if parents.is_full()
+                && let Some(values) = parents.find_missing(self.executor).await?
+            {
+                return Ok(Some(values));
+            }
+        }
+        parents.find_missing(self.executor).await
+    }
+
+    /// Reads only the entries of `path` that lie among the deleted keys, with which they begin.
+    async fn search_index(
+        &mut self,
+        (child, path): (&Table, Path),
+        key: &ForeignKey,
+        deleted: &Patch,
+        mut parents: Parents,
+    ) -> Flow<Option<Vec<Value>>> {
+        let Some(keys) = deleted.keys() else { return Ok(None) };
+        self.executor.engine.runtime().probe("sql: looked for orphans in an index");
+        let high = keys.high.strip_suffix(&[0]).and_then(prefix_end);
+        let tree = child.tree_of(path);
+        let mut cursor =
+            Cursor::new(tree, &keys.low, high.as_deref(), Direction::Forward, Intent::Read);
+        loop {
+            let entries = self.executor.work.transaction.scan(&mut cursor, usize::MAX).await?;
+            for (mut rest, _) in entries.iter() {
+                let decode = |&at: &usize| key::decode(child.columns[at].declared.base, &mut rest);
+                parents
+                    .add_values(&key.columns.iter().map(decode).collect::<Result<Vec<_>, _>>()?)?;
+            }
+            let orphan = parents.find_missing(self.executor).await?;
+            if orphan.is_some() || entries.is_empty() {
+                return Ok(orphan);
+            }
+            self.executor.pause().await?;
+        }
     }
 
     async fn follow_parent(

@@ -3,26 +3,16 @@
 use std::sync::Arc;
 
 use conclave_runtime::Bug;
-use conclave_transaction::{
-    Changed, Error, Intent, KEY_LENGTH_MAX, Round, Rows, Transaction, TreeId,
-};
+use conclave_transaction::{Changed, Changes, Error, Round, Rows};
 use conclave_value::{Value, key};
 
 use super::Changer;
 use super::parents::Parents;
 use super::write::check_row;
-use crate::catalog::{Index, Table, encode_columns};
+use crate::catalog::{Table, encode_columns};
 use crate::execute::{Concern, Condition, Frame, Watch};
 use crate::plan::{Choices, Modify, Node, Plan, Scan};
 use crate::stop::{Flow, Stop};
-
-/// Entries of a unique index that wait for their keys to be given up later in the round.
-const DEFERRED_MAX: usize = 1 << 16;
-/// Their leaves must all be in the cache at once.
-const ENTRIES_PER_COMMIT: usize = 128;
-
-/// A key and a value, or no value for an entry that goes.
-type Entry = (Vec<u8>, Option<Vec<u8>>);
 
 impl Changer<'_, '_> {
     pub(super) async fn catch_up(&mut self) -> Flow<()> {
@@ -43,45 +33,39 @@ impl Changer<'_, '_> {
     }
 
     async fn stands(&mut self, Watch { table, concern }: &Watch, round: &Round) -> Flow<bool> {
-        let (mut changes, mut deferred) = (round.changes(table.tree), Vec::new());
+        // The next rows are fetched while these are looked at, since a round races the writers.
         let runtime = self.executor.engine.runtime();
-        while let Some(Changed { before, after, .. }) =
-            self.executor.await_workers(changes.next()).await??
-        {
+        let fetch =
+            |mut changes: Changes| runtime.spawn_owned(async { (changes.next().await, changes) });
+        let (mut fetching, mut deferred) = (fetch(round.changes(table.tree)), Vec::new());
+        loop {
+            let fetched = self.executor.await_workers(fetching).await?;
+            let (changed, rest) = fetched.map_err(|_| Error::Unavailable)?;
+            let Some(changed) = changed? else { break };
+            fetching = fetch(rest);
+            let Changed { keys, before, after } = &changed;
+            self.executor.count_read(keys.len());
             let stands = match concern {
                 Concern::Condition(condition) => {
                     let mut slots = condition.slots.clone();
                     let mut rows =
-                        decode_all(table, &before)?.into_iter().chain(decode_all(table, &after)?);
+                        decode_all(table, before)?.into_iter().chain(decode_all(table, after)?);
                     !rows.any(|row| condition.may_pass(table, row, &mut slots))
                 }
                 Concern::Checks if runtime.planted(Bug::ConstraintIgnoresLateRows) => true,
                 Concern::Checks => {
                     let context = &self.executor.work.context;
-                    decode_all(table, &after)?
+                    decode_all(table, after)?
                         .iter()
                         .all(|row| check_row(table, row, context).is_ok())
                 }
                 Concern::Parent { key, parent, is_new } => {
-                    let mut parents = Parents::new(key, parent, *is_new);
-                    decode_all(table, &after)?.iter().for_each(|row| parents.add(row));
+                    let mut parents = Parents::new(self.executor, key, parent, *is_new);
+                    decode_all(table, after)?.iter().try_for_each(|row| parents.add(row))?;
                     parents.find_missing(self.executor).await?.is_none()
                 }
-                Concern::Index(position, tree) => {
-                    // A row for which the entry cannot be worked out fails the next run.
-                    let Ok(mut entries) =
-                        entry_changes(table, &table.indexes[*position], &before, &after)
-                    else {
-                        return Ok(false);
-                    };
-                    if runtime.planted(Bug::IndexBuildKeepsOldEntries) {
-                        entries.retain(|(_, value)| value.is_some());
-                    }
-                    let fits = entries.iter().all(|(key, _)| key.len() <= KEY_LENGTH_MAX);
-                    fits && {
-                        deferred.extend(self.write_entries(tree.id(), &entries).await?);
-                        deferred.len() <= DEFERRED_MAX
-                    }
+                Concern::Trees(rebuild, trees) => {
+                    self.follow((table, rebuild, trees), &changed, &mut deferred).await?
                 }
             };
             if !stands {
@@ -90,37 +74,11 @@ impl Changer<'_, '_> {
             self.executor.check_interrupts()?;
         }
         match concern {
-            Concern::Index(_, tree) => {
-                Ok(self.write_entries(tree.id(), &deferred).await?.is_empty())
+            Concern::Trees(rebuild, trees) => {
+                self.write_deferred((rebuild, trees), &deferred).await
             }
             _ => Ok(true),
         }
-    }
-
-    /// Changes a private index. Returns the entries whose keys are taken.
-    async fn write_entries(&mut self, tree: TreeId, entries: &[Entry]) -> Flow<Vec<Entry>> {
-        let (database, mut refused, mut commits) =
-            (self.executor.engine.database(), Vec::new(), Vec::new());
-        for some in entries.chunks(ENTRIES_PER_COMMIT) {
-            self.executor.engine.runtime().probe("sql: an index that is being built caught up");
-            let mut transaction = database.begin();
-            transaction.expect_writes();
-            loop {
-                match write_some(&mut transaction, tree, some).await {
-                    Err(Error::Conflict) => transaction.restart().await?,
-                    outcome => {
-                        let (taken, commit) = outcome?;
-                        refused.extend(taken);
-                        commits.extend(commit);
-                        break;
-                    }
-                }
-            }
-        }
-        for commit in commits {
-            database.unless_blocked(database.release(commit)).await?;
-        }
-        Ok(refused)
     }
 
     /// The condition by which a statement finds the rows that it changes, if it reads its table for
@@ -204,48 +162,4 @@ pub(super) fn decode_all(table: &Table, rows: &Rows) -> Flow<Vec<Vec<Value>>> {
         table.decode(key, value, |_| true, &mut row).map(|()| row).map_err(Stop::from)
     };
     rows.iter().map(decode).collect()
-}
-
-/// Those that go come first.
-fn entry_changes(table: &Table, index: &Index, before: &Rows, after: &Rows) -> Flow<Vec<Entry>> {
-    let entries = |rows: &Rows| -> Flow<std::collections::BTreeSet<_>> {
-        let mut entries = std::collections::BTreeSet::new();
-        for ((row_key, _), row) in rows.iter().zip(decode_all(table, rows)?) {
-            let mut key = Vec::new();
-            entries
-                .extend(index.encode(&row, row_key, &mut key)?.map(|value| (key, value.to_vec())));
-        }
-        Ok(entries)
-    };
-    let (old, new) = (entries(before)?, entries(after)?);
-    let going = old.difference(&new).map(|(key, _)| (key.clone(), None));
-    Ok(going
-        .chain(new.difference(&old).map(|(key, value)| (key.clone(), Some(value.clone()))))
-        .collect())
-}
-
-async fn write_some(
-    transaction: &mut Transaction,
-    tree: TreeId,
-    entries: &[Entry],
-) -> Result<(Vec<Entry>, Option<conclave_transaction::Commit>), Error> {
-    let (mut taken, mut access_set) = (Vec::new(), conclave_transaction::AccessSet::default());
-    let is_read = |(_, value): &&Entry| value.as_ref().is_none_or(|it| !it.is_empty());
-    entries
-        .iter()
-        .filter(is_read)
-        .for_each(|(key, _)| access_set.add_key(tree, key, Intent::Write));
-    transaction.look_ahead(&access_set).await;
-    transaction.prefetch(&access_set).await?;
-    for entry @ (key, value) in entries {
-        // An entry with a value may be a long one, which can be deleted only once it has been read.
-        let is_there =
-            is_read(&entry) && transaction.get(tree, key, Intent::Write).await?.is_some();
-        match value {
-            None => transaction.delete(tree, key)?,
-            Some(_) if is_there => taken.push(entry.clone()),
-            Some(value) => transaction.put(tree, key, value)?,
-        }
-    }
-    Ok((taken, transaction.commit_noting(&[]).await?))
 }

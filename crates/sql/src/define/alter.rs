@@ -10,7 +10,7 @@ use super::drop::depended_on;
 use super::table::{append_constraint, bind_generated, validate_default};
 use crate::bind::Binder;
 use crate::catalog::*;
-use crate::execute::Frame;
+use crate::execute::{Filler, Frame};
 use crate::stop::{Flow, Stop, error, fail};
 
 impl Definer<'_, '_> {
@@ -125,25 +125,24 @@ impl Definer<'_, '_> {
             return self.changer().rebuild(old, new, &[Path::Primary], None).await;
         }
         let column = new.columns.last_mut().expect("it was just added");
-        let (default, slot_count) = {
+        let (default, (slot_count, uses)) = {
             let mut binder = Binder::new(self.catalog(), vec![conclave_value::Type::Void; width]);
-            (binder.default_of(column)?, binder.finish().0)
+            (binder.default_of(column)?, binder.finish())
         };
-        let mut frame = Frame::new(&[], slot_count);
-        if default.is_volatile() {
-            return self
-                .changer()
-                .rebuild(old, new, &[Path::Primary], Some((width - 1, &default, &mut frame)))
-                .await;
-        }
-        column.missing = match self.executor.value(&default, &mut frame).await {
-            // A domain objects to its value only if there is a row.
-            Err(Stop::Error(_)) if column.declared.domain().is_some() => {
-                let filler = Some((width - 1, &default, &mut frame));
-                return self.changer().rebuild(old, new, &[Path::Primary], filler).await;
-            }
-            value => value?,
+        let missing = match default.is_volatile() {
+            true => None,
+            false => match self.executor.value(&default, &mut Frame::new(&[], slot_count)).await {
+                // A domain objects to its value only if there is a row.
+                Err(Stop::Error(_)) if column.declared.domain().is_some() => None,
+                value => Some(value?),
+            },
         };
+        let Some(missing) = missing else {
+            let calls_routines = !uses.routines.is_empty();
+            let filler = Filler { column: width - 1, value: default, slot_count, calls_routines };
+            return self.changer().rebuild(old, new, &[Path::Primary], Some(filler)).await;
+        };
+        column.missing = missing;
         if column.not_null && column.missing.is_null() {
             self.changer().put_verified(old, new).await
         } else {

@@ -9,7 +9,7 @@ use super::table::{require_akin, require_indexable, validate_default};
 use super::{Definer, invent_name};
 use crate::bind::Binder;
 use crate::catalog::*;
-use crate::execute::Frame;
+use crate::execute::Filler;
 use crate::stop::{Flow, error, fail, unsupported};
 
 /// Whether every value of the one is a value of the other, and is stored the same.
@@ -178,12 +178,12 @@ impl Definer<'_, '_> {
             kind: ast::ExprKind::Column { table: None, name: was.name.clone() },
             position: 0,
         };
-        let (keeps_rows, value, slot_count) = {
+        let (keeps_rows, value, (slot_count, uses)) = {
             let mut binder = Binder::new(self.catalog(), Vec::new());
             let value = binder.value_of_row(old, using.map_or(&column, |using| &using.tree))?;
             let keeps_rows =
                 value.as_slot() == Some(position) && only_widens(was.declared, declared);
-            (keeps_rows, binder.assigned(value, &new.columns[position])?, binder.finish().0)
+            (keeps_rows, binder.assigned(value, &new.columns[position])?, binder.finish())
         };
         validate_default(self.catalog(), &new.columns[position], &self.executor.work.context)?;
         new.paths().try_for_each(|path| require_indexable(&new, new.columns_of(path)))?;
@@ -214,7 +214,8 @@ impl Definer<'_, '_> {
         }
         new.columns[position].missing = Value::Null;
         new.lay_out();
-        let (paths, mut frame) = (old.paths().collect::<Vec<_>>(), Frame::new(&[], slot_count));
-        self.changer().rebuild(old, new, &paths, Some((position, &value, &mut frame))).await
+        let calls_routines = !uses.routines.is_empty() || !uses.tables.is_empty();
+        let filler = Filler { column: position, value, slot_count, calls_routines };
+        self.changer().rebuild(old, new, &Vec::from_iter(old.paths()), Some(filler)).await
     }
 }

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use conclave_syntax::ast::Privilege;
 use conclave_transaction::{FreshTree, TreeId};
 use conclave_value::{Context, Value};
 
@@ -58,6 +59,14 @@ struct Runs {
     most_holds: usize,
 }
 
+impl Draft {
+    /// The tables that its last run changed, if that was lost and writers are still let in.
+    pub(super) fn contested(&self) -> Vec<TreeId> {
+        let is_again = self.runs.all >= RUNS_WITHOUT_INSISTING && !self.holds_first;
+        self.targets.iter().copied().filter(|_| is_again).collect()
+    }
+}
+
 impl Runs {
     /// Counts one that had so many `holds`, and says whether there may be another.
     fn lose(&mut self, holds: usize) -> bool {
@@ -81,8 +90,23 @@ pub(crate) enum Concern {
     Checks,
     /// Rows must have a parent. If `is_new` is false, only the draft can have taken it away.
     Parent { key: ForeignKey, parent: Arc<Table>, is_new: bool },
-    /// The entries of this index of the table, in its private tree, must follow.
-    Index(usize, FreshTree),
+    /// The entries of these private trees must follow.
+    Trees(Arc<Rebuild>, Vec<FreshTree>),
+}
+
+/// How some of a table's trees are made from its rows, when it gets a new definition.
+pub(crate) struct Rebuild {
+    pub new: Arc<Table>,
+    pub paths: Vec<Path>,
+    pub filler: Option<Filler>,
+}
+
+/// Gives the values of one column, from the old row in its first slots.
+pub(crate) struct Filler {
+    pub column: usize,
+    pub value: Expression,
+    pub slot_count: usize,
+    pub calls_routines: bool,
 }
 
 /// A scan's, with all that it needs to be evaluated later.
@@ -113,6 +137,28 @@ impl Work {
     /// Whether its next run, after a conflict, should be a draft.
     pub fn is_long_writer(&self, engine: &Engine) -> bool {
         self.has_scanned(engine, LONG_AFTER_CONFLICT)
+    }
+
+    /// Keeps the measures against its next conflict off the tables that its role may not write. Returns
+    /// whether it has to become a draft instead.
+    pub fn spare_other_tables(&mut self) -> bool {
+        if !self.expects_writes || !self.transaction.keeps_losing() {
+            return false;
+        }
+        let is_restricted =
+            |name: &&Arc<str>| self.catalog.role(name).is_some_and(|it| !it.is_superuser);
+        let Some(role) = self.configuration.role.as_ref().filter(is_restricted) else {
+            return false;
+        };
+        // A routine may have lent it the right.
+        let may_write = |table: &Table| {
+            let privileges = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+            self.written.contains(&table.tree)
+                || privileges.iter().any(|&it| table.grants.allow(role, it))
+        };
+        let others = self.catalog.tables().filter(|table| !may_write(table));
+        let trees = others.flat_map(|table| table.trees()).collect();
+        self.transaction.spare(trees)
     }
 
     /// The next run will be one. It is expected to read just these tables, and those related to them.
@@ -212,14 +258,18 @@ impl Executor<'_> {
         }
     }
 
-    /// What is read through an index that is being built cannot be told from the index's own changes.
-    pub(super) fn note_use_in_draft(&mut self, table: &Table) {
-        self.work.catalog.note_name(&table.name);
-        let is_built = |watch: &Watch| {
-            watch.table.tree == table.tree && matches!(watch.concern, Concern::Index(..))
-        };
-        if self.work.draft().watches.iter().any(is_built) {
-            self.work.transaction.read_whole(table.tree);
+    /// What is read from a tree that is being built cannot be told from the changes that it has yet to
+    /// follow. So none may come.
+    pub(super) fn note_use_in_draft(&mut self, table: &Table, may_use_indexes: bool) {
+        let Work { catalog, draft, transaction, .. } = &mut *self.work;
+        catalog.note_name(&table.name);
+        for watch in draft.iter().flat_map(|draft| &draft.watches) {
+            if let Concern::Trees(_, trees) = &watch.concern
+                && (trees.iter().any(|it| it.id() == table.tree)
+                    || (may_use_indexes && watch.table.tree == table.tree))
+            {
+                transaction.read_whole(watch.table.tree);
+            }
         }
     }
 }

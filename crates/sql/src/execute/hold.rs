@@ -2,8 +2,8 @@
 //!
 //! A hold is an entry of the catalog, committed by a transaction of its own. Committing it raises
 //! the schema version, so every transaction that has not seen it fails its check and sees it next time;
-//! and writers that see it wait. From then on the table stands still. A hold that bars readers makes
-//! them wait too. A hold is void once its instance is no longer a member, because that instance can
+//! and writers that see it wait. From then on the table stands still. A hold may make readers wait
+//! too, or else only other drafts. A hold is void once its instance is no longer a member, because that instance can
 //! never commit what it built.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use conclave_transaction::{Error, Transaction, TreeId};
 use super::Executor;
 use crate::Engine;
 use crate::activity::Blockage;
-use crate::catalog::{Catalog, Hold, Object, ObjectKey, Table, write_change};
+use crate::catalog::{Catalog, Exclusion, Hold, Object, ObjectKey, Table, write_change};
 use crate::stop::{Flow, Stop, error, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -31,7 +31,7 @@ pub(super) struct Holds {
 impl Holds {
     pub fn count_in(&self, catalog: &Catalog) -> usize {
         let owner = (self.engine.database().me(), self.token);
-        catalog.holds().filter(|hold| (hold.member, hold.token) == owner).count()
+        catalog.holds().filter(|it| (it.member, it.token) == owner && it.stops_writers()).count()
     }
 }
 
@@ -100,7 +100,10 @@ impl Executor<'_> {
     /// Whether no other transaction can change the table.
     pub fn is_held(&self, table: &Table) -> bool {
         self.work.is_fresh(table.tree)
-            || self.catalog().hold_on(table.tree).is_some_and(|hold| self.is_mine(hold))
+            || self
+                .catalog()
+                .hold_on(table.tree)
+                .is_some_and(|it| self.is_mine(it) && it.stops_writers())
     }
 
     /// Whether the table's trees are all there is to it, and stay as they are.
@@ -119,9 +122,15 @@ impl Executor<'_> {
     pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
         self.work.expect_writes();
         match self.catalog().hold_on(table.tree) {
-            Some(hold) if !self.is_mine(hold) => Box::pin(self.wait_out(hold)).await,
-            _ if self.work.is_draft() && !self.work.is_fresh(table.tree) => {
-                self.note_use_in_draft(table);
+            Some(hold) if !self.is_mine(hold) && hold.stops_writers() => {
+                Box::pin(self.wait_out(hold)).await
+            }
+            _ if self.work.is_draft() => {
+                // A statement that changes rows has been admitted as a reader too.
+                self.note_use_in_draft(table, false);
+                if self.work.is_fresh(table.tree) {
+                    return Ok(());
+                }
                 self.work.draft().targets.insert(table.tree);
                 let must_hold = self.work.draft().holds_first && !self.is_held(table);
                 if must_hold {
@@ -137,7 +146,7 @@ impl Executor<'_> {
     /// Must precede any reading of the table's rows.
     pub(crate) fn admit_reader(&mut self, table: &Table) -> Flow<()> {
         if self.work.is_draft() {
-            self.note_use_in_draft(table);
+            self.note_use_in_draft(table, true);
         }
         match self.catalog().hold_on(table.tree) {
             Some(hold) if self.bars(hold) => Err(Stop::Barred(Box::new(hold))),
@@ -146,7 +155,7 @@ impl Executor<'_> {
     }
 
     pub fn bars(&self, hold: Hold) -> bool {
-        hold.bars_readers
+        hold.excludes == Exclusion::Readers
             && !self.is_mine(hold)
             && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
     }
@@ -229,13 +238,32 @@ impl Executor<'_> {
         self.work.transaction.confirm().await?;
         let bars_readers =
             self.work.draft.as_ref().is_some_and(|it| it.holds_first && it.reads_others);
-        self.try_hold(trees, bars_readers).await?;
-        Err(Stop::Conflict)
+        let excludes = if bars_readers { Exclusion::Readers } else { Exclusion::Writers };
+        match self.try_hold(trees, excludes).await? {
+            Some(obstacle) => self.wait_out(obstacle).await,
+            None => Err(Stop::Conflict),
+        }
     }
 
-    /// Commits holds on all the trees, or else returns another's that is in the way. If they bar
-    /// readers, then so do those that the transaction has already.
-    pub async fn try_hold(&mut self, trees: &[TreeId], bars_readers: bool) -> Flow<Option<Hold>> {
+    /// Before a draft runs again, it keeps other drafts from spoiling it once more. Otherwise large work
+    /// would soon have to keep all writers out, only to get past other large work.
+    pub async fn keep_other_drafts_out(&mut self) -> Flow<()> {
+        let trees = self.work.draft().contested();
+        while !trees.is_empty()
+            && let Some(obstacle) = self.try_hold(&trees, Exclusion::Drafts).await?
+        {
+            self.engine.runtime().probe("sql: a draft waited for another before its run");
+            match self.wait_out(obstacle).await {
+                Ok(()) | Err(Stop::Conflict) => {}
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(())
+    }
+
+    /// Commits holds on all the trees, or else returns another's that is in the way. Those that the
+    /// transaction has already come to exclude as much.
+    pub async fn try_hold(&mut self, trees: &[TreeId], excludes: Exclusion) -> Flow<Option<Hold>> {
         let (engine, member) = (self.engine, self.engine.database().me());
         let new = || Holds { engine: engine.clone(), token: engine.runtime().random() };
         let token = self.work.tape.holds.get_or_insert_with(new).token;
@@ -246,25 +274,24 @@ impl Executor<'_> {
         };
         let all_or_none = |catalog: &Catalog| {
             let own = catalog.holds().filter(|hold| is_mine(hold)).map(|hold| hold.tree);
-            let lacks = |&tree: &TreeId| {
-                catalog.hold_on(tree).is_none_or(|it| bars_readers && !it.bars_readers)
-            };
+            let lacks =
+                |&tree: &TreeId| catalog.hold_on(tree).is_none_or(|it| it.excludes < excludes);
             let wanted = trees
                 .iter()
                 .copied()
                 .chain(own)
                 .filter(|_| obstacle(catalog).is_none())
                 .filter(lacks);
-            wanted.map(|tree| (tree, Some(Hold { tree, member, token, bars_readers }))).collect()
+            wanted.map(|tree| (tree, Some(Hold { tree, member, token, excludes }))).collect()
         };
         Ok(obstacle(&*change_holds(engine, all_or_none).await?))
     }
 
-    /// Gives up a draft's holds before it waits for another's, unless it had some at its snapshot:
+    /// Gives up a draft's holds before it waits or runs again, unless it had some at its snapshot:
     /// it has kept nothing of what it read of those tables.
     pub fn release_late_holds(&mut self) {
         let base = self.work.draft().base.clone();
-        if !base.holds().any(|&hold| self.is_mine(hold)) {
+        if !base.holds().any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
             self.work.tape.holds = None;
         }
     }

@@ -35,7 +35,7 @@ pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
 pub(crate) use self::deferred::{Deferred, Duty};
-pub(crate) use self::draft::{Concern, Condition, Watch};
+pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Watch};
 pub(crate) use self::query::{Cursor, TableReader};
 use self::query::{Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
@@ -45,7 +45,7 @@ pub(crate) use self::stream::{HeldCursor, HeldCursors};
 pub(crate) use self::tape::{Built, Draws, Load, Positions};
 pub(crate) use self::temporary::{Tenancies, Tenancy};
 pub(crate) use self::work::{Mark, Work};
-use crate::activity::{Blockage, Report};
+use crate::activity::{Blockage, Meter, Report, Stage};
 use crate::catalog::{Catalog, Object, RoutineId};
 use crate::memory::{Charge, GRAIN, size_of_values};
 use crate::plan::effort::Effort;
@@ -107,6 +107,8 @@ pub(crate) struct Executor<'a> {
     pub survey: Option<(u32, Instant, Arc<[Report]>)>,
     /// It runs a part of another's query, which notices cancellation for it.
     is_worker: bool,
+    /// That query's.
+    worker_meter: Option<Arc<Meter>>,
     counts: Option<Box<Counts>>,
     ticks: u32,
     effort_since_tick: usize,
@@ -207,6 +209,7 @@ impl<'a> Executor<'a> {
             is_loading: false,
             survey: None,
             is_worker: false,
+            worker_meter: None,
             counts: None,
             ticks: 0,
             effort_since_tick: 0,
@@ -234,10 +237,29 @@ impl<'a> Executor<'a> {
         self.origin.as_ref().map(|origin| origin.identity).ok_or(Stop::Declined)
     }
 
+    /// Forwarded work has none.
+    pub fn meter(&self) -> Option<&Arc<Meter>> {
+        let own = self.origin.as_ref().map(|origin| &origin.identity.activity.meter);
+        own.or(self.worker_meter.as_ref())
+    }
+
+    pub fn enter_stage(&self, stage: Stage) {
+        self.meter().inspect(|meter| meter.enter(stage));
+    }
+
+    pub fn count_read(&self, rows: usize) {
+        self.meter().inspect(|meter| meter.count_read(rows));
+    }
+
+    pub fn count_written(&self, rows: usize) {
+        self.meter().inspect(|meter| meter.count_written(rows));
+    }
+
     /// Prepares for one of the client's statements. The catalog must have been read.
     pub fn begin_statement(&mut self) -> Flow<()> {
         assert!(self.work.has_read(), "invariant 3: a statement runs on a guessed catalog");
         self.work.is_mode_fixed = true;
+        self.enter_stage(Stage::Running);
         let configuration = &self.work.configuration;
         self.deadline =
             configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);

@@ -12,7 +12,7 @@ const BYTES_PER_TICK: usize = 1024;
 
 impl Executor<'_> {
     /// The memory for one more operator.
-    pub(super) fn pool(&self) -> Pool {
+    pub fn pool(&self) -> Pool {
         Pool::new(self.engine, self.counts.as_ref().map(|it| it.analysis.spilled_bytes.clone()))
     }
 

@@ -310,7 +310,9 @@ impl Script {
         };
         loop {
             let is_long = match self.attempt(engine, origin.as_mut(), start, access_set).await {
-                Err(Stop::Conflict) if self.work.is_replayable => self.work.is_long_writer(engine),
+                Err(Stop::Conflict) if self.work.is_replayable => {
+                    self.work.is_long_writer(engine) || self.work.spare_other_tables()
+                }
                 Err(Stop::Lost(error))
                     if error.state == SqlState::DISK_FULL && self.work.avoid_patches() =>
                 {
@@ -359,6 +361,9 @@ impl Script {
         let deadline = origin.as_ref().map(|origin| &origin.identity.deadline);
         let origin = origin.map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
+        if start == 0 && executor.work.is_draft() {
+            Box::pin(executor.keep_other_drafts_out()).await?;
+        }
         let (mut failed, mut mark) = (None, executor.work.answers.mark());
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);

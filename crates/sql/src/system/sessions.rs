@@ -19,6 +19,7 @@ pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
             Some(report).filter(|it| executor.role.as_ref().is_none_or(|role| *role == it.user));
         let (client, event) =
             (shown.and_then(|it| it.client.rsplit_once(':')), shown.and_then(|it| it.wait_event()));
+        let progress = shown.filter(|it| it.idle.is_none()).map(|it| it.progress);
         add!(rows,
             datname: &report.database, pid: report.pid.0, usename: &*report.user,
             application_name: &report.application, instance: u32::from(report.node.0),
@@ -31,6 +32,9 @@ pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
             state_change: shown.map(|it| ago(it.state_age)),
             wait_event_type: event.map(|(kind, _)| kind), wait_event: event.map(|(_, name)| name),
             state: shown.map(|it| it.state()), backend_type: shown.map(|_| "client backend"),
+            stage: progress.map(|it| it.stage.name()),
+            rows_read: progress.map(|it| it.rows_read as i64),
+            rows_written: progress.map(|it| it.rows_written as i64),
             query: shown.map_or("<insufficient privilege>", |it| &it.statement),
         );
     }

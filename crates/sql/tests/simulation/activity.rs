@@ -99,3 +99,24 @@ fn an_advisory_lock_has_one_holder_in_the_cluster_until_it_is_gone() {
         world.within(Duration::from_secs(10), b.run("SELECT pg_advisory_lock(1)")).await;
     });
 }
+
+#[test]
+fn a_long_statement_shows_how_far_it_has_come() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let (mut worker, mut watcher) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        worker.run("CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 500) g; CREATE TABLE u (id int)").await;
+        let watch = async {
+            world.sleep(10 * MOMENT).await;
+            let progress =
+                "SELECT stage, rows_read >= 500, rows_written >= 500 FROM pg_stat_activity
+                WHERE instance = 1";
+            assert_eq!(watcher.run(progress).await, "running|t|t");
+        };
+        futures::future::join(
+            worker.run("INSERT INTO u SELECT * FROM t; SELECT pg_sleep(5)"),
+            watch,
+        )
+        .await;
+    });
+}

@@ -1,5 +1,7 @@
 //! A bank's role can settle payments, and do nothing else.
 
+use std::time::Duration;
+
 use conclave_simulator::simulate;
 
 use crate::connection::Connection;
@@ -102,5 +104,31 @@ fn a_role_stores_no_more_than_a_short_verifier() {
         let huge = format!("SCRAM-SHA-256${}", "x".repeat(100_000));
         assert_eq!(bank.refusal(&set(&huge)).await, "54000");
         assert_eq!(bank.refusal(&set(&format!("md5{}", "0".repeat(32)))).await, "0A000");
+    });
+}
+
+/// It conflicts on every run, so an ordinary transaction would come to keep the row's writers waiting.
+#[test]
+fn a_slow_reader_holds_up_nobody_on_a_table_that_it_may_not_write() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut writer = connect(&cluster, 1).await;
+        let schema = "CREATE TABLE busy (id int PRIMARY KEY, n int); CREATE TABLE own (n int);
+            INSERT INTO busy SELECT g, 0 FROM generate_series(1, 100) g;
+            CREATE USER guest; GRANT SELECT ON busy TO guest; GRANT INSERT ON own TO guest";
+        writer.run(schema).await;
+        let node = *world.choose(&[1, 2]);
+        let mut guest = Connection::new(cluster.next_life(node).await.layers, "guest", false);
+        let slow = "INSERT INTO own SELECT sum((SELECT n FROM busy WHERE id = g)) FROM generate_series(1, 100) g;
+            SELECT pg_sleep(0.8)";
+        let write = async {
+            loop {
+                let update = writer.run("UPDATE busy SET n = n + 1 WHERE id = 1");
+                world.within(Duration::from_millis(250), update).await;
+                world.sleep(Duration::from_millis(20)).await;
+            }
+        };
+        futures::future::select(std::pin::pin!(guest.run(slow)), std::pin::pin!(write)).await;
+        assert_eq!(connect(&cluster, 1).await.run("SELECT count(*) FROM own").await, "1");
     });
 }

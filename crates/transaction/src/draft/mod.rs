@@ -166,10 +166,13 @@ impl Transaction {
     pub fn flush_beneath_patches(&self) -> impl Future<Output = Result<()>> + use<> {
         let (database, patches) = (self.database.clone(), self.final_patches());
         async move {
-            for (tree, patch) in &patches {
-                if !database.0.runtime.planted(Bug::PatchOverUnflushedLeaves) {
-                    database.flush_beneath(*tree, patch).await?;
-                }
+            if database.0.runtime.planted(Bug::PatchOverUnflushedLeaves) {
+                return Ok(());
+            }
+            // A transaction may have hundreds, and each has a batch of keys in memory meanwhile.
+            for wave in patches.chunks(8) {
+                let flushes = wave.iter().map(|(tree, patch)| database.flush_beneath(*tree, patch));
+                futures::future::try_join_all(Vec::from_iter(flushes)).await?;
             }
             Ok(())
         }

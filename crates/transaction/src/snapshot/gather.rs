@@ -49,6 +49,26 @@ impl Transaction {
 impl Database {
     /// The rows that exist of these ascending keys, each as it was at some instant during the call.
     pub(crate) async fn copy_rows(&self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
+        let copied = self.copy_from_leaves(tree, keys).await?;
+        if copied.in_runs.is_empty() {
+            return Ok(copied.rows);
+        }
+        let values = self.cold_values(tree, &copied.in_runs, copied.trimmed).await?;
+        let found = copied.in_runs.iter().zip(&values).filter(|(_, value)| value.is_some());
+        Ok(copied.rows.overlaid(Direction::Forward, found.map(|(key, it)| (*key, it.as_deref()))))
+    }
+
+    /// Those of these ascending keys for which the leaves do not defer to the runs.
+    pub(crate) async fn decided_by_leaves<'a>(
+        &self,
+        tree: TreeId,
+        keys: &[&'a [u8]],
+    ) -> Result<Vec<&'a [u8]>> {
+        let mut in_runs = self.copy_from_leaves(tree, keys).await?.in_runs.into_iter().peekable();
+        Ok(keys.iter().copied().filter(|key| in_runs.next_if_eq(key).is_none()).collect())
+    }
+
+    async fn copy_from_leaves<'a>(&self, tree: TreeId, keys: &[&'a [u8]]) -> Result<Copied<'a>> {
         let (mut copied, mut rest) = (Copied::default(), keys);
         if keys.len() > READS_AT_ONCE * KEYS_PER_LANE_MIN {
             // Over runs, one leaf often has the range of them all.
@@ -57,12 +77,7 @@ impl Database {
         let lanes = rest.chunks(rest.len().div_ceil(READS_AT_ONCE).max(KEYS_PER_LANE_MIN));
         let copies = try_join_all(Vec::from_iter(lanes.map(|keys| self.copy_in_turn(tree, keys))));
         copies.await?.into_iter().for_each(|more| copied.append(more));
-        if copied.in_runs.is_empty() {
-            return Ok(copied.rows);
-        }
-        let values = self.cold_values(tree, &copied.in_runs, copied.trimmed).await?;
-        let found = copied.in_runs.iter().zip(&values).filter(|(_, value)| value.is_some());
-        Ok(copied.rows.overlaid(Direction::Forward, found.map(|(key, it)| (*key, it.as_deref()))))
+        Ok(copied)
     }
 
     async fn copy_in_turn<'a>(&self, tree: TreeId, mut keys: &[&'a [u8]]) -> Result<Copied<'a>> {

@@ -77,6 +77,10 @@ pub(crate) struct Attempt {
     pub unconfirmed: bool,
     prefetched: bool,
     pub waited_for_a_turn: bool,
+    /// Where its validation found a read changed.
+    pub changed_tree: Option<TreeId>,
+    /// Trees whose writers it has no right to hold up.
+    spared: Vec<TreeId>,
     landmarks: Landmarks,
     /// The rows that it has changed without queueing for them, in order.
     deferred: SmallVec<[RowHash; 2]>,
@@ -470,9 +474,13 @@ impl Transaction {
         Ok((parts, forest.check_tasks()))
     }
 
-    /// How much of what it has scanned it keeps, to be checked at its commit.
+    /// How much it has read beyond what its writes need, all of which its commit will have to check.
     pub fn scanned_leaves(&self) -> usize {
-        self.attempt.reads.scanned_bytes() / conclave_types::BLOCK_SIZE
+        const READS_PER_WRITE: usize = 4;
+        const ROWS_PER_LEAF: usize = 64;
+        let Attempt { reads, writes, .. } = &self.attempt;
+        let rows = reads.len().saturating_sub(READS_PER_WRITE * writes.len());
+        reads.scanned_bytes() / conclave_types::BLOCK_SIZE + rows / ROWS_PER_LEAF
     }
 
     pub fn is_on_snapshot(&self) -> bool {

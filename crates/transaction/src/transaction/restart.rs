@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use conclave_pages::Mode;
 use conclave_profile::Wait;
+use conclave_tree::TreeId;
 
 use super::{Attempt, Transaction};
 use crate::{Error, Result};
@@ -25,7 +26,32 @@ const LEAST_READS_LOST: usize = 8;
 /// since nothing tells how long the transaction needs.
 const FIRST_HOLD: Duration = Duration::from_millis(2);
 
+/// After conflicts on such a tree for so long, it is too slow to get through in those moments.
+const SPARED_PATIENCE: Duration = Duration::from_millis(200);
+/// The longest that either measure keeps writers off a tree that is to be spared.
+const SPARED_HOLD_MAX: Duration = Duration::from_millis(10);
+
+impl Attempt {
+    fn has_lost_on_spared_tree(&self) -> bool {
+        self.changed_tree.is_some_and(|tree| self.spared.contains(&tree))
+    }
+}
+
 impl Transaction {
+    /// Whether it has met a conflict before this one, so that [`Self::restart`] will take measures.
+    pub fn keeps_losing(&self) -> bool {
+        self.conflicts > 0 && !self.is_on_snapshot()
+    }
+
+    /// Has the next [`Self::restart`] hold up the writers of these trees for a moment at most. Returns
+    /// whether that has been tried in vain, so that only a snapshot can help.
+    pub fn spare(&mut self, trees: Vec<TreeId>) -> bool {
+        self.attempt.spared = trees;
+        let now = self.database.0.runtime.now();
+        self.attempt.has_lost_on_spared_tree()
+            && self.conflicting_since.is_some_and(|since| now - since > SPARED_PATIENCE)
+    }
+
     /// Forgets all reads and writes, when there has been no conflict. It keeps its places in queues.
     pub fn rewind(&mut self) {
         self.attempt = Attempt::default();
@@ -66,12 +92,17 @@ impl Transaction {
             return self.use_snapshot().await;
         }
         if wide || self.conflicts >= CONFLICTS_BEFORE_INSISTING {
-            let read = failed.reads.pages().map(|page| (page, Mode::Shared));
+            let (limit, left_alone) = match failed.has_lost_on_spared_tree() {
+                true => (SPARED_HOLD_MAX, &[][..]),
+                false => (self.database.0.settings.turn_limit, &failed.spared[..]),
+            };
+            let pages = || failed.reads.pages_outside(left_alone);
+            let read = pages().map(|page| (page, Mode::Shared));
             let written = failed.writes.iter().filter_map(|write| write.near);
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
             let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
-            match self.claim.insist(&wanted, hold.min(self.database.0.settings.turn_limit)).await {
+            match self.claim.insist(&wanted, hold.min(limit)).await {
                 // Too many to keep. The next run may well read less, and must get its chance.
                 Err(conclave_pages::Error::TooLarge) => {
                     self.database.0.runtime.probe("transaction: too wide to insist on its leaves");
@@ -80,7 +111,7 @@ impl Transaction {
                 outcome => outcome?,
             }
             if self.reads_lost >= READS_LOST_BEFORE_TURN {
-                self.turn = Some(self.database.0.turns.take(self.age, failed.reads.pages()));
+                self.turn = Some(self.database.0.turns.take(self.age, pages(), limit));
             }
         }
         Ok(())

@@ -24,6 +24,7 @@ use tokio::sync::mpsc;
 use super::rows::Replay;
 use super::{Cursor, group, hash_join, join, scan, window};
 use crate::Engine;
+use crate::activity::Meter;
 use crate::execute::analysis::{Analysis, PlanCopy};
 use crate::execute::{Caller, Executor, Frame, Work};
 use crate::plan::{Method, Node, Slot};
@@ -185,6 +186,7 @@ struct Worker {
     frame: Frame,
     caller: Caller,
     analysis: Option<Arc<Analysis>>,
+    meter: Option<Arc<Meter>>,
 }
 
 impl Worker {
@@ -194,12 +196,14 @@ impl Worker {
             Work::new(transaction.fork(), catalog.clone(), configuration.clone(), context.now);
         work.context = context.clone();
         let (engine, analysis) = (executor.engine.clone(), executor.analysis());
-        Self { engine, work, frame: frame.fork(), caller: executor.caller, analysis }
+        let meter = executor.meter().cloned();
+        Self { engine, work, frame: frame.fork(), caller: executor.caller, analysis, meter }
     }
 
     fn executor(&mut self) -> (Executor<'_>, &mut Frame) {
         let mut executor = Executor::new(&self.engine, &mut self.work, None, self.caller);
         executor.is_worker = true;
+        executor.worker_meter = self.meter.clone();
         executor.analyze(self.analysis.clone());
         (executor, &mut self.frame)
     }

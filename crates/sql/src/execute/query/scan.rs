@@ -468,6 +468,7 @@ async fn advance(
             }
             Some(Stretch::Range(mut cursor)) => {
                 let rows = read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;
+                executor.count_read(rows.len());
                 state.stretches.extend((!rows.is_empty()).then_some(Stretch::Range(cursor)));
                 (state.batch, state.position) = (Batch::Rows(rows), 0);
                 state.batch_size = LAST_BATCH.min(state.batch_size * 4);
@@ -476,11 +477,13 @@ async fn advance(
             Some(Stretch::Ahead(reading)) => {
                 let outcome = executor.await_workers(reading).await?;
                 let (reader, rows) = outcome.map_err(|_| transaction::Error::Unavailable)??;
+                executor.count_read(rows.len());
                 state.stretches.extend((!rows.is_empty()).then(|| reader.read_ahead(executor)));
                 (state.batch, state.position) = (Batch::Rows(rows), 0);
             }
             Some(Stretch::Sweep(mut sweep)) => {
                 let Some(entries) = Box::pin(sweep.next(executor)).await? else { return Ok(false) };
+                executor.count_read(entries.len());
                 state.stretches.push(Stretch::Sweep(sweep));
                 let all = (0..entries.len()).filter_map(|position| entries.get(position));
                 if !executor.is_still(&scan.table) {

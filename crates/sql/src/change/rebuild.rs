@@ -1,0 +1,276 @@
+//! Builds trees for a table's new definition: an index, or all its rows anew.
+//!
+//! They are made from a draft's snapshot, and then follow the rows that others change, round by round.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_runtime::Bug;
+use conclave_transaction::{
+    AccessSet, Changed, Commit, Error, FreshTree, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId,
+};
+use conclave_value::Value;
+
+use super::Changer;
+use super::load::Loader;
+use super::watch::decode_all;
+use super::write::check_row;
+use crate::catalog::{Path, Table};
+use crate::execute::{Concern, Filler, Frame, Rebuild, TableReader};
+use crate::stop::{Flow, Stop};
+
+/// Entries of a unique index that wait for their keys to be given up later in the round.
+const DEFERRED_MAX: usize = 1 << 16;
+/// Their leaves must all be in the cache at once.
+const ENTRIES_PER_COMMIT: usize = 128;
+
+/// A key and a value, or no value for an entry that goes.
+pub(super) type Entry = (Vec<u8>, Option<Vec<u8>>);
+
+impl Rebuild {
+    /// Whether the entries of a row can be found again from its before-image.
+    fn can_follow(&self, old: &Table) -> bool {
+        // A new column is in no key yet.
+        let is_repeatable = |it: &Filler| {
+            !it.calls_routines && (!it.value.is_volatile() || it.column == old.columns.len())
+        };
+        self.filler.as_ref().is_none_or(is_repeatable)
+            && (old.key.is_empty() || !self.new.key.is_empty())
+    }
+
+    fn frame(&self) -> Frame {
+        Frame::new(&[], self.filler.as_ref().map_or(0, |it| it.slot_count))
+    }
+}
+
+impl Changer<'_, '_> {
+    /// Builds the last index of the table as it is newly defined, and puts it in the catalog.
+    pub(crate) async fn add_index(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
+        self.rebuild(old, new, &[Path::Index(old.indexes.len())], None).await
+    }
+
+    /// Writes `paths` of the table anew as it is newly defined, and puts it in the catalog.
+    pub(crate) async fn rebuild(
+        &mut self,
+        old: &Arc<Table>,
+        new: Table,
+        paths: &[Path],
+        filler: Option<Filler>,
+    ) -> Flow<()> {
+        let rebuild =
+            Arc::new(Rebuild { new: Arc::new(new.clone()), paths: paths.to_vec(), filler });
+        let is_watched = match rebuild.can_follow(old) {
+            true => self.prepare_to_watch(old).await?,
+            false => self.keep_writers_out(old).await.map(|()| false)?,
+        };
+        let built = self.build(old, &rebuild).await;
+        if is_watched {
+            self.executor.watch(old, &built, |trees| Concern::Trees(rebuild, trees.clone()));
+        }
+        self.switch_trees(new, paths, built?).await.map(drop)
+    }
+
+    async fn keep_writers_out(&mut self, table: &Arc<Table>) -> Flow<()> {
+        self.executor.await_access(table).await?;
+        if !self.executor.is_still(table) && !self.is_small(table).await? {
+            self.executor.require_draft(std::slice::from_ref(table))?;
+            self.executor.hold(std::slice::from_ref(table)).await?;
+        }
+        Ok(())
+    }
+
+    async fn build(&mut self, old: &Arc<Table>, rebuild: &Rebuild) -> Flow<Vec<FreshTree>> {
+        let mut loader = Loader::new(self.executor, &rebuild.new, &rebuild.paths);
+        if self.executor.is_still(old) {
+            self.let_go().await?;
+        }
+        let (mut reader, mut frame) = (TableReader::whole(old), rebuild.frame());
+        let (mut row, proven) = (Vec::new(), rebuild.new.as_proven());
+        while let Some(before) = reader.next(self.executor).await? {
+            row.clear();
+            row.extend_from_slice(before);
+            self.convert((old, rebuild), &mut row, Some(&mut frame)).await?;
+            check_row(&proven, &row, &self.executor.work.context)?;
+            loader.push(&row, self.executor.work).await?;
+        }
+        loader.finish(self.executor).await
+    }
+
+    /// Makes a row of the new definition. Without a frame, the column that is to be filled stays null.
+    async fn convert(
+        &mut self,
+        (old, Rebuild { new, filler, .. }): (&Table, &Rebuild),
+        row: &mut Vec<Value>,
+        frame: Option<&mut Frame>,
+    ) -> Flow<()> {
+        let opaque_key = row.drain(old.columns.len()..).next();
+        row.resize(new.columns.len(), Value::Null);
+        if let Some((filler, frame)) = filler.as_ref().zip(frame) {
+            frame.restore(0..old.columns.len(), row);
+            row[filler.column] = self.executor.value(&filler.value, frame).await?;
+        }
+        new.generate(row)?;
+        if new.key.is_empty() {
+            let database = self.executor.engine.database();
+            row.push(opaque_key.unwrap_or_else(|| Value::Bytes(database.unique_key()[..].into())));
+        }
+        Ok(())
+    }
+
+    /// Makes the changes in the trees, but for those that have to be `deferred`. Returns false if the
+    /// statement would now fail, as its next run will find out.
+    pub(super) async fn follow(
+        &mut self,
+        (old, rebuild, trees): (&Table, &Rebuild, &[FreshTree]),
+        Changed { before, after, .. }: &Changed,
+        deferred: &mut Vec<Vec<Entry>>,
+    ) -> Flow<bool> {
+        if self.executor.engine.runtime().planted(Bug::RebuildIgnoresChanges) {
+            return Ok(true);
+        }
+        let mut changes = match self.entry_changes((old, rebuild), before, after).await {
+            Err(Stop::Error(_)) => return Ok(false),
+            changes => changes?,
+        };
+        if self.executor.engine.runtime().planted(Bug::IndexBuildKeepsOldEntries) {
+            changes.iter_mut().for_each(|entries| entries.retain(|(_, value)| value.is_some()));
+        }
+        if changes.iter().flatten().any(|(key, _)| key.len() > KEY_LENGTH_MAX) {
+            return Ok(false);
+        }
+        deferred.resize(trees.len(), Vec::new());
+        for (at, entries) in changes.iter().enumerate() {
+            deferred[at]
+                .extend(self.write_entries((rebuild.paths[at], &trees[at]), entries).await?);
+        }
+        Ok(deferred.iter().map(Vec::len).sum::<usize>() <= DEFERRED_MAX)
+    }
+
+    /// Returns false if the key of one of the entries is still taken.
+    pub(super) async fn write_deferred(
+        &mut self,
+        (rebuild, trees): (&Rebuild, &[FreshTree]),
+        deferred: &[Vec<Entry>],
+    ) -> Flow<bool> {
+        for (at, entries) in deferred.iter().enumerate() {
+            if !self.write_entries((rebuild.paths[at], &trees[at]), entries).await?.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// For each path. Those that go come first.
+    async fn entry_changes(
+        &mut self,
+        (old, rebuild): (&Table, &Rebuild),
+        before: &Rows,
+        after: &Rows,
+    ) -> Flow<Vec<Vec<Entry>>> {
+        let (mut before, mut after) = (decode_all(old, before)?, decode_all(old, after)?);
+        let (mut frame, proven) = (rebuild.frame(), rebuild.new.as_proven());
+        // A volatile value is in no key, and only the keys of the old entries matter.
+        let repeats = rebuild.filler.as_ref().is_some_and(|it| !it.value.is_volatile());
+        for row in &mut before {
+            self.convert((old, rebuild), row, repeats.then_some(&mut frame)).await?;
+        }
+        for row in &mut after {
+            self.convert((old, rebuild), row, Some(&mut frame)).await?;
+            check_row(&proven, row, &self.executor.work.context)?;
+        }
+        let is_exact = repeats || rebuild.filler.is_none();
+        let of_path = |&path: &Path| {
+            let going = entries_of(&rebuild.new, path, &before)?;
+            let coming = entries_of(&rebuild.new, path, &after)?;
+            let all =
+                [&going, &coming].map(|it| BTreeSet::from_iter(it.iter().filter(|_| is_exact)));
+            // Two rows may have the same entry under a new primary key, and both must be tried.
+            let stays = |it: &&(_, _)| {
+                all[1].len() == coming.len() && all[0].contains(it) && all[1].contains(it)
+            };
+            let going = going.iter().filter(|it| !stays(it)).map(|(key, _)| (key.clone(), None));
+            let coming = coming.iter().filter(|it| !stays(it)).cloned();
+            Ok(going.chain(coming.map(|(key, value)| (key, Some(value)))).collect())
+        };
+        rebuild.paths.iter().map(of_path).collect()
+    }
+
+    /// Changes a private tree. Returns the entries whose keys are taken.
+    async fn write_entries(
+        &mut self,
+        (path, tree): (Path, &FreshTree),
+        entries: &[Entry],
+    ) -> Flow<Vec<Entry>> {
+        let (database, mut refused, mut commits) =
+            (self.executor.engine.database(), Vec::new(), Vec::new());
+        for some in entries.chunks(ENTRIES_PER_COMMIT) {
+            self.executor.engine.runtime().probe(match path {
+                Path::Primary => "sql: a table that is being written anew caught up",
+                Path::Index(_) => "sql: an index that is being built caught up",
+            });
+            let mut transaction = database.begin();
+            transaction.expect_writes();
+            loop {
+                match write_some(&mut transaction, (path, tree.id()), some).await {
+                    Err(Error::Conflict) => transaction.restart().await?,
+                    outcome => {
+                        let (taken, commit) = outcome?;
+                        refused.extend(taken);
+                        commits.extend(commit);
+                        break;
+                    }
+                }
+            }
+        }
+        for commit in commits {
+            database.unless_blocked(database.release(commit)).await?;
+        }
+        Ok(refused)
+    }
+}
+
+/// In order of key.
+fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u8>, Vec<u8>)>> {
+    let mut entries = Vec::with_capacity(rows.len());
+    for row in rows {
+        let (mut row_key, mut other) = (Vec::new(), Vec::new());
+        table.encode_key(row, &mut row_key);
+        entries.extend(match table.index(path) {
+            Some(index) => index.encode(row, &row_key, &mut other)?.map(|it| (other, it.to_vec())),
+            None => {
+                table.encode_value(row, &mut other);
+                Some((row_key, other))
+            }
+        });
+    }
+    entries.sort_unstable();
+    Ok(entries)
+}
+
+async fn write_some(
+    transaction: &mut Transaction,
+    (path, tree): (Path, TreeId),
+    entries: &[Entry],
+) -> Result<(Vec<Entry>, Option<Commit>), Error> {
+    let (mut taken, mut access_set) = (Vec::new(), AccessSet::default());
+    let is_read = |(_, value): &&Entry| {
+        path == Path::Primary || value.as_ref().is_none_or(|it| !it.is_empty())
+    };
+    entries
+        .iter()
+        .filter(is_read)
+        .for_each(|(key, _)| access_set.add_key(tree, key, Intent::Write));
+    transaction.look_ahead(&access_set).await;
+    transaction.prefetch(&access_set).await?;
+    for entry @ (key, value) in entries {
+        // An entry with a value may be a long one, which can be deleted only once it has been read.
+        let is_there =
+            is_read(&entry) && transaction.get(tree, key, Intent::Write).await?.is_some();
+        match value {
+            None => transaction.delete(tree, key)?,
+            Some(_) if is_there => taken.push(entry.clone()),
+            Some(value) => transaction.put(tree, key, value)?,
+        }
+    }
+    Ok((taken, transaction.commit_noting(&[]).await?))
+}
