@@ -38,7 +38,7 @@ struct Traffic {
 }
 
 impl Database {
-    /// Whether this instance has lately committed more often than large work alone could.
+    /// Whether this instance has committed more often, since this was last asked, than large work alone could.
     pub fn is_busy(&self) -> bool {
         let (now, mut traffic) = (self.0.runtime.now(), self.0.large_commits.traffic.lock());
         let (elapsed, commits) = (now.duration_since(traffic.at), self.0.counters.commits.get());
@@ -47,14 +47,6 @@ impl Database {
             *traffic = Traffic { at: now, commits, is_busy: rate > BUSY_COMMITS_PER_SECOND };
         }
         traffic.is_busy
-    }
-
-    /// Keeps [`Self::is_busy`] from judging by the distant past.
-    pub(crate) async fn watch_traffic(self) {
-        loop {
-            self.0.runtime.sleep(5 * BUSY_INTERVAL).await;
-            self.is_busy();
-        }
     }
 
     pub(crate) fn rest_after_large_commit(&self, began: Instant) {
