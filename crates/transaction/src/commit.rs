@@ -120,6 +120,16 @@ impl Transaction {
     /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
     /// is free if nothing was read since it last did.
     pub async fn confirm(&mut self) -> Result<()> {
+        let had_read = self.attempt.unconfirmed;
+        self.confirm_midway().await?;
+        if had_read {
+            self.forget_conflicts();
+        }
+        Ok(())
+    }
+
+    /// The same within a request. Its conflicts go on counting, or it might lose at its end for ever.
+    pub async fn confirm_midway(&mut self) -> Result<()> {
         self.note_activity();
         if !self.attempt.unconfirmed {
             self.let_go();
@@ -134,7 +144,6 @@ impl Transaction {
         };
         self.await_confirmation(validated).await?;
         self.attempt.unconfirmed = false;
-        self.forget_conflicts();
         Ok(())
     }
 

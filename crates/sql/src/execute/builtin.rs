@@ -121,7 +121,7 @@ impl Executor<'_> {
     async fn sleep_for(&mut self, seconds: &Value) -> Flow<Value> {
         if let (Value::Float(seconds), false) = (seconds, self.work.answers.is_replaying()) {
             // No page is kept from others meanwhile.
-            self.work.transaction.confirm().await?;
+            self.work.transaction.confirm_midway().await?;
             self.sleep(Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default()).await?;
         }
         Ok(Value::text(""))

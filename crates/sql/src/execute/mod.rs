@@ -546,7 +546,7 @@ impl<'a> Executor<'a> {
             && now.duration_since(*self.checked_at.get_or_insert(now)) > RECHECK_INTERVAL
         {
             self.checked_at = Some(now);
-            self.work.transaction.confirm().await?;
+            self.work.transaction.confirm_midway().await?;
         }
         Ok(())
     }
