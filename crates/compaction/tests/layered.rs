@@ -485,7 +485,7 @@ async fn a_patch_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {
 #[test]
 fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_a_patch() {
     let test = a_patch_and_a_delete_overtake_the_trim_of_a_retrieval;
-    simulate(0..32, test).assert_reached(&["retrieval: a trim is slow"]);
+    simulate(0..128, test).assert_reached(&["retrieval: a trim is slow"]);
     let failure = catch_bug(Bug::RetrievalTrimsAnyTombstone, 0..100, test);
     assert!(failure.contains("a deleted row is back"), "{failure}");
 }
