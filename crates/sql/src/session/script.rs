@@ -413,13 +413,10 @@ impl Script {
         }
         executor.work.answers.require_caught_up()?;
         let ending = self.block.ending(self.closes);
-        if ending == Ending::Committed
-            && executor.work.is_draft()
-            && executor.work.transaction.has_writes()
-        {
-            let settled = Box::pin(Changer::new(&mut executor).settle_draft()).await?;
-            self.phase = Phase::InDoubt;
-            return Box::pin(settled.commit(&mut executor)).await.map(|()| (ending, failed));
+        let work = &executor.work;
+        if ending == Ending::Committed && work.is_draft() && work.transaction.has_writes() {
+            let commit = commit_draft(&mut executor, &mut self.phase);
+            return Box::pin(commit).await.map(|()| (ending, failed));
         }
         drop(executor);
         self.conclude(engine, deadline, ending).await.map(|()| (ending, failed))
@@ -500,6 +497,12 @@ impl Script {
             self.work.step_bytes = 0;
         }
     }
+}
+
+async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
+    let settled = Changer::new(executor).settle_draft().await?;
+    *phase = Phase::InDoubt;
+    settled.commit(executor).await
 }
 
 fn answer_with(mut error: conclave_value::SqlError, executor: &mut Executor<'_>) -> Flow<()> {
