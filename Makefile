@@ -78,7 +78,9 @@ test-tools:
 	@scripts/require.sh default-jdk-headless javac -version
 	@scripts/require.sh libpostgresql-jdbc-java test -e /usr/share/java/postgresql.jar
 	@scripts/require.sh npm npm --version
-	@test -e target/node/node_modules/pg || npm install --silent --prefix target/node pg@8
+	@test -e target/node/node_modules/typeorm || npm install --silent --prefix target/node pg@8 knex@3 sequelize@6 typeorm@1
+	@scripts/require.sh ruby-activerecord ruby -e 'require "active_record"'
+	@scripts/require.sh ruby-pg ruby -e 'require "pg"'
 	@scripts/require.sh python3-venv /usr/bin/python3 -c 'import ensurepip'
 	@test -e target/python/bin/django-admin || { /usr/bin/python3 -m venv --system-site-packages target/python && \
 		target/python/bin/pip install --quiet 'psycopg>=3.1.8' 'sqlalchemy==2.*' alembic asyncpg 'django==5.*'; }

@@ -12,12 +12,14 @@ fail on both for want of it are counted as "after a refusal", and not as the sam
 import argparse
 import collections
 import contextlib
+import functools
 import multiprocessing
 import re
 import subprocess
 import sys
 import tempfile
 import threading
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from psycopg import OperationalError, conninfo, pq
@@ -59,6 +61,8 @@ def statements(text, directory):
 
 
 def ask(connection, sql, data=""):
+    if connection.status != pq.ConnStatus.OK:
+        return Answer("lost", "")
     timer = threading.Timer(PATIENCE, connection.get_cancel().cancel)
     timer.start()
     try:
@@ -176,9 +180,8 @@ def main():
     scheduled = re.findall(r"^test: (.*)", (options.directory / "parallel_schedule").read_text(), re.M)
     files = options.files or [name for name in " ".join(scheduled).split() if name != "test_setup"]
     total = collections.Counter()
-    with multiprocessing.Pool(options.jobs) as pool:
-        for outcome in [pool.apply_async(compare, (options, name)) for name in files]:
-            name, counts, report = outcome.get()
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for name, counts, report in pool.map(functools.partial(compare, options), files):
             total += counts
             print(*report, sep="\n", flush=True)
             print(name, dict(counts), file=sys.stderr)

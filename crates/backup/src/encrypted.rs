@@ -192,6 +192,19 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_encrypted_files() {
+        let ((raw, store), contents) = (encrypted(), Bytes::from_static(b"the books"));
+        now(store.put("file".into(), contents.clone())).unwrap();
+        let sound = raw.files.lock()["file"].to_vec();
+        conclave_simulator::fuzz("encrypted files", &[&sound], |input| {
+            raw.files.lock().insert("file".into(), input.to_vec().into());
+            let length = now(store.list()).unwrap()["file"];
+            assert!(contents.starts_with(&now(store.read("file".into(), 0..length)).ok()?));
+            Some(input.to_vec())
+        });
+    }
+
+    #[test]
     fn no_change_of_a_file_and_no_other_key_passes() {
         let ((raw, store), length) = (encrypted(), 2 * CHUNK_BYTES);
         now(store.put("file".into(), vec![7; length as usize].into())).unwrap();

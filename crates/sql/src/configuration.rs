@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_value::{Context, Result, TimeZone, Type, Value};
+use conclave_value::{Context, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{PUBLIC, SearchPath, parse_search_path};
@@ -57,18 +57,21 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("default_transaction_read_only", "off", Kind::Flag, true),
     ("default_with_oids", "off", Kind::Only(&["off", "false"]), false),
     ("effective_cache_size", "4GB", Kind::Free, false),
+    ("default_transaction_deferrable", "off", Kind::Flag, false),
     ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"]), false),
     ("escape_string_warning", "on", Kind::Flag, false),
     ("idle_in_transaction_session_timeout", "0", Kind::Span, false),
+    ("idle_session_timeout", "0", Kind::Only(&["0"]), false),
     ("in_hot_standby", "off", Kind::Fixed, true),
     ("integer_datetimes", "on", Kind::Fixed, true),
-    ("IntervalStyle", "postgres", Kind::Only(&["postgres"]), true),
+    ("IntervalStyle", "postgres", Kind::Special, true),
     ("is_superuser", "on", Kind::Fixed, true),
     ("jit", "off", Kind::Flag, false),
     ("lc_collate", "C.UTF-8", Kind::Fixed, false),
     ("lc_ctype", "C.UTF-8", Kind::Fixed, false),
     ("lock_timeout", "0", Kind::Span, false),
     ("maintenance_work_mem", "64MB", Kind::Free, false),
+    ("max_connections", "10000", Kind::Fixed, false),
     ("max_identifier_length", "63", Kind::Fixed, false),
     ("max_index_keys", "32", Kind::Fixed, false),
     ("max_parallel_workers_per_gather", "0", Kind::Free, false),
@@ -81,6 +84,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("server_version", "15.0 (Conclave)", Kind::Fixed, true),
     ("server_version_num", "150000", Kind::Fixed, false),
     ("session_authorization", "", Kind::Fixed, true),
+    ("session_replication_role", "origin", Kind::Only(&["origin", "local"]), false),
     ("standard_conforming_strings", "on", Kind::Only(&["on", "true"]), true),
     ("statement_timeout", "0", Kind::Span, false),
     (
@@ -98,11 +102,20 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("xmloption", "content", Kind::Free, false),
 ];
 
+/// More that tune PostgreSQL's planner, workers and log. They can be set, and nothing reads them.
+const TUNING: &str = "constraint_exclusion cpu_index_tuple_cost cpu_operator_cost cpu_tuple_cost \
+    cursor_tuple_fraction effective_io_concurrency force_parallel_mode from_collapse_limit geqo geqo_threshold \
+    hash_mem_multiplier jit_above_cost join_collapse_limit log_min_duration_statement log_min_messages log_statement \
+    max_parallel_maintenance_workers max_parallel_workers min_parallel_index_scan_size min_parallel_table_scan_size \
+    parallel_leader_participation parallel_setup_cost parallel_tuple_cost seq_page_cost tcp_keepalives_count \
+    tcp_keepalives_idle tcp_keepalives_interval temp_buffers";
+
 #[derive(Clone, Default, Serialize)]
 pub(crate) struct Configuration {
     /// As `SHOW` gives them, for those that are not at their default.
     shown: BTreeMap<String, String>,
     pub zone: TimeZone,
+    pub interval_style: IntervalStyle,
     pub path: SearchPath,
     temporary_schema: Option<Arc<str>>,
     /// Whose grants apply. Absent for the administrator.
@@ -120,12 +133,16 @@ fn look_up(name: &str) -> Option<(&str, &'static str, Kind)> {
     match PARAMETERS.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name)) {
         Some(&(own, default, kind, _)) => Some((own, default, kind)),
         None if name.starts_with("enable_") => Some((name, "on", Kind::Flag)),
+        None if TUNING.split(' ').any(|it| it == name) => Some((name, "", Kind::Free)),
         None if name.contains('.') => Some((name, "", Kind::Free)),
         None => None,
     }
 }
 
 fn unrecognized(name: &str) -> conclave_value::SqlError {
+    if include_str!("postgresql_parameters.txt").split_ascii_whitespace().any(|it| it == name) {
+        return conclave_value::SqlError::unsupported(format_args!("the parameter {name}"));
+    }
     error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
 }
 
@@ -170,13 +187,21 @@ impl Configuration {
 
     /// For forwarded work, which looks at nothing else.
     pub fn borrowed(
-        zone: TimeZone,
+        (zone, interval_style): (TimeZone, IntervalStyle),
         role: Option<Arc<str>>,
         is_read_only: bool,
         default_isolation: Isolation,
         path: SearchPath,
     ) -> Self {
-        Self { zone, path, role, is_read_only, default_isolation, ..Self::default() }
+        Self {
+            zone,
+            interval_style,
+            path,
+            role,
+            is_read_only,
+            default_isolation,
+            ..Self::default()
+        }
     }
 
     /// The parameter's name as it is spelt, and its value.
@@ -190,7 +215,9 @@ impl Configuration {
                 Ok((name, if self.is_read_only { "on" } else { "off" }))
             }
             Some(value) => Ok((name, value)),
-            None if name.contains('.') => Err(unrecognized(name)),
+            None if name.contains('.') || TUNING.split(' ').any(|it| it == name) => {
+                Err(unrecognized(name))
+            }
             None => Ok((name, default)),
         }
     }
@@ -252,6 +279,9 @@ impl Configuration {
                 default.to_owned()
             }
             Kind::Overruled(_) => return Err(invalid()),
+            Kind::Free if name.starts_with("plpgsql.") && !value.is_empty() => {
+                unsupported!("the parameter {name}")
+            }
             Kind::Free => value.to_owned(),
             Kind::Flag => {
                 let flag = Value::from_text(Type::Bool, value, &Context::default());
@@ -292,6 +322,17 @@ impl Configuration {
             "TimeZone" => {
                 self.zone = TimeZone::parse(value)?;
                 Some(self.zone.name().to_owned())
+            }
+            "IntervalStyle" => {
+                self.interval_style = match &*lower {
+                    "postgres" => IntervalStyle::Postgres,
+                    "iso_8601" => IntervalStyle::Iso8601,
+                    "postgres_verbose" | "sql_standard" => {
+                        unsupported!("the interval style {lower}")
+                    }
+                    _ => return Ok(None),
+                };
+                Some(lower)
             }
             "client_encoding" => match &*lower.replace(['-', '_', '\''], "") {
                 "utf8" | "unicode" => Some("UTF8".to_owned()),

@@ -97,7 +97,12 @@ impl Cast {
             return from == to;
         }
         let reads_moment = to.category() == Category::Moment && from.category() != Category::Moment;
-        from == to || !(reads_moment || from == Type::TimestampTz || to == Type::TimestampTz)
+        let writes_interval = from == Type::Interval && to.is_string();
+        from == to
+            || !(reads_moment
+                || writes_interval
+                || from == Type::TimestampTz
+                || to == Type::TimestampTz)
     }
 
     /// Null stays null.

@@ -83,7 +83,7 @@ impl Value {
             Self::Date(date) => time::write_date(*date, output),
             Self::Timestamp(at) => time::write_timestamp(*at, None, output),
             Self::TimestampTz(at) => time::write_timestamp(*at, Some(&context.zone), output),
-            Self::Interval(interval) => interval.write_text(output),
+            Self::Interval(interval) => interval.write_text(context.interval_style, output),
             Self::Real(float) => write_real(*float, output),
             Self::Time(time) => time::write_time(*time, output),
             Self::Json(text) | Self::Jsonb(text) => output.extend_from_slice(text.as_bytes()),

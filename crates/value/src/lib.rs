@@ -38,12 +38,12 @@ pub use array::Array;
 pub use cast::{Cast, Coercion};
 pub use error::{ErrorFields, Result, SqlError};
 pub use format::{client_text, parse_bool};
-pub use functions::{Comparison, Function, resolve_function, resolve_operator};
+pub use functions::{Comparison, Function, is_built_in, resolve_function, resolve_operator};
 pub use numeric::Numeric;
 pub use record::Record;
 pub use resolve::{NoChoice, Resolved, choose_overload, common_type};
 pub use state::SqlState;
-pub use time::{Interval, TimeZone, timestamp_of};
+pub use time::{Interval, IntervalStyle, TimeZone, timestamp_of};
 pub use types::{DeclaredType, Modifier, Type};
 pub use user::{Labeled, Shape, UserType};
 pub use value::{Blob, Text, Value};
@@ -57,4 +57,5 @@ pub struct Context {
     pub zone: TimeZone,
     /// When the transaction began, as in [`Value::TimestampTz`].
     pub now: i64,
+    pub interval_style: IntervalStyle,
 }

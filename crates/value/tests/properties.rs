@@ -81,7 +81,7 @@ fn encoded(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 
 fn contexts() -> impl Strategy<Value = Context> {
     select(vec!["UTC", "America/New_York", "Asia/Kolkata", "-3.5"])
-        .prop_map(|name| Context { zone: TimeZone::parse(name).unwrap(), now: 0 })
+        .prop_map(|name| Context { zone: TimeZone::parse(name).unwrap(), ..Context::default() })
 }
 
 fn formats() -> impl Strategy<Value = CopyOptions> {

@@ -237,10 +237,19 @@ fn psql_describes_every_kind_of_object() {
 #[test]
 fn frameworks_reflect_and_migrate() {
     let cluster = start_bank();
-    for framework in ["sqlalchemy", "asyncpg", "django"] {
+    for framework in ["sqlalchemy", "asyncpg", "django", "completion"] {
         let script = format!("{DRIVER_CHECKS}/tools.py");
         run(&cluster, 2, "env", &[PYTHON_WITH_FRAMEWORKS, &script, framework]);
     }
+}
+
+#[test]
+fn the_frameworks_of_node_and_ruby_migrate() {
+    let cluster = start_cluster(false);
+    for framework in ["knex", "sequelize", "typeorm"] {
+        run(&cluster, 2, "node", &[&format!("{DRIVER_CHECKS}/tools.js"), framework]);
+    }
+    run(&cluster, 1, "ruby", &[&format!("{DRIVER_CHECKS}/tools.rb")]);
 }
 
 /// Two migrators race, from two instances. An advisory lock lets each migration run once.
@@ -286,6 +295,7 @@ fn dumps_go_in_and_out() {
         run(&cluster, 1, "bash", &["-c", &script])
     };
     shell(&format!("$load --file={DRIVER_CHECKS}/bank.sql \"$theirs\""));
+    shell(r#"$load -c 'create index on ledger.rates using gin (sources)' "$theirs""#);
     let their_dump = || shell(r#"pg_dump "$theirs" | grep -v 'restrict '"#);
     let before = their_dump();
     for script in [

@@ -88,6 +88,31 @@ fn temporary() {
 }
 
 #[test]
+fn frameworks() {
+    compare(include_str!("cases/frameworks.sql"));
+}
+
+#[test]
+fn a_locked_table_keeps_writers_waiting_until_the_lock_ends() {
+    let cluster = start_cluster(false);
+    let [mut locker, mut writer] = [1, 2].map(|it| Peer::log_in(&cluster, it));
+    assert!(!writer.query("create table t (n int)").is_error());
+    for end in ["commit", "rollback"] {
+        assert!(!locker.query("begin; lock table t in exclusive mode").is_error());
+        assert!(
+            writer.query("set lock_timeout = 100; insert into t values (1)").has("ERROR 55P03")
+        );
+        assert!(
+            writer
+                .query("select mode from pg_locks where relation = 't'::regclass")
+                .has("row 'ExclusiveLock'")
+        );
+        assert!(!locker.query(end).is_error());
+        assert!(!writer.query("insert into t values (1)").is_error());
+    }
+}
+
+#[test]
 fn domains() {
     compare(include_str!("cases/domains.sql"));
 }

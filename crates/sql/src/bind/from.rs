@@ -280,7 +280,7 @@ impl Binder<'_> {
                 let columns = fields.into_iter().zip(slots.clone()).map(column).collect();
                 (
                     Node::Prelude { position, slots },
-                    Relation { alias: name, columns, key: Vec::new() },
+                    Relation { alias: name, columns, ..Relation::default() },
                 )
             }
             CommonSource::OutOfReach => unsupported!("this recursive reference to \"{name}\""),
@@ -322,15 +322,17 @@ impl Binder<'_> {
         alias: &str,
     ) -> Result<(Node, Relation)> {
         let outputs = self.settle_all(query.outputs)?;
-        let assignments: Vec<_> = self.allocate(outputs.len()).zip(outputs).collect();
+        let mut assignments: Vec<_> = self.allocate(outputs.len()).zip(outputs).collect();
         let column = |(name, (slot, output)): (_, &(_, Expression))| Name {
             name,
             slot: *slot,
             declared: output.declared,
         };
         let columns = names.into_iter().zip(&assignments).map(column).collect();
-        let relation =
-            Relation { alias: ast::unqualified(alias).to_owned(), columns, key: Vec::new() };
+        // Like any other, it is pruned unless something reads it.
+        let (alias, witness) = (ast::unqualified(alias).to_owned(), self.allocate(1).start);
+        assignments.push((witness, Expression::constant(Value::Bool(true), Type::Bool)));
+        let relation = Relation { alias, columns, witness: Some(witness), ..Relation::default() };
         Ok((query.node.projected(assignments, true), relation))
     }
 
@@ -435,6 +437,11 @@ impl Binder<'_> {
             conditions.push(condition);
             names.columns.insert(position, merged);
         }
+        let (lefts, rights) = names.relations.split_at_mut(left_names.relations.len());
+        for (side, kind) in [(lefts, JoinKind::Right), (rights, JoinKind::Left)] {
+            side.iter_mut()
+                .for_each(|it| it.is_optional |= [kind, JoinKind::Full].contains(&join.kind));
+        }
         let shape = JoinShape { is_outer: join.kind != JoinKind::Inner, is_lateral };
         match join.kind {
             JoinKind::Inner | JoinKind::Left => Ok((left.joined(right, conditions, shape), names)),
@@ -477,7 +484,7 @@ impl Binder<'_> {
         names.relations.push(Relation {
             alias: format!("\0{marker}"),
             columns: names.columns[..shared].to_vec(),
-            key: Vec::new(),
+            ..Relation::default()
         });
 
         let shape = JoinShape { is_outer: true, is_lateral: false };

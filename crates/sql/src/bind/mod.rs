@@ -13,6 +13,7 @@ mod scope;
 use std::ops::Range;
 use std::sync::Arc;
 
+use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
@@ -138,7 +139,21 @@ pub(crate) fn bind_formula(
     binder.is_in_view = true;
     binder.allocate(columns.len() + 1);
     binder.scopes.push(Scope::new(Names::of_formula(columns, names)));
-    let expr = conclave_syntax::parse_expression(text)?;
+    let (expr, is_foreign) =
+        (conclave_syntax::parse_expression(text)?, std::cell::Cell::new(false));
+    // What the user has defined has had its schema written before it.
+    conclave_syntax::rewrite(text, |referent, name| {
+        let is_object = matches!(referent, Referent::Function | Referent::Type)
+            && ast::schema_of(name).is_some();
+        is_foreign
+            .set(is_foreign.get() || is_object && !catalog.is_name_taken(&catalog.resolve(name)));
+        None
+    })?;
+    if is_foreign.get() {
+        unsupported!(
+            "a user's function, or a type that no column has, in a constraint or an index"
+        );
+    }
     let condition = binder.row_by_row("constraints and indexes", |binder| match is_condition {
         true => binder.condition(&expr, "CHECK"),
         false => binder.expression(&expr),

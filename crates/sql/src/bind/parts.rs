@@ -18,8 +18,30 @@ pub(crate) fn row(values: Vec<Expression>, names: Vec<Text>) -> Expression {
     Expression::new(Operation::Row(names.into()), values, Type::Record)
 }
 
-pub(crate) fn field(mut row: Expression, name: &str) -> Result<Expression> {
-    let base = row.base();
+/// The row of a relation, or null if an outer join has left its `witness` null.
+pub(super) fn optional_row(witness: Slot, row: Expression) -> Expression {
+    let is_absent =
+        Expression::condition(Operation::IsNull, vec![Expression::slot(witness, Type::Void)]);
+    Expression::new(
+        Operation::Case,
+        vec![is_absent, Expression::null(Type::Record), row],
+        Type::Record,
+    )
+}
+
+/// Undoes [`optional_row`], for those to whom a row of nulls is as good as none.
+fn with_fields(mut row: Expression) -> Expression {
+    let is_witness = |it: &Expression| it.as_slot().is_some() && it.base() == Type::Void;
+    match (&row.operation, &row.operands[..]) {
+        (Operation::Case, [test, _, _]) if test.operands.first().is_some_and(is_witness) => {
+            row.operands.remove(2)
+        }
+        _ => row,
+    }
+}
+
+pub(crate) fn field(row: Expression, name: &str) -> Result<Expression> {
+    let (base, mut row) = (row.base(), with_fields(row));
     if let Operation::Row(names) = &row.operation
         && let Some(position) = names.iter().position(|own| own == name)
     {
@@ -204,7 +226,7 @@ impl Binder<'_> {
             test if is_null => test,
             test => test.negated(),
         };
-        let operand = self.expression(operand)?;
+        let operand = with_fields(self.expression(operand)?);
         let values = match (&operand.operation, fields(&operand)) {
             (Operation::Row(_), _) => operand.operands,
             _ if !operand.base().is_row() => return Ok(test(operand)),

@@ -98,8 +98,11 @@ impl Binder<'_> {
             node = node.filtered(having.map_or(Vec::new(), Expression::into_conjuncts));
         }
         if let Some(rows) = scope.set_function {
-            if is_grouped || !scope.windows.is_empty() {
-                unsupported!("a set-returning function beside aggregates or window functions");
+            if is_grouped || !scope.windows.is_empty() || matches!(select.distinct, Distinct::On(_))
+            {
+                unsupported!(
+                    "a set-returning function beside aggregates, window functions or DISTINCT ON"
+                );
             }
             node = node.joined(rows, Vec::new(), JoinShape { is_lateral: true, is_outer: false });
         }

@@ -143,6 +143,12 @@ impl Binder<'_> {
         }
         if target.base.is_reference() {
             return self.convert_to_reference(value, target.base, coercion);
+        } else if let (Type::Array(Type::RegClass | Type::RegType), Type::Unknown) =
+            (target.base, value.base())
+            && let Some(function) = crate::system::function(&target.to_string(), &[Type::Unknown])?
+        {
+            let names = self.convert(value, function.parameters[0], coercion)?;
+            return Ok(Some(self.task(Task::System(function), vec![names], target.base)));
         } else if let (Operation::Row(_), Type::Record, Some(_)) =
             (&value.operation, value.base(), target.base.fields())
         {
@@ -229,6 +235,14 @@ impl Binder<'_> {
         left: Option<Expression>,
         right: Expression,
     ) -> Result<Expression> {
+        // What a name is compared with is cut to the length of one.
+        let is_name = left.as_ref().is_some_and(|it| it.base() == Type::Name);
+        let right = match (is_name, symbol, right.base()) {
+            (true, "=" | "<>" | "<" | "<=" | ">" | ">=", Type::Unknown) => {
+                self.widen(right, Type::Name)?
+            }
+            _ => right,
+        };
         let resolved = resolve_operator(symbol, left.as_ref().map(Expression::base), right.base())?;
         self.apply(resolved, left.into_iter().chain([right]).collect())
     }

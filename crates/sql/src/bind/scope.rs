@@ -18,12 +18,16 @@ pub(super) struct Name {
     pub declared: DeclaredType,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Relation {
     pub alias: String,
     pub columns: Vec<Name>,
     /// The slots of its primary key, which determine all its other columns.
     pub key: Vec<Slot>,
+    /// A slot that is null only where an outer join has found no row.
+    pub witness: Option<Slot>,
+    /// It is on that side of an outer join.
+    pub is_optional: bool,
 }
 
 /// The names that a `FROM` clause, or a part of one, provides.
@@ -115,6 +119,8 @@ impl Names {
             alias: ast::unqualified(alias).to_owned(),
             columns: columns.collect(),
             key,
+            witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
+            is_optional: false,
         })
     }
 
@@ -230,10 +236,7 @@ impl Binder<'_> {
                     Ok(self.read(&column))
                 }
                 None if let Some(relation) = self.find_relation(name) => {
-                    let columns = relation.columns.clone().into_iter().filter(Name::is_shown);
-                    let (values, names) =
-                        columns.map(|it| (self.read(&it), it.name.into())).unzip();
-                    Ok(super::parts::row(values, names))
+                    self.whole_row(&relation.clone())
                 }
                 _ if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
                     unsupported!("the system column {name}")
@@ -246,6 +249,20 @@ impl Binder<'_> {
                     fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"")
                 }
             },
+        }
+    }
+
+    fn whole_row(&mut self, relation: &Relation) -> Result<Expression> {
+        let columns = relation.columns.iter().filter(|it| it.is_shown());
+        let (values, names) = columns.map(|it| (self.read(it), it.name.as_str().into())).unzip();
+        let row = super::parts::row(values, names);
+        match relation.witness {
+            _ if !relation.is_optional => Ok(row),
+            None => unsupported!("this whole row in an outer join"),
+            Some(witness) => {
+                self.references.push(witness);
+                Ok(super::parts::optional_row(witness, row))
+            }
         }
     }
 

@@ -175,6 +175,22 @@ impl Object {
         object
     }
 
+    /// The expressions and queries in it, whose names are spelt in full. A routine's body is not one.
+    pub fn texts_mut(&mut self) -> Vec<&mut String> {
+        match self {
+            Self::Table(table) => Arc::make_mut(table).texts_mut().collect(),
+            Self::View(view) => vec![&mut Arc::make_mut(view).text],
+            Self::Routine(it) => {
+                Arc::make_mut(it).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
+            }
+            Self::Domain(domain) => {
+                let Domain { default, checks, .. } = Arc::make_mut(domain);
+                checks.iter_mut().map(|it| &mut it.condition.text).chain(default).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// A type's own identifier is the next, as it is for a table's row type.
     pub fn oid(&self) -> Oid {
         match self {

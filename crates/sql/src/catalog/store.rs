@@ -181,3 +181,36 @@ fn prepare(object: &mut Object) -> Flow<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use conclave_value::{Context, Type};
+
+    use super::*;
+    use crate::catalog::{Check, Domain, Grants, Schema};
+
+    fn schema() -> Vec<u8> {
+        let schema =
+            Schema { oid: 4, name: "ledger".into(), grants: Grants::default(), host: None };
+        codec::encode(&Object::Schema(Arc::new(schema)))
+    }
+
+    #[test]
+    fn an_object_of_the_older_format_is_read() {
+        let (new, old) = (schema(), &schema()[..schema().len() - 1]);
+        assert_eq!(decode_object(old).ok().map(|it| codec::encode(&it)), Some(new));
+    }
+
+    #[test]
+    fn fuzz_objects() {
+        let (name, over) = ("amount".to_owned(), Type::Numeric.into());
+        let mut domain =
+            Domain { oid: 8, name, over, not_null: true, default: None, checks: Vec::new() };
+        let condition = domain.formula("value >= 0", &Context::default()).unwrap();
+        domain.checks.push(Check { oid: 12, name: "sign".into(), condition, is_unproven: false });
+        let domain = codec::encode(&Object::Domain(Arc::new(domain)));
+        conclave_simulator::fuzz("objects of the catalog", &[&schema(), &domain], |input| {
+            decode_object(input).ok().map(|object| codec::encode(&object))
+        });
+    }
+}

@@ -103,6 +103,7 @@ pub(crate) struct Index {
     /// Only the rows that meet it have entries.
     pub predicate: Option<Formula>,
     /// What was written after each part, such as ` DESC`. It is shown, and changes nothing.
+    /// One more may follow: see [`Index::is_inverted`].
     pub remarks: Vec<String>,
     pub is_unique: bool,
     /// Made by a `UNIQUE` constraint, and dropped as one.
@@ -299,6 +300,22 @@ impl Table {
             .chain(self.checks.iter_mut().map(|it| &mut it.oid))
             .chain(self.foreign_keys.iter_mut().map(|it| &mut it.oid))
             .chain(self.triggers.iter_mut().map(|it| &mut it.oid))
+    }
+
+    pub(super) fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let defaults = self.columns.iter_mut().filter_map(|it| match it.default.as_mut()? {
+            ColumnDefault::Text(text) | ColumnDefault::Generated(Formula { text, .. }) => {
+                Some(text)
+            }
+            _ => None,
+        });
+        let parts = self
+            .indexes
+            .iter_mut()
+            .flat_map(|it| it.expressions.iter_mut().chain(&mut it.predicate));
+        let formulas = self.checks.iter_mut().map(|it| &mut it.condition).chain(parts);
+        let conditions = self.triggers.iter_mut().flat_map(|it| &mut it.condition);
+        defaults.chain(formulas.map(|it| &mut it.text)).chain(conditions)
     }
 
     /// The definition without what its old rows need not meet.
@@ -510,6 +527,14 @@ impl Table {
 }
 
 impl Index {
+    pub const INVERTED: &str = "gin";
+
+    /// Such an index is only declared, so that a schema which has one can be moved in and out. It has
+    /// `expressions`, and no entries.
+    pub fn is_inverted(&self) -> bool {
+        !self.expressions.is_empty() && self.remarks.len() > self.expressions.len()
+    }
+
     pub fn is_plain(&self) -> bool {
         self.expressions.is_empty() && self.predicate.is_none()
     }
@@ -528,6 +553,9 @@ impl Index {
         row_key: &'a [u8],
         key: &mut Vec<u8>,
     ) -> Result<Option<&'a [u8]>> {
+        if self.is_inverted() {
+            return Ok(None);
+        }
         // The formulas are immutable, so no context can matter.
         let evaluate = |formula: &Formula| formula.bound.evaluate(row, &Context::default());
         if self.predicate.as_ref().map(evaluate).transpose()?.is_some_and(|it| !it.is_true()) {

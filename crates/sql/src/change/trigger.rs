@@ -84,8 +84,17 @@ impl Changer<'_, '_> {
         let (mut frame, mut rows) = (Frame::default(), RowStore::default());
         // The change goes on afterwards, by the table's definition as it was.
         (frame.nesting, frame.reads_tables) = (NESTING, trigger.is_before);
-        (self.executor.caller)(self.executor, trigger.routine(), &arguments, &mut frame, &mut rows)
-            .await?;
+        self.executor.trigger_depth += 1;
+        let call = (self.executor.caller)(
+            self.executor,
+            trigger.routine(),
+            &arguments,
+            &mut frame,
+            &mut rows,
+        );
+        let outcome = call.await;
+        self.executor.trigger_depth -= 1;
+        outcome?;
         Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{self, AlterAction, ConstraintKind};
+use conclave_syntax::ast::{self, AlterAction, ConstraintKind, ObjectKind};
 use conclave_value::Value;
 
 use super::Definer;
@@ -19,6 +19,24 @@ impl Definer<'_, '_> {
             (self.catalog().table(&alter.name), self.catalog().is_name_taken(&alter.name))
         {
             return self.excuse(error, alter.if_exists);
+        }
+        // `ALTER TABLE` renames any relation.
+        let kind = match self.catalog().relation(&alter.name) {
+            Ok(Object::Sequence(_)) => Some(ObjectKind::Sequence),
+            Ok(Object::View(_)) => Some(ObjectKind::View),
+            other => other.is_err().then_some(ObjectKind::Index),
+        };
+        match (kind, &alter.actions[..]) {
+            (Some(kind), [AlterAction::Rename(to)]) => {
+                return self.rename(kind, &alter.name, ast::unqualified(to), false).await;
+            }
+            (
+                Some(ObjectKind::View),
+                [AlterAction::SetDefault { .. } | AlterAction::RenameColumn { .. }, ..],
+            ) => {
+                crate::stop::unsupported!("changing a column of a view")
+            }
+            _ => {}
         }
         for action in &alter.actions {
             let old = self.catalog().table(&alter.name)?.clone();
@@ -85,17 +103,8 @@ impl Definer<'_, '_> {
                 validate_default(self.catalog(), column, &self.executor.work.context)?;
                 self.put_table(new).await
             }
-            AlterAction::SetNotNull { column: name, not_null } => {
-                let position = old.column(name)?;
-                if !not_null && old.key.contains(&position) {
-                    fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
-                }
-                new.columns[position].not_null = *not_null;
-                if *not_null {
-                    self.changer().put_verified(old, new).await
-                } else {
-                    self.put_table(new).await
-                }
+            AlterAction::SetNotNull { column, not_null } => {
+                self.set_not_null(old, column, *not_null).await
             }
             AlterAction::RenameColumn { from, to } => {
                 old.refuse_taken(to)?;
@@ -105,6 +114,25 @@ impl Definer<'_, '_> {
             }
             AlterAction::Rename(name) => self.rename_table(old, name).await,
             _ => Box::pin(self.alter_rarer_part(old, action)).await,
+        }
+    }
+
+    async fn set_not_null(&mut self, old: &Arc<Table>, name: &str, not_null: bool) -> Flow<()> {
+        let mut new = Table::clone(old);
+        let position = old.column(name)?;
+        if !not_null && old.key.contains(&position) {
+            fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
+        }
+        if !not_null
+            && matches!(old.columns[position].default, Some(ColumnDefault::Identity { .. }))
+        {
+            fail!(SYNTAX_ERROR, "column \"{name}\" is an identity column");
+        }
+        new.columns[position].not_null = not_null;
+        if not_null {
+            self.changer().put_verified(old, new).await
+        } else {
+            self.put_table(new).await
         }
     }
 

@@ -110,6 +110,50 @@ impl Definer<'_, '_> {
                     .filter(|it| name.as_ref().is_none_or(|name| it.name == *name));
                 meant.for_each(|trigger| trigger.is_enabled = *is_enabled);
             }
+            _ => return self.alter_rarest_part(old, action).await,
+        }
+        self.put_table(new).await
+    }
+
+    async fn alter_rarest_part(&mut self, old: &Arc<Table>, action: &AlterAction) -> Flow<()> {
+        let mut new = Table::clone(old);
+        match action {
+            AlterAction::Tune(column) => {
+                return Ok(column.iter().try_for_each(|it| old.column(it).map(drop))?);
+            }
+            AlterAction::SetIdentity { column, always, options } => {
+                let Some(ColumnDefault::Identity { sequence, always: own }) =
+                    &mut new.columns[old.column(column)?].default
+                else {
+                    fail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "column \"{column}\" is not an identity column"
+                    );
+                };
+                *own = always.unwrap_or(*own);
+                self.alter_sequence(sequence, false, options).await?;
+            }
+            AlterAction::SetDeferral(name, deferral) => {
+                match new.foreign_keys.iter_mut().find(|it| it.name == *name) {
+                    Some(key) => key.deferral = *deferral,
+                    None if old.has_constraint(name) => {
+                        fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key")
+                    }
+                    None => return Err(no_constraint(old, name).into()),
+                }
+            }
+            AlterAction::AdoptIndex { name, index } => {
+                match new.indexes.iter_mut().find(|it| it.name == *index) {
+                    Some(it) if it.is_unique && it.is_plain() && !it.is_constraint => {
+                        it.is_constraint = true
+                    }
+                    Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{index}\" is not a plain unique index"),
+                    None => fail!(UNDEFINED_OBJECT, "index \"{index}\" does not exist"),
+                }
+                if name != index {
+                    return self.rename_part(&new, index, name).await;
+                }
+            }
             _ => unreachable!("`alter` knows the others"),
         }
         self.put_table(new).await

@@ -98,7 +98,6 @@ impl Definer<'_, '_> {
         self.grant(&ast::Grant { privileges: None, kind, objects, schema: None, roles }, true).await
     }
 
-    /// Of an index or a sequence.
     pub(super) async fn rename(
         &mut self,
         kind: ObjectKind,
@@ -112,7 +111,23 @@ impl Definer<'_, '_> {
                 return self.rename_part(&table, unqualified(from), to).await;
             }
             Ok(Object::Sequence(sequence)) => sequence,
-            Ok(_) => unreachable!("the parser takes only those kinds"),
+            Ok(Object::Type(old)) => return self.rename_type(old, &beside(from, to)).await,
+            Ok(Object::View(old))
+                if self.catalog().dependents(from).all(|it| matches!(it, Object::View(_))) =>
+            {
+                let name = beside(from, to).into_owned();
+                self.claim_name(&name, false)?;
+                self.executor
+                    .work
+                    .change_catalog(ObjectKey::Relation(from.to_owned()), None)
+                    .await?;
+                self.executor
+                    .work
+                    .put_object(Object::View(Arc::new(View { name, ..View::clone(&old) })))
+                    .await?;
+                return self.require_sound_views(from);
+            }
+            Ok(other) => crate::stop::unsupported!("renaming {}", other.title()),
             Err(error) => return self.excuse(error, if_exists),
         };
         let name = beside(from, to).into_owned();

@@ -46,10 +46,11 @@ impl Definer<'_, '_> {
                     let text = formula_text(&source, it)?;
                     default = Some(ColumnDefault::Generated(Formula { text, ..it.clone() }));
                 }
-                Some(it @ (ColumnDefault::Text(_) | ColumnDefault::Serial { .. }))
+                Some(ColumnDefault::Text(_) | ColumnDefault::Serial { .. })
                     if includes("defaults") =>
                 {
-                    default = crate::system::default_text(&source, it)?.map(ColumnDefault::Text);
+                    default =
+                        crate::system::default_text(&source, column)?.map(ColumnDefault::Text);
                 }
                 _ => {}
             }

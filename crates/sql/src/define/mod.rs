@@ -15,13 +15,13 @@ mod temporary;
 mod triggers;
 mod types;
 
-use conclave_syntax::ast::{ObjectKind, Statement};
-use conclave_value::SqlError;
+use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement};
+use conclave_value::{SqlError, Value};
 
 use crate::Severity;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Object};
 use crate::change::Changer;
-use crate::execute::{Executor, Frame, Outcome};
+use crate::execute::{Executor, Frame, LockRequest, Outcome};
 use crate::plan::{Body, Plan};
 use crate::stop::{Flow, error, fail, unsupported};
 
@@ -51,14 +51,8 @@ impl Definer<'_, '_> {
         Box::pin(self.provide_for_temporary(statement)).await?;
         names::resolve_names(self.catalog(), statement)?;
         match statement {
-            Statement::Lock(tables) => {
-                for name in tables {
-                    self.executor.authorize(
-                        self.catalog().relation(name)?,
-                        conclave_syntax::ast::Privilege::Select,
-                    )?;
-                }
-                return Ok(Outcome::of("LOCK TABLE"));
+            Statement::Lock(names, mode) => {
+                return Box::pin(self.lock(names, *mode)).await.map(|()| Outcome::of("LOCK TABLE"));
             }
             Statement::SetConstraints { names, is_deferred } => {
                 return self
@@ -87,6 +81,33 @@ impl Definer<'_, '_> {
             return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
         }
         self.change_schema(statement).await
+    }
+
+    /// Keeping writers out costs everybody a change of schema, so only an administrator may.
+    async fn lock(&mut self, names: &[String], mode: LockMode) -> Flow<()> {
+        for name in names {
+            self.executor.authorize(self.catalog().relation(name)?, Privilege::Select)?;
+        }
+        if mode == LockMode::Open {
+            return Ok(());
+        }
+        self.require_administrator()?;
+        self.begin_change()?;
+        let tables = names.iter().map(|name| match self.catalog().relation(name)? {
+            Object::Table(table) => Ok(table.clone()),
+            _ => unsupported!("this mode of LOCK on anything but a table"),
+        });
+        let tables: Vec<_> = tables.collect::<Flow<_>>()?;
+        if mode == LockMode::NoWriters {
+            self.executor.require_draft(&tables)?;
+            return self.executor.hold(&tables).await;
+        }
+        for table in tables {
+            // No client's key has three parts.
+            let key = [table.oid.into(), 0, 0].map(Value::Int);
+            self.executor.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
+        }
+        Ok(())
     }
 
     fn begin_change(&mut self) -> Flow<()> {

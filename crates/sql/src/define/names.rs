@@ -84,7 +84,7 @@ impl Resolver<'_> {
                 .iter_mut()
                 .flatten()
                 .for_each(|object| self.object(grant.kind, object)),
-            Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock(tables) => {
+            Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock(tables, _) => {
                 tables.iter_mut().for_each(|table| self.old(table))
             }
             _ => {}

@@ -106,6 +106,12 @@ impl Definer<'_, '_> {
             Ok(old) => old.clone(),
             Err(error) => return self.excuse(error, if_exists),
         };
+        if let (Some((table, column)), Some(_)) = (&old.owner, &options.owner)
+            && let Some(ColumnDefault::Identity { .. }) =
+                self.catalog().table(table)?.columns[*column].default
+        {
+            fail!(FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
+        }
         let mut new = Sequence::clone(&old);
         self.apply_options(&mut new, options, false)?;
         let steps = |it: &Sequence| (it.start, it.increment, it.minimum, it.maximum);
@@ -192,7 +198,7 @@ impl Definer<'_, '_> {
             let shape = |routine: &Routine| {
                 let modes: Vec<_> =
                     routine.parameters.iter().map(|p| (p.base, p.is_input, p.is_output)).collect();
-                (modes, routine.returns, routine.returns_set)
+                (modes, routine.result_declarations(), routine.returns_set)
             };
             if shape(old) != shape(&routine) {
                 fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {kind}");
@@ -233,11 +239,18 @@ fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
                 "VARIADIC parameter must be an array, and the last input"
             );
         }
+        let is_output = !matches!(mode, ParameterMode::In | ParameterMode::Variadic);
+        let clashes = |it: &Parameter| {
+            it.name == *name && (it.is_input && is_input || it.is_output && is_output)
+        };
+        if let Some(name) = name.as_ref().filter(|_| parameters.iter().any(clashes)) {
+            fail!(INVALID_FUNCTION_DEFINITION, "parameter name \"{name}\" used more than once");
+        }
         parameters.push(Parameter {
             name: name.clone(),
             base,
             is_input,
-            is_output: !matches!(mode, ParameterMode::In | ParameterMode::Variadic),
+            is_output,
             is_variadic,
             is_column: *mode == ParameterMode::Table,
             default: default.as_ref().map(|default| default.text.clone()),

@@ -190,17 +190,25 @@ impl Definer<'_, '_> {
             .collect::<Result<_>>()?;
         let is_column =
             |part: &ast::IndexColumn| matches!(part.value.tree.kind, ast::ExprKind::Column { .. });
-        let columns: Vec<_> = match create.columns.iter().all(is_column) {
-            true => expressions.drain(..).filter_map(|part| part.bound.as_slot()).collect(),
-            false => Vec::new(),
-        };
+        create.included.iter().try_for_each(|name| old.column(name).map(drop))?;
+        if expressions.iter().any(|it| it.bound.base() == Type::Json) {
+            fail!(UNDEFINED_OBJECT, "data type json has no default operator class");
+        }
+        // A key that cannot be decoded is like one of expressions.
+        let is_decodable = expressions.iter().all(|it| it.bound.base().is_indexable());
+        let columns: Vec<_> =
+            match is_decodable && !create.is_inverted && create.columns.iter().all(is_column) {
+                true => expressions.drain(..).filter_map(|part| part.bound.as_slot()).collect(),
+                false => Vec::new(),
+            };
         let words: Vec<_> = create
             .columns
             .iter()
             .map(|it| it.value.tree.column_name().replace("?column?", "expr"))
+            .chain(create.included.iter().cloned())
             .collect();
         let words: Vec<_> = words.iter().map(String::as_str).collect();
-        require_indexable(&old, &columns)?;
+        let method = create.is_inverted.then(|| Index::INVERTED.to_owned());
         new.indexes.push(Index {
             oid: NEW_OID,
             name: index_name(self.catalog(), &old, create.name.as_deref(), &words, "idx")?,
@@ -209,10 +217,14 @@ impl Definer<'_, '_> {
             expressions,
             predicate: create.predicate.as_ref().map(|it| immutable(&it.text, true)).transpose()?,
             // A tree can be read either way, so the directions change no answer.
-            remarks: create.columns.iter().map(remark).collect(),
+            remarks: create.columns.iter().map(remark).chain(method).collect(),
             is_unique: create.unique,
             is_constraint: false,
         });
+        if create.is_inverted {
+            let warning = error!(WARNING, "a GIN index is recorded, but no query will use it");
+            self.executor.notice(crate::Severity::Warning, warning)?;
+        }
         self.changer().add_index(&old, new).await
     }
 

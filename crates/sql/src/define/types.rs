@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, TypeDefinition};
-use conclave_value::{Labeled, Shape, UserType};
+use conclave_value::{Labeled, Shape, Type, UserType};
 
 use super::Definer;
 use super::drop::depended_on;
@@ -95,10 +95,43 @@ impl Definer<'_, '_> {
             .await
     }
 
+    pub(super) async fn rename_type(&mut self, old: Type, name: &str) -> Flow<()> {
+        let (UserType { oid, name: from, shape, .. }, before) =
+            (old.user().expect("it is a user's"), self.executor.work.catalog.clone());
+        if before.is_name_taken(name) {
+            fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        let new = UserType::new(*oid, name, shape.clone()).intern();
+        self.executor.work.change_catalog(ObjectKey::Relation(from.clone()), None).await?;
+        self.executor.work.put_object(Object::Type(new)).await?;
+        let respell = |text: &mut String| {
+            let spell = |key: &str| spell_fully(if key == from { name } else { key });
+            before.respell(text, spell).map(|respelt| *text = respelt)
+        };
+        let has_it = |text: &String| text.contains(&spell_fully(from));
+        for object in before.objects().filter(|it| it.oid() + 1 != *oid) {
+            // An earlier one may have changed it.
+            let Some(object) = self.catalog().object(&object.key()) else { continue };
+            let (is_user, mut renewed) =
+                (object.prerequisites().contains(&&**from), object.retyped(new));
+            let mut texts = renewed.texts_mut();
+            texts.retain(|text| has_it(text));
+            if is_user || !texts.is_empty() {
+                texts.into_iter().try_for_each(respell)?;
+                match &mut renewed {
+                    Object::Table(table) => self.executor.await_access(table).await?,
+                    Object::View(view) => Arc::make_mut(view).uses.push(name.to_owned()),
+                    _ => {}
+                }
+                self.executor.work.put_object(renewed).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Drops the routines and the columns that have the type of `gone`.
     pub(super) async fn drop_users_of_type(&mut self, gone: &Object, cascade: bool) -> Flow<()> {
-        let is_it =
-            |base: conclave_value::Type| base.user().is_some_and(|it| it.oid == gone.oid() + 1);
+        let is_it = |base: Type| base.user().is_some_and(|it| it.oid == gone.oid() + 1);
         let users: Vec<_> = self.catalog().dependents(gone.name()).cloned().collect();
         for user in users.iter().filter(|user| user.types().into_iter().any(is_it)) {
             match user {

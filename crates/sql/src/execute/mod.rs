@@ -97,6 +97,8 @@ pub(crate) struct Executor<'a> {
     pub depth: usize,
     /// How many statements around the running routine are in the middle of reading tables.
     pub open_statements: usize,
+    /// How many triggers are running.
+    pub trigger_depth: usize,
     /// Whether the client will see what is read for update, and go on from there.
     pub queues: bool,
     /// Within a stable function, the point as of which its caller reads.
@@ -204,6 +206,7 @@ impl<'a> Executor<'a> {
             role: None,
             depth: 0,
             open_statements: 0,
+            trigger_depth: 0,
             queues: false,
             as_of: None,
             is_loading: false,

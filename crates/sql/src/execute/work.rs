@@ -109,7 +109,11 @@ impl Work {
             transaction,
             answers: Answers::default(),
             tape: Tape::default(),
-            context: Context { zone: configuration.zone.clone(), now },
+            context: Context {
+                zone: configuration.zone.clone(),
+                now,
+                interval_style: configuration.interval_style,
+            },
             initial: configuration.clone(),
             isolation: configuration.default_isolation,
             is_interactive: false,
@@ -215,7 +219,8 @@ impl Work {
     }
 
     pub fn configure(&mut self, current: Arc<Configuration>, lasting: Option<Arc<Configuration>>) {
-        self.context.zone = current.zone.clone();
+        (self.context.zone, self.context.interval_style) =
+            (current.zone.clone(), current.interval_style);
         (self.configuration, self.lasting) = (current, lasting);
         self.follow_path();
     }

@@ -106,7 +106,7 @@ impl Block {
                         )
                     }
                     Some(
-                        ast::Statement::Declare { is_held: false, .. } | ast::Statement::Lock(_),
+                        ast::Statement::Declare { is_held: false, .. } | ast::Statement::Lock(..),
                     ) if !self.is_explicit && executor.work.statement == 1 => {
                         fail!(
                             NO_ACTIVE_SQL_TRANSACTION,

@@ -3,12 +3,13 @@
 
 use conclave_syntax::ast::{Deferral, ExprKind, ReferentialAction, unqualified};
 use conclave_syntax::{Referent, quote_identifier as quote};
-use conclave_value::{DeclaredType, Result, Type};
+use conclave_value::{Context, DeclaredType, Result, Type, Value};
 
 use super::parts::Kind;
 use crate::bind::bind_view;
 use crate::catalog::{
-    Catalog, Check, ColumnDefault, Formula, Path, Routine, Table, Trigger, View, spell_fully,
+    Catalog, Check, Column, ColumnDefault, Formula, Index, Path, Routine, Table, Trigger, View,
+    spell_fully,
 };
 
 /// In PostgreSQL's order.
@@ -32,10 +33,40 @@ pub(super) fn bare(text: &str) -> &str {
     inner.filter(|it| conclave_syntax::parse_expression(it).is_ok()).map_or(text, bare)
 }
 
-pub(crate) fn default(table: &Table, default: &ColumnDefault) -> Result<Option<String>> {
+/// A default that is just a literal, as PostgreSQL shows it. Tools take that form apart.
+fn normal_literal(text: &str, base: Type) -> Option<String> {
+    let (value, own) = match conclave_syntax::parse_expression(text).ok()?.kind {
+        ExprKind::Literal(Value::Text(text), Type::Unknown) => {
+            (Value::from_text(base, &text, &Context::default()).ok()?, base)
+        }
+        ExprKind::Literal(value, own) if !value.is_null() => (value, own),
+        _ => return None,
+    };
+    let shown = value.to_text(&Context::default());
+    Some(match own {
+        Type::Bool => value.is_true().to_string(),
+        Type::Int4 if !shown.starts_with('-') => shown,
+        Type::Numeric if shown.contains('.') && !shown.starts_with('-') => shown,
+        Type::Char => format!("{}::bpchar", literal(&shown)),
+        _ if let Some(user) = own.user() => {
+            format!(
+                "{}::{}{}",
+                literal(&shown),
+                spell_fully(&user.name),
+                own.element().map_or("", |_| "[]")
+            )
+        }
+        _ => format!("{}::{own}", literal(&shown)),
+    })
+}
+
+pub(crate) fn default(table: &Table, column: &Column) -> Result<Option<String>> {
+    let Some(default) = &column.default else { return Ok(None) };
     Ok(match default {
         ColumnDefault::Generated(it) => Some(format!("({})", formula(table, it)?)),
-        ColumnDefault::Text(text) => Some(text.clone()),
+        ColumnDefault::Text(text) => {
+            normal_literal(text, column.declared.base).or_else(|| Some(text.clone()))
+        }
         ColumnDefault::Serial { sequence } => {
             Some(format!("nextval({}::regclass)", literal(&spell_fully(sequence))))
         }
@@ -145,10 +176,15 @@ impl Deparser<'_> {
             Some(predicate) => format!(" WHERE {}", self.condition(table, predicate)?),
             None => String::new(),
         };
+        let method = if table.index(path).is_some_and(Index::is_inverted) {
+            Index::INVERTED
+        } else {
+            "btree"
+        };
         let unique = if table.is_unique(path) { "UNIQUE " } else { "" };
         let (name, table, parts) =
             (quote(table.name_of(path)), self.table_name(table), parts.join(", "));
-        Ok(format!("CREATE {unique}INDEX {name} ON {table} USING btree ({parts}){predicate}"))
+        Ok(format!("CREATE {unique}INDEX {name} ON {table} USING {method} ({parts}){predicate}"))
     }
 
     pub fn constraint(&self, table: &Table, kind: Kind) -> Result<String> {

@@ -18,9 +18,8 @@ pub(super) const DATABASE_OWNER: (&str, Oid) = ("pg_database_owner", 6171);
 const LANGUAGES: [(&str, Oid); 2] = [("plpgsql", 13001), ("sql", 14)];
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
+const GIN: Oid = 2742;
 const DEFAULT_COLLATION: Oid = 100;
-/// Every index has this one operator class, which is the default for every type.
-const OPERATOR_CLASS: Oid = 10000;
 
 /// Adds a row to a table, if that is the one being made.
 macro_rules! put {
@@ -61,6 +60,12 @@ fn vector(base: Type, numbers: impl Iterator<Item = usize>) -> Result<Value> {
 
 fn numbered(columns: &[usize]) -> Vec<usize> {
     columns.iter().map(|column| column + 1).collect()
+}
+
+/// Each type has one, which is its default. The others' identifiers follow that for enums.
+fn operator_class(base: Type) -> Oid {
+    let base = if base == Type::Varchar { Type::Text } else { base };
+    10000 + Type::BUILT_IN.iter().position(|it| *it == base).unwrap_or(0) as Oid
 }
 
 fn collation(base: Type) -> Oid {
@@ -144,8 +149,12 @@ impl Describer<'_> {
             put!(self, pg_collation, oid: oid, collname: name, collprovider: "c");
         }
         put!(self, pg_am, oid: HEAP, amname: "heap", amtype: "t");
+        put!(self, pg_am, oid: GIN, amname: "gin", amtype: "i");
         put!(self, pg_am, oid: BTREE, amname: "btree", amtype: "i");
-        put!(self, pg_opclass, oid: OPERATOR_CLASS, opcname: "default_ops");
+        for &base in Type::BUILT_IN.iter().filter(|it| **it != Type::Varchar) {
+            let name = if base == Type::Unknown { "enum" } else { base.internal_name() };
+            put!(self, pg_opclass, oid: operator_class(base), opcname: format!("{name}_ops"), opcintype: base.oid());
+        }
         put!(self, pg_tablespace, oid: 1663, spcname: "pg_default");
         put!(self, pg_extension, oid: 13002, extname: "plpgsql", extversion: "1.0");
         put!(self, pg_description, objoid: PUBLIC_OID, classoid: oid_of("pg_namespace"),
@@ -348,8 +357,7 @@ impl Describer<'_> {
                 column.not_null,
                 default,
             );
-            let text = default.map(|default| deparse::default(table, default)).transpose()?;
-            let Some(text) = text.flatten() else { continue };
+            let Some(text) = deparse::default(table, column)? else { continue };
             put!(self, pg_attrdef, oid: column.oid, adrelid: table.oid, adnum: at + 1, adbin: &text);
             if self.rows.table.name == "pg_depend" {
                 let (own, used) =
@@ -373,7 +381,8 @@ impl Describer<'_> {
         let (oid, index) = (table.oid_of(path), table.index(path));
         let parts = deparse::index_parts(table, path)?;
         put!(self, pg_class, oid: oid, relname: table.name_of(path), relpersistence: persistence(&table.name),
-            relkind: "i", relam: BTREE,
+            relkind: "i",
+            relam: if index.is_some_and(|it| it.is_inverted()) { GIN } else { BTREE },
             relnamespace: self.namespace(&table.name), relnatts: parts.len());
         self.attributes(
             oid,
@@ -395,7 +404,7 @@ impl Describer<'_> {
             indnkeyatts: parts.len(), indisunique: table.is_unique(path), indisprimary: index.is_none(),
             indkey: vector(Type::Int2Vector, parts.iter().map(|it| it.column.map_or(0, |at| at + 1)))?,
             indcollation: vector(Type::OidVector, parts.iter().map(|it| collation(it.base) as usize))?,
-            indclass: vector(Type::OidVector, parts.iter().map(|_| OPERATOR_CLASS as usize))?,
+            indclass: vector(Type::OidVector, parts.iter().map(|it| operator_class(it.base) as usize))?,
             indoption: vector(Type::Int2Vector, parts.iter().map(|it| option(it.remark)))?,
             indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
             indpred: predicate.map(|it| deparse::formula(table, it)).transpose()?.map(|it| format!("({it})")));

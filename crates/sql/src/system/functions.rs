@@ -1,16 +1,19 @@
 //! The functions that look at the catalog or the session.
 
 use conclave_syntax::ast::Privilege;
-use conclave_value::{DeclaredType, Result, Shape, Text, Type, UserType, Value, choose_overload};
+use conclave_value::{
+    DeclaredType, NoChoice, Result, Shape, SqlError, SqlState, Text, Type, UserType, Value,
+    choose_overload,
+};
 
 use super::Field;
 use super::deparse::{Deparser, index_parts};
 use super::describe::{SYSTEM_SCHEMAS, default_access, privileges};
 use super::lookup::Lookup;
-use crate::catalog::Object;
+use crate::catalog::{Grants, Object};
 use crate::execute::Executor;
 use crate::plan::Expression;
-use crate::stop::Flow;
+use crate::stop::{Flow, fail};
 
 /// Its result is null if its first argument is.
 pub(crate) struct SystemFunction {
@@ -57,6 +60,7 @@ static FUNCTIONS: &[SystemFunction] = {
             _ => Value::Null,
         };
         "pg_backend_pid"() -> Int4 => |it, _| it.identity()?.pid().0;
+        "pg_trigger_depth"() -> Int4 => |it, _| it.trigger_depth;
         "pg_is_in_recovery"() -> Bool => |_, _| false;
         "pg_encoding_to_char"(Int4) -> Name => |_, given| if oid(given) == 6 { "UTF8" } else { "" };
         "getdatabaseencoding" | "pg_client_encoding"() -> Name => |_, _| "UTF8";
@@ -68,12 +72,14 @@ static FUNCTIONS: &[SystemFunction] = {
         "regprocedure"(Text) -> RegProcedure => |it, given| refer(it, RegProcedure, given)?;
         "regnamespace"(Text) -> RegNamespace => |it, given| refer(it, RegNamespace, given)?;
         "regrole"(Text) -> RegRole => |it, given| refer(it, RegRole, given)?;
-        "to_regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given).ok();
-        "to_regtype"(Text) -> RegType => |it, given| refer(it, RegType, given).ok();
-        "to_regproc"(Text) -> RegProc => |it, given| refer(it, RegProc, given).ok();
-        "to_regprocedure"(Text) -> RegProcedure => |it, given| refer(it, RegProcedure, given).ok();
-        "to_regnamespace"(Text) -> RegNamespace => |it, given| refer(it, RegNamespace, given).ok();
-        "to_regrole"(Text) -> RegRole => |it, given| refer(it, RegRole, given).ok();
+        "regclass[]"(Array(&Text)) -> Array(&RegClass) => |it, given| refer_to_each(it, RegClass, given)?;
+        "regtype[]"(Array(&Text)) -> Array(&RegType) => |it, given| refer_to_each(it, RegType, given)?;
+        "to_regclass"(Text) -> RegClass => |it, given| try_to_refer(it, RegClass, given)?;
+        "to_regtype"(Text) -> RegType => |it, given| try_to_refer(it, RegType, given)?;
+        "to_regproc"(Text) -> RegProc => |it, given| try_to_refer(it, RegProc, given)?;
+        "to_regprocedure"(Text) -> RegProcedure => |it, given| try_to_refer(it, RegProcedure, given)?;
+        "to_regnamespace"(Text) -> RegNamespace => |it, given| try_to_refer(it, RegNamespace, given)?;
+        "to_regrole"(Text) -> RegRole => |it, given| try_to_refer(it, RegRole, given)?;
         "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible"(Oid) -> Bool =>
             |it, given| lookup(it).is_visible(oid(given));
         "pg_collation_is_visible" | "pg_opclass_is_visible" | "pg_opfamily_is_visible" | "pg_operator_is_visible"(Oid) -> Bool => |_, _| true;
@@ -88,6 +94,13 @@ static FUNCTIONS: &[SystemFunction] = {
         "has_table_privilege" | "has_sequence_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
         "has_schema_privilege"(Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
         "has_schema_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_table_privilege" | "has_sequence_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
+            |it, given| is_allowed(it, RegClass, given)?;
+        "has_function_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
+        "has_function_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
+        "has_schema_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_schema_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
         "has_database_privilege"(Text, Text) -> Bool => |it, given|
             it.work.configuration.role.is_none() || text(&given[1..]).to_lowercase().contains("connect");
 
@@ -168,13 +181,36 @@ fn refer(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Value> 
     Ok(lookup(executor).reference(kind, identify(executor, kind, arguments)?))
 }
 
+/// Null if there is no such object.
+fn try_to_refer(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Value> {
+    refer(executor, kind, arguments).or_else(|error| match error.state {
+        SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+        _ => Ok(Value::Null),
+    })
+}
+
+fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Vec<Value>> {
+    let each =
+        |it: &[Value]| if it[0].is_null() { Ok(Value::Null) } else { refer(executor, kind, it) };
+    arguments[0].items().unwrap_or_default().chunks(1).map(each).collect()
+}
+
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
+    let (named, arguments) = arguments.split_at(arguments.len() - 2);
+    let role = match named {
+        [] => executor.work.configuration.role.as_deref(),
+        _ if text(named) == lookup(executor).administrator => None,
+        _ if text(named) == Grants::EVERYONE || executor.catalog().role(text(named)).is_some() => {
+            Some(text(named))
+        }
+        _ => fail!(UNDEFINED_OBJECT, "role \"{}\" does not exist", text(named)),
+    };
+    let role = role.filter(|name| !executor.catalog().role(name).is_some_and(|it| it.is_superuser));
     let oid = identify(executor, kind, arguments)?;
     let wanted = |privilege: &&Privilege| {
         let mut named = text(&arguments[1..]).split(',');
         named.any(|name| name.trim().eq_ignore_ascii_case(&format!("{privilege:?}")))
     };
-    let role = executor.work.configuration.role.as_deref();
     let Some(grants) = lookup(executor).object(oid).and_then(Object::grants) else {
         if SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid) {
             return Ok(Some(role.is_none() || wanted(&&Privilege::Usage)));
@@ -275,6 +311,9 @@ pub(crate) fn function(name: &str, arguments: &[Type]) -> Result<Option<&'static
     match choose_overload(&signatures, arguments) {
         _ if named.is_empty() => Ok(None),
         Ok(chosen) => Ok(Some(named[chosen])),
+        Err(NoChoice::NoneFits) => {
+            Err(SqlError::unsupported(format_args!("this form of the function {name}")))
+        }
         Err(why) => Err(why.explain("function", name, arguments)),
     }
 }

@@ -140,7 +140,7 @@ impl<'a> Lookup<'a> {
     }
 
     fn find_routine(&self, text: &str) -> Result<Oid> {
-        match &*parse_name(text) {
+        match &*parse_name(text.split('(').next().unwrap_or(text)) {
             name if unqualified(name) == ARRAY_IN.0 => return Ok(ARRAY_IN.1),
             name if schema_of(name) == Some("pg_catalog") => {
                 unsupported!("the identifier of a built-in function")
@@ -156,6 +156,9 @@ impl<'a> Lookup<'a> {
         }
         match found[..] {
             [only] => Ok(only.oid),
+            [] if conclave_value::is_built_in(&wanted.name) => {
+                unsupported!("the identifier of a built-in function")
+            }
             [] => fail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
             _ => fail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
         }

@@ -258,3 +258,30 @@ fn workers_skip_each_others_rows() {
         assert_eq!(a.refusal(&next.replace("BY id", "BY n")).await, "0A000");
     });
 }
+
+#[test]
+fn temporary_tables_and_settings_follow_a_transaction_to_the_hub() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut a, mut b) = hot_table(&world).await;
+        a.run(
+            "SET intervalstyle = iso_8601; CREATE TEMP TABLE kept (n int);
+             CREATE TEMP TABLE emptied (n int) ON COMMIT DELETE ROWS",
+        )
+        .await;
+        b.run("CREATE TEMP TABLE kept AS SELECT 7 AS n").await;
+        let work = [ADD, "INSERT INTO kept VALUES (1)", "INSERT INTO emptied VALUES (1)"];
+        for steps in [&work[..2], &work[..]] {
+            a.run(&steps.join(";")).await;
+            for step in [&["BEGIN"], steps, &["COMMIT"]].concat() {
+                a.run(step).await;
+            }
+        }
+        let counts = "SELECT n, (SELECT sum(n) FROM kept), (SELECT count(*) FROM emptied), n * interval '1 day' FROM t WHERE id = 1";
+        assert_eq!(a.run(counts).await, "4|4|0|P4D");
+        drop(a);
+        world.sleep(Duration::from_secs(2)).await;
+        assert_eq!(b.run("SELECT n, (SELECT count(*) FROM pg_class WHERE relpersistence = 't') FROM kept").await, "7|1");
+        crate::assert_sound(&cluster, 2).await;
+    })
+    .assert_reached(&[MOVED]);
+}

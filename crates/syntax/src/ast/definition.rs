@@ -158,6 +158,19 @@ pub enum AlterAction {
         always: bool,
         options: SequenceOptions,
     },
+    SetIdentity {
+        column: String,
+        always: Option<bool>,
+        options: SequenceOptions,
+    },
+    SetDeferral(String, Deferral),
+    /// `ADD CONSTRAINT name UNIQUE USING INDEX index`.
+    AdoptIndex {
+        name: String,
+        index: String,
+    },
+    /// What only concerns PostgreSQL's storage, of the table or of a column.
+    Tune(Option<String>),
     DropExpression {
         column: String,
         if_exists: bool,
@@ -180,6 +193,10 @@ pub struct CreateIndex {
     pub unique: bool,
     pub table: String,
     pub columns: Vec<IndexColumn>,
+    /// `INCLUDE`, which only saves PostgreSQL a look at the row.
+    pub included: Vec<String>,
+    /// `USING gin`.
+    pub is_inverted: bool,
     pub predicate: Option<Sourced<Expr>>,
 }
 

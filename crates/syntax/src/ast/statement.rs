@@ -108,7 +108,7 @@ pub enum Statement {
         object: ObjectName,
         owner: String,
     },
-    /// Of an index or a sequence.
+    /// Of an index, a sequence, a view or a type.
     Rename {
         kind: ObjectKind,
         from: String,
@@ -120,8 +120,7 @@ pub enum Statement {
         names: Vec<String>,
         is_deferred: bool,
     },
-    /// `LOCK` in a mode that keeps no reader or writer out.
-    Lock(Vec<String>),
+    Lock(Vec<String>, LockMode),
     CreateView {
         name: String,
         or_replace: bool,
@@ -146,6 +145,15 @@ pub enum Statement {
     },
     Grant(Box<Grant>),
     Revoke(Box<Grant>),
+}
+
+/// Whom `LOCK` keeps waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    Open,
+    /// Those who ask for this mode too.
+    Turns,
+    NoWriters,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -5,6 +5,7 @@ use conclave_value::{Result, SqlError, SqlState, Type};
 use super::Parser;
 use super::expression::Precedence;
 use crate::ast::*;
+use crate::keywords::is_among;
 use crate::lexer::Kind;
 
 const SERIAL_TYPES: &[(&str, Type)] = &[
@@ -143,10 +144,16 @@ impl Parser<'_> {
 
     /// These tune PostgreSQL's storage, and change no answer.
     fn storage_parameters(&mut self) -> Result<()> {
-        let parameters = self.after("with", Self::option_list)?.unwrap_or_default();
-        match parameters
+        self.after("with", Self::storage_parameter_list).map(drop)
+    }
+
+    fn storage_parameter_list(&mut self) -> Result<()> {
+        const KNOWN: &str =
+            "deduplicate_items fillfactor pages_per_range parallel_workers toast_tuple_target";
+        match self
+            .option_list()?
             .iter()
-            .find(|(name, _)| name != "fillfactor" && !name.starts_with("autovacuum_"))
+            .find(|(name, _)| !is_among(name, KNOWN) && !name.starts_with("autovacuum_"))
         {
             Some((name, _)) => Err(self.unsupported(format_args!("the storage parameter {name}"))),
             None => Ok(()),
@@ -325,10 +332,15 @@ impl Parser<'_> {
         self.expect("on")?;
         self.eat("only");
         let table = self.object_name()?;
-        if !self.eat("using btree") && self.at("using") {
-            return Err(self.unsupported("an index that is not a B-tree"));
+        let method = self.after("using", Self::name)?.filter(|it| it != "btree");
+        if let Some(method) = method.as_ref().filter(|it| unique || !is_among(it, "brin gin hash"))
+        {
+            return Err(self.unsupported(format_args!("this index of the kind {method}")));
         }
+        // A B-tree finds all that the other two do.
+        let is_inverted = method.as_deref() == Some("gin");
         let columns = self.parenthesized(|parser| parser.list(Self::index_column))?;
+        let included = self.after("include", Self::name_list)?.unwrap_or_default();
         self.refuse(&["nulls not distinct"])?;
         self.eat("nulls distinct");
         self.storage_parameters()?;
@@ -339,6 +351,8 @@ impl Parser<'_> {
             unique,
             table,
             columns,
+            included,
+            is_inverted,
             predicate,
         })))
     }
@@ -349,7 +363,17 @@ impl Parser<'_> {
         self.eat("pg_catalog .");
         let operator_class =
             (self.at_name() && !self.at("nulls")).then(|| self.name()).transpose()?;
-        if operator_class.as_ref().is_some_and(|class| !class.ends_with("_pattern_ops")) {
+        // That which is named after a type is its default.
+        let is_default = |class: &String| {
+            class.strip_suffix("_ops").is_some_and(|it| {
+                is_among(it, "array enum") || Type::from_internal_name(it).is_some()
+            })
+        };
+        let operator_class = operator_class.filter(|class| !is_default(class));
+        if operator_class
+            .as_ref()
+            .is_some_and(|class| !class.ends_with("_pattern_ops") && class != "jsonb_path_ops")
+        {
             return Err(self.unsupported("this operator class"));
         }
         let (descending, nulls_first) = self.direction();
@@ -378,7 +402,10 @@ impl Parser<'_> {
     }
 
     fn sequence_options(&mut self) -> Result<SequenceOptions> {
-        let mut options = SequenceOptions::default();
+        self.more_sequence_options(SequenceOptions::default())
+    }
+
+    fn more_sequence_options(&mut self, mut options: SequenceOptions) -> Result<SequenceOptions> {
         loop {
             let option = match self.symbol() {
                 "increment" => &mut options.increment,
@@ -415,7 +442,9 @@ impl Parser<'_> {
         let name = object.name;
         match kind {
             ObjectKind::Table => {}
-            ObjectKind::Index | ObjectKind::Sequence if self.at("rename to") => {
+            ObjectKind::Index | ObjectKind::Sequence | ObjectKind::View | ObjectKind::Type
+                if self.at("rename to") =>
+            {
                 self.expect("rename to")?;
                 return Ok(Statement::Rename { kind, from: name, to: self.name()?, if_exists });
             }
@@ -453,10 +482,24 @@ impl Parser<'_> {
     }
 
     fn alter_action(&mut self) -> Result<AlterAction> {
+        if self.tuning()? {
+            return Ok(AlterAction::Tune(None));
+        } else if let Some(name) = self.after("alter constraint", Self::name)? {
+            return Ok(AlterAction::SetDeferral(name, self.deferral()));
+        } else if self.at("add constraint")
+            && self.symbol_at(3) == "unique"
+            && self.symbol_at(4) == "using"
+        {
+            let name = self.expect("add constraint").and_then(|()| self.name())?;
+            let index = self.expect("unique using index").and_then(|()| self.name())?;
+            self.refuse(&["deferrable"])?;
+            return Ok(AlterAction::AdoptIndex { name, index });
+        }
         if self.eat("add") {
             if self.at_table_constraint() {
                 return self.table_constraint().map(AlterAction::AddConstraint);
             }
+            self.refuse(&["exclude using", "exclude ("])?;
             self.eat("column");
             let (if_not_exists, mut constraints) = (self.eat("if not exists"), Vec::new());
             return Ok(AlterAction::AddColumn {
@@ -480,11 +523,13 @@ impl Parser<'_> {
         if let Some(is_enabled) =
             self.eat_one_of(&[("enable trigger", true), ("disable trigger", false)])
         {
-            self.refuse(&["all"])?;
-            let name = if self.eat("user") { None } else { Some(self.name()?) };
+            if !is_enabled && self.at("all") {
+                return Err(self.unsupported("disabling the checks of foreign keys"));
+            }
+            let name = if self.eat_any("user all") { None } else { Some(self.name()?) };
             return Ok(AlterAction::EnableTrigger { name, is_enabled });
         }
-        if self.at("alter") && self.symbol_at(1) != "constraint" {
+        if self.at("alter") {
             _ = self.eat("alter column") || self.eat("alter");
             if let Some(action) = self.column_action()? {
                 return Ok(action);
@@ -496,6 +541,29 @@ impl Parser<'_> {
         } else {
             self.unexpected()
         })
+    }
+
+    /// Passes over a clause that only concerns PostgreSQL's storage, if one comes next.
+    fn tuning(&mut self) -> Result<bool> {
+        if self.at("set (") || self.at("reset (") {
+            self.advance();
+            return self.storage_parameter_list().map(|()| true);
+        } else if self.eat("replica identity") {
+            return self.expect_one_of(&[("default", true), ("full", true), ("nothing", true)]);
+        }
+        Ok(["set logged", "set unlogged", "set without oids"].iter().any(|it| self.eat(it)))
+    }
+
+    /// `SET GENERATED`, `RESTART`, and `SET` with any option of a sequence.
+    fn identity_options(&mut self, column: String) -> Result<AlterAction> {
+        let (mut always, mut options) = (None, SequenceOptions::default());
+        while self.at("restart") || self.eat("set") {
+            match self.eat_one_of(&[("generated always", true), ("generated by default", false)]) {
+                None => options = self.more_sequence_options(options)?,
+                mode => always = mode,
+            }
+        }
+        Ok(AlterAction::SetIdentity { column, always, options })
     }
 
     fn column_action(&mut self) -> Result<Option<AlterAction>> {
@@ -512,6 +580,12 @@ impl Parser<'_> {
                 let declared = self.type_name()?;
                 self.after("collate", Self::collation)?;
                 AlterAction::SetType { column, declared, using: self.after("using", expression)? }
+            } else if self.eat("set statistics") || self.eat("set storage") {
+                self.option_value().map(|_| AlterAction::Tune(Some(column)))?
+            } else if self.at("restart")
+                || (self.at("set") && !matches!(self.symbol_at(1), "(" | "compression"))
+            {
+                self.identity_options(column)?
             } else if self.eat("drop expression") {
                 AlterAction::DropExpression { column, if_exists: self.eat("if exists") }
             } else if self.eat("drop identity") {

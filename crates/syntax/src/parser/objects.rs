@@ -76,7 +76,9 @@ impl Parser<'_> {
 
     pub(super) fn create_schema(&mut self) -> Result<Statement> {
         self.expect("schema")?;
-        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
+        let if_not_exists = self.eat("if not exists");
+        self.refuse(&["authorization"])?;
+        let name = self.name()?;
         self.refuse(&["authorization", "create"])?;
         Ok(Statement::CreateSchema { name, if_not_exists })
     }

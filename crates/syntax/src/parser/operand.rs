@@ -136,7 +136,12 @@ impl Parser<'_> {
             ("substring", "(") => |parser| parser.parenthesized(Self::substring),
             ("overlay", "(") => |parser| parser.parenthesized(Self::overlay),
             ("trim", "(") => |parser| parser.parenthesized(Self::trim),
-            ("normalize" | "treat" | "grouping", "(") => {
+            (
+                "normalize" | "treat" | "grouping" | "xmlelement" | "xmlexists" | "xmlforest",
+                "(",
+            )
+            | ("xmlconcat" | "xmlparse" | "xmlpi" | "xmlroot" | "xmlserialize", "(")
+            | ("collation", "for") => {
                 return Err(self.unsupported(self.symbol().to_uppercase()));
             }
             _ => return self.typed_literal(),

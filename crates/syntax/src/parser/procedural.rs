@@ -4,7 +4,7 @@ use conclave_value::{Result, SqlError, SqlState, Value};
 
 use super::Parser;
 use crate::ast::*;
-use crate::lexer::Kind;
+use crate::lexer::{Kind, Token};
 
 /// A block or a loop that `EXIT` or `CONTINUE` may refer to.
 pub(super) struct Enclosing {
@@ -199,12 +199,15 @@ impl Parser<'_> {
 
     /// PostgreSQL puts `SELECT` before these expressions, so that a `FROM` may follow them.
     fn step_expression(&mut self) -> Result<Expr> {
-        let expr = self.expression()?;
-        if self.at("from") {
-            Err(self.unsupported("FROM after an expression of PL/pgSQL"))
-        } else {
-            Ok(expr)
+        let (start, expr) = (self.next, self.expression()?);
+        if !self.at_any("from where") {
+            return Ok(expr);
         }
+        self.allow_copies(self.next - start, 1)?;
+        self.next = start - 1;
+        let select = Token { kind: Kind::Word, text: "select".into(), ..self.peek().clone() };
+        self.tokens[self.next] = select;
+        Ok(Expr { kind: ExprKind::Subquery(Box::new(self.nested(Self::query)?)), ..expr })
     }
 
     fn assign(&mut self) -> Result<Step> {

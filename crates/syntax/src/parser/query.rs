@@ -343,7 +343,7 @@ impl Parser<'_> {
                 self.alias()?.ok_or_else(|| self.invalid("subquery in FROM must have an alias"))?;
             return Ok(FromItem::Subquery { query, alias, lateral });
         }
-        self.refuse(&["rows from"])?;
+        self.refuse(&["rows from", "xmltable ("])?;
         if self.at_function_call() {
             let call = Box::new(self.function_call()?);
             let with_ordinality = self.eat("with ordinality");
@@ -362,6 +362,8 @@ impl Parser<'_> {
         self.eat("only");
         let position = self.peek().position;
         let (schema, name) = self.read_relation()?;
+        // No table has descendants.
+        self.eat("*");
         Ok(FromItem::Table { schema, name, alias: self.alias()?, position })
     }
 
@@ -378,6 +380,10 @@ impl Parser<'_> {
     fn alias(&mut self) -> Result<Option<Alias>> {
         if !self.eat("as") && !self.at_name() {
             return Ok(None);
+        }
+        let list = usize::from(!self.at("("));
+        if self.symbol_at(list) == "(" && !matches!(self.symbol_at(list + 2), "," | ")") {
+            return Err(self.unsupported("a list of column definitions"));
         }
         Ok(Some(Alias { name: self.name()?, columns: self.optional_name_list()? }))
     }

@@ -1,6 +1,6 @@
 //! Tells statements apart, and parses the small ones: transaction control, settings and upkeep.
 
-use conclave_value::{Result, SqlError, SqlState, parse_bool};
+use conclave_value::{Interval, Result, SqlError, SqlState, Type, Value, parse_bool};
 
 use super::Parser;
 use crate::ast::*;
@@ -52,6 +52,11 @@ impl Parser<'_> {
             "copy" => Self::copy,
             "explain" => Self::explain,
             "set" => Self::set,
+            "reset" if self.symbol_at(2) == "authorization" => |parser| {
+                parser
+                    .expect("session authorization")
+                    .map(|()| Statement::Reset(Some("role".into())))
+            },
             "reset" => |parser| parser.setting_or_all().map(Statement::Reset),
             "show" => |parser| parser.setting_or_all().map(Statement::Show),
             "discard" => Self::discard,
@@ -140,14 +145,21 @@ impl Parser<'_> {
             parser.eat("only");
             parser.object_name()
         })?;
-        if !["in access share mode", "in row share mode", "in row exclusive mode"]
-            .iter()
-            .any(|it| self.eat(it))
-        {
-            return Err(self.unsupported("LOCK in a mode that keeps writers out"));
+        let modes = [
+            ("in access share mode", LockMode::Open),
+            ("in row share mode", LockMode::Open),
+            ("in row exclusive mode", LockMode::Open),
+            ("in share update exclusive mode", LockMode::Turns),
+            ("in share mode", LockMode::NoWriters),
+            ("in share row exclusive mode", LockMode::NoWriters),
+            ("in exclusive mode", LockMode::NoWriters),
+            ("in access exclusive mode", LockMode::NoWriters),
+        ];
+        let mode = self.eat_one_of(&modes).unwrap_or(LockMode::NoWriters);
+        if self.eat("nowait") && mode != LockMode::Open {
+            return Err(self.unsupported("NOWAIT in this mode of LOCK"));
         }
-        self.eat("nowait");
-        Ok(Statement::Lock(tables))
+        Ok(Statement::Lock(tables, mode))
     }
 
     fn call(&mut self) -> Result<Statement> {
@@ -227,7 +239,12 @@ impl Parser<'_> {
             let is_deferred = self.expect_one_of(&[("deferred", true), ("immediate", false)])?;
             return Ok(Statement::SetConstraints { names, is_deferred });
         }
-        self.refuse(&["session authorization", "transaction snapshot", "xml option"])?;
+        self.refuse(&[
+            "session authorization",
+            "local session authorization",
+            "transaction snapshot",
+            "xml option",
+        ])?;
         if self.eat("session characteristics as transaction") {
             return Ok(Statement::Transaction(TransactionControl::SetDefaultModes(
                 self.transaction_modes()?,
@@ -244,7 +261,9 @@ impl Parser<'_> {
         if !self.eat_any("to =") && !has_own_syntax {
             return Err(self.unexpected());
         }
-        self.refuse(&["interval"])?;
+        if name == "timezone" && self.eat("interval") {
+            return Ok(Statement::Set { name, value: Some(self.zone_offset()?), local });
+        }
         let is_default = self.eat("default") || (name == "timezone" && self.eat("local"));
         let value = match &*name {
             _ if is_default => None,
@@ -252,6 +271,21 @@ impl Parser<'_> {
             _ => Some(self.list(Self::option_value)?.join(", ")),
         };
         Ok(Statement::Set { name, value, local })
+    }
+
+    /// `'+05:30' HOUR TO MINUTE`, as a number of hours.
+    fn zone_offset(&mut self) -> Result<String> {
+        let text = self.expect_token(Kind::String)?;
+        self.eat("hour to minute");
+        self.refuse(&["hour"])?;
+        match Value::from_text(Type::Interval, &text, &Default::default())? {
+            Value::Interval(Interval { months: 0, days: 0, microseconds })
+                if microseconds % 900_000_000 == 0 =>
+            {
+                Ok((microseconds as f64 / 3.6e9).to_string())
+            }
+            _ => Err(self.unsupported("this offset of a time zone")),
+        }
     }
 
     pub(super) fn search_path(&mut self) -> Result<String> {

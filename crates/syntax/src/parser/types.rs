@@ -29,10 +29,13 @@ const STANDARD_NAMES: &[(&str, Type)] = &[
     ("char", Type::Char),
 ];
 
-const MISSING_TYPES: &str = "aclitem any anyarray anyelement bit box cid cidr circle daterange inet \
-    int4range int8range jsonpath line lseg macaddr macaddr8 money national nchar numrange path point \
-    polygon refcursor regconfig regoper regoperator tid timetz tsquery tsrange tstzrange tsvector unknown \
-    varbit xid xid8 xml";
+const MISSING_TYPES: &str = "aclitem any anyarray anycompatible anycompatiblearray anycompatiblemultirange \
+    anycompatiblenonarray anycompatiblerange anyelement anyenum anymultirange anynonarray anyrange bit box cid cidr \
+    circle cstring datemultirange daterange event_trigger fdw_handler gtsvector index_am_handler inet int4multirange \
+    int4range int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money national \
+    nchar nummultirange numrange path point polygon refcursor regcollation regconfig regdictionary regoper \
+    regoperator table_am_handler tid timetz tsm_handler tsmultirange tsquery tsrange tstzmultirange tstzrange \
+    tsvector txid_snapshot unknown varbit xid xid8 xml";
 
 impl Parser<'_> {
     pub fn type_name(&mut self) -> Result<TypeName> {
@@ -100,10 +103,16 @@ impl Parser<'_> {
     }
 
     fn type_by_name(&mut self) -> Result<Type> {
-        self.eat("pg_catalog .");
+        if self.peek().text == "pg_catalog" && self.symbol_at(1) == "." {
+            self.next += 2;
+        }
         let name = self.name()?;
+        let element = name.strip_prefix('_').and_then(Type::from_internal_name);
+        if let Some(array) = element.and_then(Type::array) {
+            return Ok(array);
+        }
         match Type::from_internal_name(&name) {
-            _ if is_among(&name, MISSING_TYPES) => {
+            _ if is_among(&name, MISSING_TYPES) || (name.starts_with("pg_") && !self.at(".")) => {
                 Err(SqlError::unsupported(format_args!("the type {name}")))
             }
             Some(base) => Ok(base),

@@ -349,9 +349,13 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'sta
 
 /// Tells a feature that we lack (0A000) from a misspelling (42883).
 fn is_absent(name: &str) -> bool {
+    !all().chain(&COMPARISONS).any(|function| function.names.contains(&name)) && is_built_in(name)
+}
+
+/// Whether PostgreSQL has a function of this name.
+pub fn is_built_in(name: &str) -> bool {
     let mut known = include_str!("postgresql_names.txt").split_ascii_whitespace();
-    !all().chain(&COMPARISONS).any(|function| function.names.contains(&name))
-        && (name.starts_with("pg_") || known.any(|known| known == name))
+    name.starts_with("pg_") || known.any(|known| known == name)
 }
 
 /// The binder has let a value of the wrong type through. Nothing has been changed yet, so this
@@ -421,7 +425,7 @@ mod tests {
     #[test]
     fn no_extreme_argument_causes_a_panic() {
         for zone in ["America/New_York", "UTC-167", "UTC+167"] {
-            let context = Context { zone: TimeZone::parse(zone).unwrap(), now: 0 };
+            let context = Context { zone: TimeZone::parse(zone).unwrap(), ..Context::default() };
             let print = |result: Result<Value>| _ = result.map(|value| value.to_text(&context));
             for function in all() {
                 for_each_combination(function.parameters, &mut Vec::new(), &|arguments| {

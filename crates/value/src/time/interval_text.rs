@@ -1,10 +1,18 @@
-//! Intervals as text, with `IntervalStyle` fixed at `postgres`.
+//! Intervals as text.
 
 use std::io::Write;
 
 use super::text::{Fault, number, read_clock, take_while, write_clock};
 use super::{DAY, HOUR, Interval, MINUTE, SECOND};
 use crate::{Result, Type};
+
+/// How an interval is written. Either is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum IntervalStyle {
+    #[default]
+    Postgres,
+    Iso8601,
+}
 
 #[derive(Clone, Copy)]
 enum Unit {
@@ -34,7 +42,29 @@ const UNITS: &[(&[&str], Unit)] = &[
 const CLOCK_UNITS: u32 = 0b11111;
 
 impl Interval {
-    pub(crate) fn write_text(&self, output: &mut Vec<u8>) {
+    fn write_iso_8601(&self, output: &mut Vec<u8>) {
+        let (months, time) = (i64::from(self.months), self.microseconds);
+        let write_parts = |output: &mut Vec<u8>, parts: &[(i64, char)]| {
+            for (count, unit) in parts.iter().filter(|(count, _)| *count != 0) {
+                _ = write!(output, "{count}{unit}");
+            }
+        };
+        output.push(b'P');
+        write_parts(output, &[(months / 12, 'Y'), (months % 12, 'M'), (self.days.into(), 'D')]);
+        let is_zero = (months, self.days, time) == (0, 0, 0);
+        output.extend((time != 0 || is_zero).then_some(b'T'));
+        write_parts(output, &[(time / HOUR, 'H'), (time % HOUR / MINUTE, 'M')]);
+        if time % MINUTE != 0 || is_zero {
+            let (sign, rest) = (if time < 0 { "-" } else { "" }, (time % MINUTE).abs());
+            let seconds = format!("{}.{:06}", rest / SECOND, rest % SECOND);
+            _ = write!(output, "{sign}{}S", seconds.trim_end_matches('0').trim_end_matches('.'));
+        }
+    }
+
+    pub(crate) fn write_text(&self, style: IntervalStyle, output: &mut Vec<u8>) {
+        if style == IntervalStyle::Iso8601 {
+            return self.write_iso_8601(output);
+        }
         let start = output.len();
         let mut after_negative = false;
         let mut begin_part = |output: &mut Vec<u8>, negative: bool| {

@@ -105,7 +105,6 @@ select current_setting('timezone'), set_config('my.key', 'v', false), current_se
 select 'abc' ~ '^a.c$', 'abc' !~* 'B', regexp_replace('a1b22', '[0-9]+', '#', 'g'), substring('ab12' from '[0-9]+')
 select power(1.05, 2.5), ln(2.0), exp(1.0), log(100.0)
 comment on table t is 'a comment'
-refused: begin; lock table t; commit
 create index concurrently t_at_leisure on t (a)
 drop index concurrently if exists t_at_leisure
 alter sequence "Q_id_seq" restart with 10; select nextval('"Q_id_seq"')

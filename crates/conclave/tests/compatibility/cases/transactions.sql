@@ -75,7 +75,7 @@ refused: set standard_conforming_strings = off
 refused: set datestyle = 'German'
 refused: set client_encoding = 'LATIN1'
 refused: set bytea_output = escape
-refused: set intervalstyle = iso_8601
+refused: set intervalstyle = sql_standard
 
 -- The isolation level is asked for before any query
 begin isolation level serializable; select 1; set transaction isolation level read committed

@@ -26,7 +26,7 @@ select id, array(select x from unnest(tags) x order by x desc) from tagged order
 select '{1,'::int[]
 refused: select array[[1]]
 refused: select '{{1}}'::int[]
-refused: create index on tagged (tags)
+create index on tagged (tags)
 -- Rows.
 select row(1, 'a b', null, ''), (1, '"'), row(array[1,2], row(1, 'x y'))
 select (1, null) is null, (1, null) is not null, row(null::int) is null, (1, 2) is not null

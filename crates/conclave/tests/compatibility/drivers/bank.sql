@@ -43,3 +43,10 @@ revoke execute on function history from public;
 insert into ledger.accounts (tags, details, email) values ('{a,"b c",NULL}', '{"k": [1, 2.50]}', 'A@x'), (null, null, null);
 insert into entries (account, amount, note, raw, at, rate) values (100, 5, '(1,"x y")', '\x00ff', '12:30', 1.5), (101, 7, null, null, null, null);
 select nextval('tickets');
+create domain ledger.currency as char(3) not null default 'EUR' check (value <> 'XXX');
+create table ledger.rates (
+    unit ledger.currency primary key, rate numeric default -1, sources jsonb default '[]',
+    percent numeric generated always as (rate * 100) stored
+);
+insert into ledger.rates (rate) values (1.5);
+create function ledger.home(unit ledger.currency) returns ledger.currency language sql as 'select unit';

@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import io
 import os
+import select
 import sys
 
 
@@ -95,6 +96,28 @@ def check_django():
     assert "class AuthUserGroups" in models.getvalue() and "Unable" not in models.getvalue(), models.getvalue()
     call_command("flush", interactive=False)
     call_command("migrate", "contenttypes", "zero", verbosity=0)
+
+
+def check_completion():
+    """psql asks the catalog when Tab is pressed at a terminal."""
+    import pty
+
+    child, terminal = pty.fork()
+    if child == 0:
+        os.execvpe("psql", ["psql", "-X"], {**os.environ, "TERM": "dumb", "PSQL_HISTORY": os.devnull})
+    for typed, completed in [
+        ("", "=#"),
+        ("select * from ent\t", "entries"),
+        (" where amo\t", "amount"),
+        ("\x15drop table ledger.acc\t", "ledger.accounts"),
+        ("\x15call free\t", "freeze_account"),
+        ("\x15alter type ledger.mood rename value 'fr\t", "frozen"),
+    ]:
+        os.write(terminal, typed.encode())
+        shown = ""
+        while completed not in shown:
+            assert select.select([terminal], [], [], 60)[0], (typed, shown)
+            shown += os.read(terminal, 4096).decode().replace("\a", "")
 
 
 globals()[f"check_{sys.argv[1]}"]()

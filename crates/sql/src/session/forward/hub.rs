@@ -165,7 +165,7 @@ fn receive(engine: &Engine, request: Request, id: RequestId, name: Option<Name>)
         };
         let zone = request.zone.unwrap_or_default();
         let configuration = Configuration::borrowed(
-            zone,
+            (zone, request.interval_style),
             request.role,
             request.is_read_only,
             request.default_isolation,

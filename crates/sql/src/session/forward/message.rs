@@ -43,6 +43,7 @@ pub(super) struct Request<'a> {
     pub now: i64,
     /// Absent for UTC.
     pub zone: Option<TimeZone>,
+    pub interval_style: conclave_value::IntervalStyle,
     pub role: Option<Arc<str>>,
     pub is_read_only: bool,
     pub default_isolation: Isolation,

@@ -161,6 +161,7 @@ impl Script {
             findings: work.transaction.findings(),
             now: work.context.now,
             zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
+            interval_style: configuration.interval_style,
             role: configuration.role.clone(),
             is_read_only: configuration.is_read_only,
             default_isolation: configuration.default_isolation,
