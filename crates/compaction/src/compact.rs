@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use conclave_runs::{Compaction, Edit, Levels, NewRun, Pace, RunId};
+use conclave_runs::{Compaction, Edit, Levels, NewRun, Pace, Purpose, RunId};
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result, TreeId};
 use conclave_types::Member;
+use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 
 use crate::Compactor;
 use crate::room::Room;
@@ -29,7 +31,7 @@ impl Compactor {
             let (mut members, me, room) =
                 (self.compacting_members(), self.database().me(), self.room.get());
             let mut compactions_max = self.settings.compactions_max;
-            if room.is_full {
+            if room.is_tight {
                 // Several at once could each take a part of the headroom, and all fail.
                 members.truncate(1);
                 compactions_max = 1;
@@ -119,7 +121,9 @@ impl Compactor {
             self.runtime().probe("compaction: runs were moved down as they were");
             return self.publish_edit(tree, compaction, &edit).await;
         }
-        let outputs = self.merge(tree, compaction, debt).await?;
+        let turn = self.take_headroom_turn().await;
+        let purpose = if turn.is_some() { Purpose::Compacting } else { Purpose::Tidying };
+        let outputs = self.merge(tree, compaction, (debt, purpose)).await?;
         self.runtime().probe("compaction: merged");
         if self.runtime().planted(Bug::DeleteRunsBeforePublishing) {
             self.clone().delete(compaction.input_ids().collect(), self.settings.delete_delay).await;
@@ -134,18 +138,32 @@ impl Compactor {
             // Either may be listed, which a sweep will find out.
             Err(_) => (Vec::new(), Duration::ZERO),
         };
-        self.runtime().spawn(self.clone().delete(unlisted, delay));
+        self.runtime().spawn(self.clone().delete(unlisted, delay).map(|()| drop(turn)));
         self.counters
             .compacted_bytes
             .fetch_add(outputs.iter().map(|it| it.meta.bytes()).sum(), Relaxed);
         published
     }
 
-    async fn merge(&self, tree: TreeId, compaction: &Compaction, debt: u64) -> Result<Vec<NewRun>> {
+    /// Only on tight disks, and on one member.
+    async fn take_headroom_turn(&self) -> Option<OwnedMutexGuard<()>> {
+        let is_first = self.compacting_members().first() == Some(&self.database().me());
+        if !is_first || !self.room.get().is_tight {
+            return None;
+        }
+        Some(self.headroom_turn.clone().lock_owned().await)
+    }
+
+    async fn merge(
+        &self,
+        tree: TreeId,
+        compaction: &Compaction,
+        (debt, purpose): (u64, Purpose),
+    ) -> Result<Vec<NewRun>> {
         let owed = (compaction.input_bytes() + debt) as f64;
         let pace = (owed / self.settings.debt_horizon.as_secs_f64()) as u64;
         let pace = Pace::new(pace.max(self.settings.least_pace));
-        Ok(compaction.merge((self.prefixers)(tree).await, pace).await?)
+        Ok(compaction.merge((self.prefixers)(tree).await, pace, purpose).await?)
     }
 
     /// `Conflict` means that the edit surely has not been made.

@@ -47,6 +47,16 @@ enum Take {
     Tombstones,
 }
 
+impl Take {
+    fn purpose(self) -> Purpose {
+        match self {
+            Self::All | Self::AllAndLeaves => Purpose::Tidying,
+            Self::ForDraft => Purpose::Growth,
+            Self::Tombstones => Purpose::FlushingDeletes,
+        }
+    }
+}
+
 /// Neighbouring leaves' entries, each as it was when its leaf was marked.
 struct Slice {
     tree: TreeId,
@@ -288,11 +298,10 @@ impl Compactor {
     async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
         let prefixer = (self.prefixers)(slice.tree).await;
         let expected_bytes = slice.entries.memory_bytes() as u64 * 5 / 8;
-        let mut writer =
-            self.database().runs().writer(prefixer, expected_bytes).paced(slice.pace.clone());
+        let writer = self.database().runs().writer(prefixer, expected_bytes);
+        let mut writer = writer.paced(slice.pace.clone()).for_purpose(slice.take.purpose());
         if slice.take == Take::Tombstones {
             self.runtime().probe("flush: only tombstones were taken");
-            writer = writer.for_purpose(Purpose::FlushingDeletes);
         }
         for (index, (key, stored)) in slice.entries.iter().enumerate() {
             writer.push(key, unless_tombstone(stored));

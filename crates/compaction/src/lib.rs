@@ -172,17 +172,20 @@ pub struct Compactor {
     settings: Arc<Settings>,
     counters: Arc<Counters>,
     room: Watched<room::Room>,
+    /// Held by the one compaction that may use the headroom, until its inputs are gone.
+    headroom_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Compactor {
     /// Once for each database. Its tasks run in the database's scope.
     pub fn start(router: &Router, prefixers: Prefixers, gate: Gate, settings: Settings) -> Self {
         let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
-        let compactor = Self { router: router.clone(), prefixers, gate, settings, counters, room };
+        let (router, headroom_turn) = (router.clone(), Arc::default());
+        let compactor = Self { router, prefixers, gate, settings, counters, room, headroom_turn };
         compactor.runtime().spawn(compactor.clone().keep_flushing());
         compactor
             .runtime()
-            .spawn(compactor.clone().serve_drafts(router.database().flush_requests()));
+            .spawn(compactor.clone().serve_drafts(compactor.database().flush_requests()));
         compactor.runtime().spawn(compactor.clone().keep_compacting());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
         compactor.runtime().spawn(compactor.clone().keep_sharing_memory());

@@ -29,11 +29,13 @@ pub(crate) struct Room {
     waste_bytes: u64,
     /// Whether little more than the headroom is free, so that the database can hardly grow.
     pub is_full: bool,
+    /// Whether only one compaction at a time can be sure of space.
+    pub is_tight: bool,
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { compaction_bytes: u64::MAX, waste_bytes: 0, is_full: false }
+        Self { compaction_bytes: u64::MAX, waste_bytes: 0, is_full: false, is_tight: false }
     }
 }
 
@@ -45,6 +47,7 @@ impl Room {
             compaction_bytes: free / FREE_BYTES_PER_INPUT_BYTE,
             waste_bytes: affordable.min(status.capacity_bytes() / CAPACITY_PER_WASTED_BYTE),
             is_full: free < headroom + headroom / 4,
+            is_tight: status.is_tight,
         }
     }
 }
@@ -52,9 +55,9 @@ impl Room {
 impl Compactor {
     /// However small, a run takes whole extents, and keeps them for a while after it has been replaced.
     /// Flushes and retrievals that nobody needs must not fill the disks with that waste, so the trees
-    /// stay as they are while it is large.
+    /// stay as they are while it is large, or the disks are tight anyway.
     pub(crate) async fn is_crowded_by_waste(&self) -> bool {
-        if !self.may_be_crowded() {
+        if !self.may_be_crowded() && !self.room.get().is_tight {
             return false;
         }
         let group = self.database().forest().pages().group();
@@ -66,7 +69,7 @@ impl Compactor {
         let (count, bytes) = runs.fold((0, 0), |(count, sum), file| (count + 1, sum + file.size));
         // The rows of a load, or of a large compaction, are not listed yet and are no padding.
         let waste = bytes.saturating_sub(self.statistics().run_bytes).min(count * extent);
-        waste + extent > Room::of(&status).waste_bytes
+        status.is_tight || waste + extent > Room::of(&status).waste_bytes
     }
 
     /// Far from the limit, the last measurement will do.

@@ -13,12 +13,17 @@ const ENTRIES_PER_TURN: usize = 512;
 
 impl Compaction {
     /// Writes the runs that are to replace the inputs.
-    pub async fn merge(&self, prefixer: Option<Prefixer>, pace: Pace) -> Result<Vec<NewRun>> {
+    pub async fn merge(
+        &self,
+        prefixer: Option<Prefixer>,
+        pace: Pace,
+        purpose: Purpose,
+    ) -> Result<Vec<NewRun>> {
         let (mut outputs, mut dropped) = (Vec::new(), Digest::default());
         let edges = self.cuts.iter().map(|cut| &cut[..]);
         let edges = Vec::from_iter([&[][..]].into_iter().chain(edges).chain([KeyRange::END]));
         for part in edges.windows(2).map(|pair| KeyRange::new(pair[0], pair[1])) {
-            dropped += self.merge_part(part, &prefixer, &pace, &mut outputs).await?;
+            dropped += self.merge_part(part, &prefixer, (&pace, purpose), &mut outputs).await?;
         }
         self.require_balance(&outputs, dropped)?;
         Ok(outputs)
@@ -29,7 +34,7 @@ impl Compaction {
         &self,
         part: KeyRange,
         prefixer: &Option<Prefixer>,
-        pace: &Pace,
+        (pace, purpose): (&Pace, Purpose),
         outputs: &mut Vec<NewRun>,
     ) -> Result<Digest> {
         let (store, run_bytes) = (&self.levels.store, self.run_bytes());
@@ -43,7 +48,7 @@ impl Compaction {
             let is_last = left < run_bytes * 3 / 2;
             let expected = if is_last { left } else { run_bytes } / (1 + self.cuts.len() as u64);
             let writer = store.writer(prefixer.clone(), expected).paced(pace.clone());
-            let mut writer = writer.for_purpose(Purpose::Compacting);
+            let mut writer = writer.for_purpose(purpose);
             // The last segment's filter and the directory must still fit the file.
             let full = if is_last { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
             while !scan.rest().is_empty() && writer.bytes() < full {

@@ -59,8 +59,12 @@ impl Tree {
         while let Some(compaction) = self.levels.next_compaction(&BTreeSet::new()) {
             let edit = match compaction.as_move() {
                 Some(edit) => edit,
-                None => compaction
-                    .edit(&compaction.merge(prefixer(), Pace::new(1 << 20)).await.unwrap()),
+                None => compaction.edit(
+                    &compaction
+                        .merge(prefixer(), Pace::new(1 << 20), conclave_runs::Purpose::Compacting)
+                        .await
+                        .unwrap(),
+                ),
             };
             assert!(self.levels.admits(&edit, compaction.target()));
             self.apply(&edit).await;

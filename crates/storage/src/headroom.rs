@@ -3,6 +3,9 @@
 //! Rows in immutable files are deleted by writing: first tombstones, and then the files anew. So a group
 //! that has such files refuses to grow a little before it is full. Each step towards freeing space may go
 //! further into that headroom than the step before, and so can never block the next.
+//!
+//! Work that can wait stops sooner still, by the *slack*. However many members do it at once, it therefore
+//! never takes the space that a client's write is about to need.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +20,8 @@ pub const RUN_FILE_PREFIX: &str = "db/runs/";
 /// What new extents are wanted for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
+    /// Runs that nobody is waiting for.
+    Tidying,
     #[default]
     Growth,
     /// Pages for tombstones.
@@ -28,9 +33,10 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// How much of `headroom` it must leave free.
-    fn leaves(self, headroom: u64) -> u64 {
+    /// How much it must leave free.
+    fn leaves(self, headroom: u64, slack: u64) -> u64 {
         match self {
+            Self::Tidying => headroom + slack,
             Self::Growth => headroom,
             Self::Deleting => headroom / 4 * 3,
             Self::FlushingDeletes => headroom / 2,
@@ -53,6 +59,16 @@ pub(crate) fn headroom_bytes(catalog: &Catalog, geometry: &Geometry) -> u64 {
     (capacity / 8).min((4 << 30) + capacity / 64).min(8 * run_bytes)
 }
 
+fn slack_bytes(geometry: &Geometry) -> u64 {
+    (geometry.capacity_bytes() / 8).min(1 << 30)
+}
+
+/// Whether tidying might be refused, as it could not have half as much as the slack.
+pub(crate) fn is_tight(catalog: &Catalog, geometry: &Geometry) -> bool {
+    let count = (slack_bytes(geometry) / 4).div_ceil(geometry.extent_size);
+    leave_headroom(catalog, geometry, (count, 2), Purpose::Tidying).is_err()
+}
+
 /// Fails if taking `count` extents would leave too little. Only space that can be mirrored counts.
 pub(crate) fn leave_headroom(
     catalog: &Catalog,
@@ -60,7 +76,7 @@ pub(crate) fn leave_headroom(
     (count, copies): (u64, u8),
     purpose: Purpose,
 ) -> Result<(), Error> {
-    let kept = purpose.leaves(headroom_bytes(catalog, geometry));
+    let kept = purpose.leaves(headroom_bytes(catalog, geometry), slack_bytes(geometry));
     let pairs = (count * u64::from(copies) + kept / geometry.extent_size) / 2;
     if count == 0 || kept == 0 {
         return Ok(());

@@ -90,6 +90,8 @@ pub struct Status {
     pub disks: Vec<DiskUsage>,
     /// The space, on all disks together, that waits for members to finish their I/O to it.
     pub quarantined_bytes: u64,
+    /// There is little space left, or none, for [`Purpose::Tidying`].
+    pub is_tight: bool,
     pub rebalancing: Option<Rebalancing>,
 }
 

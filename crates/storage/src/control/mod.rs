@@ -20,7 +20,7 @@ use conclave_types::{DiskId, codec};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 pub(crate) use self::log::Log;
-use crate::headroom::headroom_bytes;
+use crate::headroom::{headroom_bytes, is_tight};
 use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
@@ -163,7 +163,7 @@ impl Control {
     }
 
     pub fn status(&self) -> Result<Status, Error> {
-        let geometry = self.geometry()?;
+        let (geometry, to_fill) = (self.geometry()?, self.geometry_to_fill()?);
         let (extent_size, capacity) = (geometry.extent_size, geometry.capacity_bytes().max(1));
         let (resyncs, rebalancing) = (self.resyncs.lock().clone(), self.rebalancing());
         Ok(self.catalog.read(|catalog| {
@@ -178,7 +178,8 @@ impl Control {
             let quarantined = catalog.contents().quarantine.values().flatten();
             let quarantined_bytes =
                 quarantined.map(|run| run.extents.len() as u64 * extent_size).sum();
-            Status { disks: disks.collect(), quarantined_bytes, rebalancing }
+            let is_tight = is_tight(catalog, &to_fill);
+            Status { disks: disks.collect(), quarantined_bytes, is_tight, rebalancing }
         }))
     }
 
