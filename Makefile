@@ -17,10 +17,11 @@ scorecard: build
 test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast
 
-# Every fault of docs/guarantees.md, in about a quarter of an hour. `make test` runs a short form.
+# Every fault of docs/guarantees.md, in about half an hour, and then the planted bugs. `make test` runs a short form.
+# Pass flags as in: make audit FLAGS="--history 1500000 --at-once 3"
 audit: auditor
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
-	target/sweep/conclave-audit faults
+	target/sweep/conclave-audit faults $(FLAGS)
 	cargo test --locked --package conclave --test audit -- --ignored
 
 # The customer's scenarios. Pass flags as in: make scenario-1 FLAGS="--duration 2m --rate 40000"

@@ -1,6 +1,7 @@
 //! The `conclave-audit` command.
 
-use std::path::PathBuf;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use conclave_bench::Target;
 use conclave_instance::Directory;
 use conclave_runtime::Bug;
 use humantime::parse_duration;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 /// Faults that share a cluster. One more would only make its record larger.
@@ -45,6 +47,9 @@ enum Command {
         /// Fixes whom the named faults strike, and when [default: a new one]
         #[arg(long, requires = "faults")]
         seed: Option<u64>,
+        /// How many clusters run side by side. Each keeps about six cores busy
+        #[arg(long, default_value = "1")]
+        at_once: NonZero<usize>,
         #[command(flatten)]
         load: LoadArguments,
     },
@@ -102,7 +107,7 @@ fn main() -> Result<ExitCode> {
     let program = program
         .map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("conclave")), Ok)?;
     let passed = match command {
-        Command::Faults { faults, instances, placement: chosen, bug, seed, load } => {
+        Command::Faults { faults, instances, placement: chosen, bug, seed, at_once, load } => {
             let placement = chosen.unwrap_or(Placement::Spread);
             let seed = seed.unwrap_or_else(rand::random);
             let template =
@@ -112,7 +117,7 @@ fn main() -> Result<ExitCode> {
             } else {
                 vec![template]
             };
-            rounds.iter().filter(|round| !announce(&round.run(&program))).count() == 0
+            run_all(rounds, &program, at_once)
         }
         Command::Observe { dir, url, duration, patience, no_check, record, load } => {
             let cluster = match url {
@@ -165,6 +170,17 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         ..template.clone()
     };
     groups.zip(placements).chain(aimed).map(round).collect()
+}
+
+/// Takes the rounds from the end, where the longest are. Returns whether all passed.
+fn run_all(rounds: Vec<Round>, program: &Path, at_once: NonZero<usize>) -> bool {
+    let rounds = Mutex::new(rounds);
+    let next = || rounds.lock().pop();
+    let failures = || std::iter::from_fn(next).filter(|it| !announce(&it.run(program))).count();
+    std::thread::scope(|scope| {
+        let workers = Vec::from_iter((0..at_once.get()).map(|_| scope.spawn(failures)));
+        workers.into_iter().all(|worker| worker.join().is_ok_and(|failures| failures == 0))
+    })
 }
 
 fn announce(verdict: &Verdict) -> bool {
