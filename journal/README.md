@@ -147,6 +147,8 @@ Entries stay as they were written, and many use words that the code has since gi
 - [91. Fault tests that were changed](91-changed-fault-tests.md)
 - [92. Hostile clients](92-hostile-clients.md)
 - [94. The second audit](94-the-second-audit.md)
+- [210. The third audit](210-the-third-audit.md)
+- [211. What earlier audits showed](211-what-earlier-audits-showed.md)
 - [95. The whole stack in the simulator](95-the-whole-stack-in-the-simulator.md)
 - [97. Attacking leases, the understudy and work on the hub](97-attacking-the-hub.md)
 - [98. An independent review of the lower layers](98-a-review-of-the-lower-layers.md)
