@@ -53,7 +53,8 @@ pub(crate) struct Knowledge {
     haste: Haste,
     /// As of the last [`Knowledge::evidence`].
     slow_nodes: BTreeMap<NodeId, Slowness>,
-    /// Set by anything after which an epoch is likely to follow soon.
+    /// Set by anything after which an epoch is likely to follow soon. A lost packet counts: at the usual
+    /// pace there are too few heartbeats to tell whose losses they are.
     pub alarmed: bool,
     /// The highest epoch that a peer claims to have published.
     rumoured: Epoch,
@@ -171,6 +172,7 @@ impl Knowledge {
         let settings = &self.settings;
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, settings);
+        self.alarmed |= watch.link.delays.has_lost_at(exchange.ended);
         match &mut watch.shown {
             Some(shown) if shown.boot == header.boot => shown.stalled_for = header.stalled_for,
             other => (*other, watch.met_at, self.alarmed) = (Some(header.into()), self.now, true),
@@ -223,6 +225,7 @@ impl Knowledge {
             self.hear(report);
             let life = self.lives.get_mut(&token).expect("it was just heard");
             life.link.answered(exchange, &self.settings);
+            self.alarmed |= life.link.delays.has_lost_at(exchange.ended);
         }
     }
 
@@ -281,7 +284,10 @@ impl Knowledge {
         let (now, token) = (self.now, report.seat.token);
         let known = self.life(&report.seat).report.clone();
         self.alarmed |= known.as_ref().is_none_or(|known| {
+            // Whether its losses are its own shows only if this node asks often enough to have some too.
+            let loses_more = report.vigour.losses.now > known.vigour.losses.now;
             report.leaving && !known.leaving
+                || loses_more && known.sequence < report.sequence
                 || known.opening && !report.opening && known.sequence < report.sequence
         });
         let life = self.lives.get_mut(&token).expect("it was just looked up");

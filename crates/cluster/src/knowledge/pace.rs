@@ -50,6 +50,10 @@ impl Delays {
         }
     }
 
+    pub fn has_lost_at(&self, now: Instant) -> bool {
+        self.losses.back() == Some(&now)
+    }
+
     /// The mean of all but the worst, so that one pause of any length shows nothing. A request that has
     /// been `unanswered` for a while counts as well.
     pub fn typical(&self, now: Instant, unanswered: Duration) -> Duration {
