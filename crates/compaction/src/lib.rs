@@ -229,6 +229,9 @@ impl Compactor {
             self.counters.failures.fetch_add(1, Relaxed);
             tracing::warn!(%tree, %error, "{work} failed, and will be tried again");
         }
+        if *error == conclave_transaction::Error::NoSpace {
+            self.measure_room().await;
+        }
         self.runtime().sleep(self.settings.retry_pause).await;
     }
 }

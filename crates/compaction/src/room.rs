@@ -91,15 +91,18 @@ impl Compactor {
     }
 
     pub(crate) async fn keep_measuring_room(self) {
-        let (group, mut is_measured) = (self.database().forest().pages().group(), false);
+        self.measure_room().await;
         loop {
-            if !(is_measured && self.database().known_manifests().is_empty())
-                && let Ok(status) = group.status().await
-            {
-                self.room.set(Room::of(&status));
-                is_measured = true;
-            }
             self.runtime().sleep(self.settings.retry_pause).await;
+            if self.room.get().is_tight || !self.database().known_manifests().is_empty() {
+                self.measure_room().await;
+            }
+        }
+    }
+
+    pub(crate) async fn measure_room(&self) {
+        if let Ok(status) = self.database().forest().pages().group().status().await {
+            self.room.set(Room::of(&status));
         }
     }
 }
