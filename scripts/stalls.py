@@ -2,7 +2,7 @@
 """The longest wait of any payment through each failure at peak, on this machine.
 
 usage: stalls.py CONCLAVE [INSTANCES DISKS CONNECTIONS RATE PORT]
-The processes' logs are kept in $LOGS, if that is set.
+The ledger gets $HISTORY past transfers. The processes' logs are kept in $LOGS, if that is set.
 """
 import json, os, shutil, signal, subprocess, sys, tempfile, time
 
@@ -10,7 +10,7 @@ program, *given = sys.argv[1:]
 instances, disks, connections, rate, port = given + ["8", "24", "3000", "40000", "17000"][len(given):]
 scratch = tempfile.TemporaryDirectory()
 os.environ["CONCLAVE_DIR"] = f"{scratch.name}/cluster"
-SECONDS, RESULT = 76, f"{scratch.name}/run.json"
+SECONDS, RESULT = 92, f"{scratch.name}/run.json"
 
 
 def run(words):
@@ -21,10 +21,21 @@ def status():
     return json.loads(run("status --json"))
 
 
-def kill_hub():
+def hub_pid():
     all = status()["instances"]
     hub = next(it["activity"]["transactions"]["hub"]["node"] for it in all if it["activity"])
-    os.kill(all[hub - 1]["pid"], signal.SIGKILL)
+    return all[hub - 1]["pid"]
+
+
+def kill_hub():
+    os.kill(hub_pid(), signal.SIGKILL)
+
+
+def pause_hub():
+    pid = hub_pid()
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(3)
+    os.kill(pid, signal.SIGCONT)
 
 
 def restart_in_turn():
@@ -41,13 +52,13 @@ def kill_everything():
 
 
 # Each begins at its second, or when the one before has ended.
-PHASES = [(5, "no fault", None), (25, "hub killed", kill_hub), (35, "next hub killed", kill_hub),
+PHASES = [(0, "no fault", None), (25, "hub killed", kill_hub), (35, "next hub killed", kill_hub),
           (42, "both rejoin", lambda: run("up --detach")), (47, "all restarted in turn", restart_in_turn),
-          (68, "everything killed", kill_everything)]
+          (72, "hub paused", pause_hub), (83, "everything killed", kill_everything)]
 try:
     run(f"up --detach --instances {instances} --disks {disks} --cache 2GiB --port {port}")
-    run("bench --case customers --steps load --quiet")
-    flags = f"--rate {rate} --connections {connections} --warmup 0s --duration {SECONDS}s --json {RESULT}"
+    run(f"bench --case customers --history {os.environ.get('HISTORY', 0)} --steps load --quiet")
+    flags = f"--rate {rate} --connections {connections} --warmup 0s --patience 1s --duration {SECONDS}s --json {RESULT}"
     start = int(time.time()) + 4
     bench = subprocess.Popen([program, *f"bench --case customers --steps run --quiet --start-at {start} {flags}".split()],
                              stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -57,13 +68,11 @@ try:
         began.append(time.time() - start)
         act and act()
     bench.wait()
-    timeline = json.load(open(RESULT))["run"]["timeline"]
-    per_second = 4
-    for (_, name, _), first, last in zip(PHASES, began, began[1:] + [SECONDS]):
-        slices = timeline[int(first * per_second):int(last * per_second)]
-        slow = sum(it["p99_ms"] > 25 for it in slices) / per_second
-        longest = max((it["max_ms"] for it in slices), default=0)
-        print(f"{name:22} at {first:3.0f} s: longest {longest:5.0f} ms; p99 over 25 ms for {slow:.2f} s")
+    cuts = ",".join(f"{int(4 * second) / 4}" for second in began[1:])
+    told = [line for line in run(f"bench --merge {RESULT} --phases {cuts}").splitlines() if line.startswith("from")]
+    for (_, name, _), line in zip(PHASES, told):
+        print(f"{name:22} {line}")
+    print(run(f"bench --case customers --steps verify --quiet --acknowledged {RESULT}").splitlines()[-1])
     for epoch in status()["history"]:
         if epoch["evicts"] or epoch["events"][0] == "cold start":
             steps = [round(epoch[f"{step}_ms"] or 0) for step in ["detection", "fencing", "recovery"]]
