@@ -41,6 +41,8 @@ pub trait Host: Send + Sync {
 
     fn hurry(&self) {}
 
+    fn stay_alert(&self, _threads: usize) {}
+
     fn probe(&self, _name: &'static str) {}
 
     fn buggify(&self, _name: &'static str) -> bool {

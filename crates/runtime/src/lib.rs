@@ -137,6 +137,12 @@ impl Runtime {
         self.host.hurry();
     }
 
+    /// Says that many clients wait for a message that is about to come. For a millisecond or two, up to
+    /// so many threads poll instead of sleeping, if the machine has processors to spare.
+    pub fn stay_alert(&self, threads: usize) {
+        self.host.stay_alert(threads);
+    }
+
     /// Starts a task that runs until it ends or this handle's scope is dropped.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.host.spawn(Box::pin(self.tasks.adopt(Box::pin(future))));

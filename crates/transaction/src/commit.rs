@@ -214,6 +214,9 @@ impl Transaction {
         }
         let validated = self.validate_and_apply(Goal::Apply { note }).await?;
         self.note_rows();
+        if self.is_awaited() {
+            self.database.0.pages.hurry(validated.logged_at);
+        }
         // The next in a row's queue can start at once: its own record will follow this one.
         self.places = None;
         let Attempt { attached, patched, dropped_a_tree, .. } = std::mem::take(&mut self.attempt);

@@ -2,6 +2,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "this is where real clocks and threads come from")]
 
+mod alert;
 mod device;
 mod pool;
 mod threads;
@@ -185,6 +186,10 @@ impl Host for RealHost {
 
     fn hurry(&self) {
         self.pool.iter().for_each(|pool| pool.hurry());
+    }
+
+    fn stay_alert(&self, threads: usize) {
+        self.pool.iter().for_each(|pool| pool.stay_alert(threads));
     }
 
     fn parallelism(&self) -> usize {

@@ -26,6 +26,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle};
 
 use super::STACK_BYTES;
+use super::alert::Alert;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
 const PATIENCE: Duration = Duration::from_micros(400);
@@ -36,6 +37,8 @@ const HURRY: Duration = Duration::from_millis(5);
 const DRIVER_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker that has been in one poll for so long is no longer counted on.
 const STALL: Duration = Duration::from_millis(1);
+/// Between two looks at the queue, so that those who have work can take its lock.
+const SPINS: usize = 64;
 /// Counting those that have stepped aside.
 const THREADS_MAX: usize = 512;
 
@@ -62,6 +65,7 @@ struct State {
     /// When a worker last came for work.
     served_at: Instant,
     hurried_until: Instant,
+    alert: Alert,
     driver: Driver,
     /// When the task that each worker is polling began.
     workers: Vec<Option<Instant>>,
@@ -85,6 +89,11 @@ enum Duty {
     Run(Runnable),
     PollDriver,
     WaitInDriver,
+    /// In an alert, with nothing to do since then.
+    Poll {
+        since: Instant,
+        has_driver: bool,
+    },
     Sleep,
     End,
 }
@@ -106,6 +115,7 @@ impl Pool {
             backlog_since: None,
             served_at: now,
             hurried_until: now,
+            alert: Alert::new(thread::available_parallelism().map_or(1, usize::from), now),
             driver: Driver::FreeSince(now),
             workers: Vec::new(),
             sleepers: Vec::new(),
@@ -137,6 +147,14 @@ impl Pool {
     pub fn hurry(&self) {
         let state = &mut *self.state.lock();
         state.hurried_until = state.served_at + HURRY;
+    }
+
+    pub fn stay_alert(self: &Arc<Self>, workers: usize) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        state.alert.raise(workers, now);
+        if state.awake() < state.alert.workers(now) {
+            self.call_worker(state);
+        }
     }
 
     /// Lets another thread take the caller's place during `work`.
@@ -186,8 +204,7 @@ impl Pool {
     }
 
     fn call_worker(self: &Arc<Self>, mut state: MutexGuard<State>) {
-        let awake = state.workers.len() - state.sleepers.len();
-        if awake >= self.width + state.aside || state.is_closed {
+        if state.awake() >= self.width + state.aside || state.is_closed {
             return;
         }
         if let Some((_, thread)) = state.sleepers.pop() {
@@ -209,6 +226,7 @@ impl Pool {
                 Duty::Run(task) => self.run_tasks(worker, task),
                 Duty::PollDriver => self.drive(worker, tokio::task::yield_now()),
                 Duty::WaitInDriver => self.drive(worker, self.until_roused()),
+                Duty::Poll { since, has_driver } => self.poll(worker, since, has_driver),
                 Duty::Sleep => self.sleep(worker),
                 Duty::End => break,
             };
@@ -233,12 +251,27 @@ impl Pool {
     }
 
     fn drive(self: &Arc<Self>, worker: usize, until: impl Future<Output = ()>) -> Duty {
+        self.turn_driver(until);
+        self.next_duty(worker, true)
+    }
+
+    fn poll(self: &Arc<Self>, worker: usize, since: Instant, has_driver: bool) -> Duty {
+        if has_driver {
+            self.turn_driver(tokio::task::yield_now());
+        } else {
+            (0..SPINS).for_each(|_| std::hint::spin_loop());
+        }
+        let now = Instant::now();
+        self.state.lock().alert.note_poll(since, now);
+        self.next_duty(worker, has_driver)
+    }
+
+    fn turn_driver(self: &Arc<Self>, until: impl Future<Output = ()>) {
         DRIVEN.set(Arc::as_ptr(self));
         if let Some(driver) = &*self.driver.lock() {
             driver.block_on(until);
         }
         DRIVEN.set(std::ptr::null());
-        self.next_duty(worker, true)
     }
 
     fn until_roused(&self) -> impl Future<Output = ()> {
@@ -304,6 +337,10 @@ impl Pool {
 }
 
 impl State {
+    fn awake(&self) -> usize {
+        self.workers.len() - self.sleepers.len()
+    }
+
     fn patience(&self, now: Instant) -> Duration {
         if now < self.hurried_until { HURRIED_PATIENCE } else { PATIENCE }
     }
@@ -315,6 +352,11 @@ impl State {
             || now < self.hurried_until || !self.workers.iter().flatten().any(is_prompt);
         let duty = if self.queue.is_empty() && self.is_closed {
             return Duty::End;
+        } else if self.queue.is_empty() && self.awake() <= self.alert.workers(now) {
+            if free_for.is_none() {
+                return Duty::Poll { since: now, has_driver: false };
+            }
+            Duty::Poll { since: now, has_driver: true }
         } else if self.queue.is_empty() && free_for.is_some() && is_needed() {
             Duty::WaitInDriver
         } else if free_for.is_some_and(|time| time > DRIVER_INTERVAL) {

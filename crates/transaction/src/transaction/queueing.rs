@@ -9,6 +9,9 @@ use crate::database::Shared;
 use crate::queue::{PLACES_MAX, Places, Purpose, RowHash, hash_of};
 use crate::{Error, Result};
 
+/// While a contended row is held, its holder's next statement should not wait behind those of others.
+const ALERT_THREADS: usize = 3;
+
 /// How a commit treats the rows that other transactions have been shown.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Courtesy {
@@ -101,6 +104,9 @@ impl Transaction {
         let Shared { runtime, settings, .. } = &*self.database.0;
         if let Some(places) = &mut self.places {
             places.note_activity(runtime.now(), settings.idle_holder_limit);
+            if places.has_waited {
+                runtime.stay_alert(ALERT_THREADS);
+            }
         }
     }
 

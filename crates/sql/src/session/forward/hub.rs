@@ -133,9 +133,11 @@ impl Script {
 
     /// The reply for a remote session whose new steps have all been answered.
     fn pause(&mut self) -> Vec<u8> {
+        let is_awaited = self.work.transaction.is_awaited();
         let Work { answers, drawn, tape, .. } = &mut self.work;
         let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
-        let reply = codec::encode(&Reply::Paused { answers: answers.held(), drawn, draws });
+        let reply =
+            codec::encode(&Reply::Paused { answers: answers.held(), drawn, draws, is_awaited });
         answers.release(true, |_| ());
         reply
     }

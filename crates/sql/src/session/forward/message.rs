@@ -86,6 +86,8 @@ pub(super) enum Reply<'a> {
         answers: &'a [u8],
         drawn: Cow<'a, Drawn>,
         draws: Cow<'a, Draws>,
+        /// Others probably wait for its rows.
+        is_awaited: bool,
     },
     /// It is still waiting for a row, or for its turn. Send the same again.
     Queued,

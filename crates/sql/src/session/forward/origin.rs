@@ -70,7 +70,10 @@ impl Script {
                     self.work.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
-                Reply::Paused { answers, drawn, draws } => {
+                Reply::Paused { answers, drawn, draws, is_awaited } => {
+                    if is_awaited {
+                        runtime.stay_alert(1);
+                    }
                     (self.work.drawn, self.work.tape.draws) =
                         (drawn.into_owned(), draws.into_owned());
                     self.note_away(engine);
