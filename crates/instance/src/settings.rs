@@ -58,6 +58,7 @@ impl Settings {
         runs.run_bytes = (capacity / 128 / extent * extent).clamp(extent, runs.run_bytes);
         pages.redo.capacity_bytes = instance.redo.0;
         pages.redo_target_bytes = tuning.redo_target.map(|target| target.0);
+        pages.leftover_redo_bytes.take_if(|_| tuning.redo_target.is_some());
         // Whoever asks for more redo would otherwise have it all read twice in a recovery.
         let survivors = (config.instances.len() as u64 - 1).max(1);
         let share = pages.redo_target_bytes.unwrap_or_default() / survivors;

@@ -32,6 +32,8 @@ pub struct Settings {
     /// The most redo that the cluster aims to keep, and so that a recovery has to read. Without
     /// it: 1 GiB, or what the survivors of one failure can recover in one pass if that is less.
     pub redo_target_bytes: Option<u64>,
+    /// A round also begins once logs that have stopped growing hold this much.
+    pub leftover_redo_bytes: Option<u64>,
     /// The longest that redo waits for a checkpoint round to begin.
     pub checkpoint_interval: Duration,
     /// The longest that a round spreads its writes.
@@ -74,6 +76,7 @@ impl Default for Settings {
             requests_max: 16_384,
             blocked_limit: Duration::from_millis(8500),
             redo_target_bytes: None,
+            leftover_redo_bytes: Some(16 * MIB),
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_duration: Duration::from_secs(30),
             checkpoint_tick: Duration::from_millis(25),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use conclave_redo::LogSpan;
+use conclave_runtime::Instant;
 
 use crate::cache::Round;
 use crate::checkpoint::Checkpointer;
@@ -19,6 +20,35 @@ struct Policy {
     target_bytes: f64,
     interval: Duration,
     duration: Duration,
+}
+
+/// Redo in logs that have all but stopped growing, as after a load. No standby follows those, so a
+/// failover would have to read them, and nothing else would begin a round for a long while.
+struct Leftovers {
+    limit: Option<u64>,
+    /// When the logs were last measured, and what they then held.
+    measured: (Instant, Vec<Usage>),
+}
+
+impl Leftovers {
+    const PERIOD: Duration = Duration::from_secs(2);
+    /// A log that grows by less than this part of the limit in a period has all but stopped.
+    const TRICKLE: u64 = 32;
+
+    /// The longest log is left out, since it is probably the one that is followed.
+    fn are_large(&mut self, logs: &[Usage], now: Instant) -> bool {
+        let Some(limit) = self.limit.filter(|_| now >= self.measured.0 + Self::PERIOD) else {
+            return false;
+        };
+        let (_, earlier) = std::mem::replace(&mut self.measured, (now, logs.to_vec()));
+        let mut logs = Vec::from_iter(earlier.iter().zip(logs));
+        logs.sort_by_key(|(_, log)| log.used);
+        logs.pop();
+        logs.retain(|(before, log)| {
+            log.has_news && log.used <= before.used + limit / Self::TRICKLE
+        });
+        logs.iter().map(|(_, log)| log.used).sum::<u64>() > limit
+    }
 }
 
 impl Policy {
@@ -77,7 +107,10 @@ impl Checkpointer {
         self.await_inbox(|inbox| inbox.usage.len() == roster.members.len()).await;
         loop {
             let idle_since = self.context.runtime.now();
+            let limit = self.context.settings.leftover_redo_bytes;
+            let mut leftovers = Leftovers { limit, measured: (idle_since, usage()) };
             while dead_logs.is_empty()
+                && !leftovers.are_large(&usage(), self.context.runtime.now())
                 && !policy.is_due(&usage(), self.context.runtime.now() - idle_since)
             {
                 self.context.runtime.sleep(self.context.settings.checkpoint_tick).await;
@@ -142,6 +175,19 @@ mod tests {
         assert!(policy().is_due(&[log(0, 100), log(61, 100)], SECOND));
         assert!(policy().is_due(&[log(1, 9000)], 100 * SECOND));
         assert!(!policy().is_due(&[log(0, 9000)], 100 * SECOND));
+    }
+
+    #[test]
+    fn a_round_is_due_for_what_lies_in_quiet_logs_but_the_longest() {
+        let are_large = |before: [u64; 3], after: [u64; 3]| {
+            let [before, after] = [before, after].map(|logs| logs.map(|used| log(used, 9000)));
+            let measured = (Instant::default(), before.into());
+            Leftovers { limit: Some(320), measured }
+                .are_large(&after, Instant::default() + 2 * SECOND)
+        };
+        assert!(are_large([200, 200, 400], [200, 210, 900]));
+        assert!(!are_large([200, 200, 400], [200, 250, 900]));
+        assert!(!are_large([100, 100, 900], [100, 100, 900]));
     }
 
     #[test]
