@@ -1,17 +1,15 @@
 //! How many idle workers poll instead of sleeping (journal 242).
 //!
 //! That pays only while a processor is free for each. On a full machine it does harm, since the kernel
-//! favours a thread that wakes over one that has been running. So a worker that finds that it lost its
-//! processor ends the polling for much longer than it was away.
+//! favours a thread that wakes over one that has been running.
 
 use std::time::{Duration, Instant};
 
 const SPAN: Duration = Duration::from_millis(2);
 
-/// A poll that finds nothing takes a few microseconds.
-const LONGEST_POLL: Duration = Duration::from_micros(500);
-const REST_PER_ABSENCE: u32 = 20;
-const LONGEST_REST: Duration = Duration::from_millis(200);
+/// How often the machine's idle time is looked at, and how many processors must have been idle.
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+const IDLE_CORES_MIN: u32 = 2;
 
 const CORES_PER_WORKER: usize = 4;
 
@@ -19,16 +17,23 @@ pub(super) struct Alert {
     workers_max: usize,
     workers: usize,
     until: Instant,
-    rests_until: Instant,
+    /// When the machine's idle time was last read, and what it was.
+    reviewed: (Instant, Duration),
+    has_room: bool,
 }
 
 impl Alert {
-    pub fn new(cores: usize, now: Instant) -> Self {
-        Self { workers_max: cores / CORES_PER_WORKER, workers: 0, until: now, rests_until: now }
+    pub fn new(cores: usize, now: Instant, idle: Duration) -> Self {
+        let workers_max = cores / CORES_PER_WORKER;
+        Self { workers_max, workers: 0, until: now, reviewed: (now, idle), has_room: false }
     }
 
-    pub fn raise(&mut self, workers: usize, now: Instant) {
-        if now >= self.rests_until {
+    pub fn raise(&mut self, workers: usize, now: Instant, idle: impl FnOnce() -> Duration) {
+        if now >= self.reviewed.0 + REVIEW_PERIOD {
+            let (then, idle_then) = std::mem::replace(&mut self.reviewed, (now, idle()));
+            self.has_room = self.reviewed.1 >= idle_then + (now - then) * IDLE_CORES_MIN;
+        }
+        if self.has_room {
             self.workers = workers.max(self.workers(now)).min(self.workers_max);
             self.until = now + SPAN;
         }
@@ -36,13 +41,6 @@ impl Alert {
 
     pub fn workers(&self, now: Instant) -> usize {
         if now < self.until { self.workers } else { 0 }
-    }
-
-    pub fn note_poll(&mut self, began: Instant, now: Instant) {
-        if now - began > LONGEST_POLL {
-            self.until = now;
-            self.rests_until = now + ((now - began) * REST_PER_ABSENCE).min(LONGEST_REST);
-        }
     }
 }
 
@@ -54,14 +52,11 @@ mod tests {
     fn workers_poll_briefly_and_only_on_a_machine_with_room() {
         let start = Instant::now();
         let at = |millis| start + Duration::from_millis(millis);
-        let (mut small, mut large) = (Alert::new(2, start), Alert::new(8, start));
-        small.raise(3, at(0));
-        large.raise(3, at(0));
-        assert_eq!([small.workers(at(1)), large.workers(at(1)), large.workers(at(2))], [0, 2, 0]);
-        large.note_poll(at(2), at(5));
-        for (time, workers) in [(50, 0), (70, 1)] {
-            large.raise(1, at(time));
-            assert_eq!(large.workers(at(time)), workers);
+        for (cores, idle_millis, workers) in [(32, 900, 3), (8, 500, 2), (3, 300, 0), (32, 150, 0)]
+        {
+            let mut alert = Alert::new(cores, start, Duration::ZERO);
+            alert.raise(3, at(100), || Duration::from_millis(idle_millis));
+            assert_eq!([alert.workers(at(101)), alert.workers(at(102))], [workers, 0]);
         }
     }
 }

@@ -27,6 +27,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::STACK_BYTES;
 use super::alert::Alert;
+use super::threads::idle_time;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
 const PATIENCE: Duration = Duration::from_micros(400);
@@ -89,11 +90,8 @@ enum Duty {
     Run(Runnable),
     PollDriver,
     WaitInDriver,
-    /// In an alert, with nothing to do since then.
-    Poll {
-        since: Instant,
-        has_driver: bool,
-    },
+    /// In an alert, while another has the driver.
+    Spin,
     Sleep,
     End,
 }
@@ -115,7 +113,11 @@ impl Pool {
             backlog_since: None,
             served_at: now,
             hurried_until: now,
-            alert: Alert::new(thread::available_parallelism().map_or(1, usize::from), now),
+            alert: Alert::new(
+                thread::available_parallelism().map_or(1, usize::from),
+                now,
+                idle_time(),
+            ),
             driver: Driver::FreeSince(now),
             workers: Vec::new(),
             sleepers: Vec::new(),
@@ -151,7 +153,7 @@ impl Pool {
 
     pub fn stay_alert(self: &Arc<Self>, workers: usize) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        state.alert.raise(workers, now);
+        state.alert.raise(workers, now, idle_time);
         if state.awake() < state.alert.workers(now) {
             self.call_worker(state);
         }
@@ -226,7 +228,7 @@ impl Pool {
                 Duty::Run(task) => self.run_tasks(worker, task),
                 Duty::PollDriver => self.drive(worker, tokio::task::yield_now()),
                 Duty::WaitInDriver => self.drive(worker, self.until_roused()),
-                Duty::Poll { since, has_driver } => self.poll(worker, since, has_driver),
+                Duty::Spin => self.spin(worker),
                 Duty::Sleep => self.sleep(worker),
                 Duty::End => break,
             };
@@ -251,27 +253,17 @@ impl Pool {
     }
 
     fn drive(self: &Arc<Self>, worker: usize, until: impl Future<Output = ()>) -> Duty {
-        self.turn_driver(until);
-        self.next_duty(worker, true)
-    }
-
-    fn poll(self: &Arc<Self>, worker: usize, since: Instant, has_driver: bool) -> Duty {
-        if has_driver {
-            self.turn_driver(tokio::task::yield_now());
-        } else {
-            (0..SPINS).for_each(|_| std::hint::spin_loop());
-        }
-        let now = Instant::now();
-        self.state.lock().alert.note_poll(since, now);
-        self.next_duty(worker, has_driver)
-    }
-
-    fn turn_driver(self: &Arc<Self>, until: impl Future<Output = ()>) {
         DRIVEN.set(Arc::as_ptr(self));
         if let Some(driver) = &*self.driver.lock() {
             driver.block_on(until);
         }
         DRIVEN.set(std::ptr::null());
+        self.next_duty(worker, true)
+    }
+
+    fn spin(self: &Arc<Self>, worker: usize) -> Duty {
+        (0..SPINS).for_each(|_| std::hint::spin_loop());
+        self.next_duty(worker, false)
     }
 
     fn until_roused(&self) -> impl Future<Output = ()> {
@@ -354,9 +346,9 @@ impl State {
             return Duty::End;
         } else if self.queue.is_empty() && self.awake() <= self.alert.workers(now) {
             if free_for.is_none() {
-                return Duty::Poll { since: now, has_driver: false };
+                return Duty::Spin;
             }
-            Duty::Poll { since: now, has_driver: true }
+            Duty::PollDriver
         } else if self.queue.is_empty() && free_for.is_some() && is_needed() {
             Duty::WaitInDriver
         } else if free_for.is_some_and(|time| time > DRIVER_INTERVAL) {

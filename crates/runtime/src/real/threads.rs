@@ -75,9 +75,11 @@ pub(super) fn polling<R>(poll: impl FnOnce() -> R) -> R {
     })
 }
 
-fn idle_time() -> Option<Duration> {
-    let text = std::fs::read_to_string("/proc/uptime").ok()?;
-    Duration::try_from_secs_f64(text.split_whitespace().nth(1)?.parse().ok()?).ok()
+/// Of all the machine's processors together, since it started. Zero if the kernel does not say.
+pub(super) fn idle_time() -> Duration {
+    let text = std::fs::read_to_string("/proc/uptime").unwrap_or_default();
+    let seconds = text.split_whitespace().nth(1).and_then(|it| it.parse().ok());
+    seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()).unwrap_or_default()
 }
 
 pub(super) fn usage() -> ThreadUsage {
@@ -97,7 +99,7 @@ pub(super) fn usage() -> ThreadUsage {
     ThreadUsage {
         running: *running,
         waiting: *waiting,
-        idle: idle_time().unwrap_or_default(),
+        idle: idle_time(),
         is_blocked: is_one_asleep && !is_one_at_work,
     }
 }
