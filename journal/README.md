@@ -161,6 +161,9 @@ Entries stay as they were written, and many use words that the code has since gi
 - [123. A disk that was away while an instance died](123-a-disk-that-missed-a-death.md)
 - [124. The next hub, and instances that join together](124-a-second-standby.md)
 - [240. The scenarios on separate machines](240-scenarios-by-timetable.md)
+- [241. A silent hub goes early](241-a-silent-hub.md)
+- [242. Holding a hot row](242-holding-a-hot-row.md)
+- [243. 08007 without a fault](243-unknown-without-a-fault.md)
 - [155. Backups that share their files](155-backups-that-share-their-files.md)
 - [156. Headroom for deletes](156-headroom-for-deletes.md)
 - [157. Checking runs, old disks, and two failing seeds](157-checking-runs-and-two-failures.md)
