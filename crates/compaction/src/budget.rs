@@ -17,12 +17,17 @@ const ADDED_PER_REMOVED: u64 = 4;
 const PACE_PER_GROWTH: f64 = 4.0;
 const TICKS_REMEMBERED: f64 = 20.0;
 
+/// Each flush of promoted rows gives them back this part of their room.
+const PROMOTED_REGAIN: u64 = 128;
+
 /// How each tree has grown since its last flush.
 #[derive(Default)]
 pub(crate) struct Budget {
     trees: BTreeMap<TreeId, Growth>,
     /// What has been added to all of them lately, fading.
     recent_bytes: f64,
+    /// How much less than `Settings::promoted_bytes` the cache has room for.
+    promoted_cut: u64,
 }
 
 impl Budget {
@@ -80,10 +85,27 @@ impl Budget {
             let is_worth_it = bytes(growth) * trees().count() as u64 >= total;
             (total >= limit && is_worth_it).then_some(tree)
         };
-        let tree = largest(|growth| growth.added, settings.delta_bytes)
-            .or_else(|| largest(|growth| growth.promoted, settings.promoted_bytes))?;
+        let tree = match largest(|growth| growth.added, settings.delta_bytes) {
+            Some(tree) => tree,
+            None => {
+                let limit = settings.promoted_bytes - self.promoted_cut;
+                let tree = largest(|growth| growth.promoted, limit)?;
+                self.promoted_cut = self.promoted_cut.saturating_sub(limit / PROMOTED_REGAIN);
+                tree
+            }
+        };
         self.trees.remove(&tree);
         Some(tree)
+    }
+
+    /// The leaves of `tree` have outgrown the cache, and are being flushed. If that was from promoted
+    /// rows, those get less room.
+    pub fn note_oversized(&mut self, tree: TreeId, settings: &Settings) {
+        let promoted: u64 = self.trees.values().map(|growth| growth.promoted).sum();
+        if self.trees.remove(&tree).is_some_and(|growth| growth.promoted > growth.added) {
+            let limit = (promoted / 2).max(settings.delta_bytes / 2);
+            self.promoted_cut = settings.promoted_bytes.saturating_sub(limit);
+        }
     }
 }
 

@@ -138,6 +138,7 @@ impl Compactor {
         }
         let is_wanted = !self.room.get().is_full && self.settings.promoted_bytes < u64::MAX;
         let oversized = usage.take_oversized(|tree| is_wanted && may(tree));
+        oversized.inspect(|&tree| budget.note_oversized(tree, &self.settings));
         let grown = || Some((budget.take_due(&self.settings, may)?, Take::All));
         oversized.map(|tree| (tree, Take::AllAndLeaves)).or_else(grown)
     }

@@ -159,17 +159,21 @@ impl Levels {
 
     /// The newest entry of `key`, which has no value if it is a tombstone.
     pub async fn entry(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
-        let entry = match &self.candidates(key)[..] {
-            [] => None,
-            [run] => Box::pin(run.get(key)).await?,
-            // Most of these are false positives, so all of them would be read anyway.
-            runs => try_join_all(runs.iter().map(|run| run.get(key)))
-                .await?
-                .into_iter()
-                .flatten()
-                .next(),
-        };
-        Ok(entry)
+        // A run that has passed a good filter most likely has the key, and hides the older ones. Without
+        // one it most likely has not, so the next is read at the same time.
+        for wave in self.candidates(key).split_inclusive(|run| run.has_good_filter()) {
+            let entry = match wave {
+                [run] => Box::pin(run.get(key)).await?,
+                runs => {
+                    let entries = try_join_all(runs.iter().map(|run| run.get(key))).await?;
+                    entries.into_iter().flatten().next()
+                }
+            };
+            if entry.is_some() {
+                return Ok(entry);
+            }
+        }
+        Ok(None)
     }
 
     /// The part of `range` after the last key that any run may have in it, from memory alone.

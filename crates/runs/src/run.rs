@@ -21,6 +21,9 @@ use crate::{Error, Result, Store, ends};
 /// What a block typically adds to its segment's index.
 const INDEX_BYTES_PER_BLOCK: u64 = 8;
 
+/// With so many, one absent key in eight passes.
+const GOOD_PLANES: usize = 3;
+
 /// A run as one instance has it. Nothing is read until it is needed.
 pub struct Run {
     meta: RunMeta,
@@ -115,6 +118,10 @@ impl Run {
         }
         let passes = |plane: &Parts| filter::may_contain(&plane[segment], hash);
         if resident.planes.iter().all(passes) { Probe::Maybe } else { Probe::Filtered }
+    }
+
+    pub(crate) fn has_good_filter(&self) -> bool {
+        self.resident.load().planes.len() >= GOOD_PLANES
     }
 
     /// The entry for `key`, which is `None` for a tombstone.
