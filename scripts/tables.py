@@ -40,12 +40,19 @@ def update_first(count):
     return f"\\set n random(1, {count})\nUPDATE rows SET count = count + 1 WHERE id = :n;"
 
 
+def several(count):
+    """Tables that would each fit the default cache here, and together do not."""
+    fill = [it for n in range(count) for it in (ROWS.replace("rows", f"rows{n}"), f"INSERT INTO rows{n} SELECT n, 0, repeat('r', 100) FROM generate_series(1, 80000) n")]
+    return fill, ["\n".join(update_first(80_000).replace("rows", f"rows{n}") for n in range(count))] * 3
+
+
 # The statements that fill the table, and the phases.
 CASES = {
     "queue": (jobs(1000), [f"{ENQUEUE}\n{DEQUEUE}"] * 2),
     "backlog": (jobs(300_000), [DEQUEUE, DEQUEUE, f"{ENQUEUE}\n{DEQUEUE}", f"{ENQUEUE}\n{DEQUEUE}"]),
     "inserted": (rows(1000), [update(1)] * 3),
     "loaded": (rows(ROW_COUNT), [update(1)] * 3),
+    "several": several(6),
     "warmed": (rows(1000), [update_first(30_000)] * 3),
     "scattered": (rows(1000), [update(64)] * 3),
 }
