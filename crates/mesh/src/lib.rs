@@ -59,7 +59,6 @@ pub enum Channel {
     Transaction,
     Forward,
     Placement,
-    Checkpoint,
     Backup,
     RedoCheck,
     Runs,

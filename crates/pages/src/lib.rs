@@ -45,7 +45,7 @@
 //! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //!
-//! Mutexes are taken in the order: gate; one directory partition, one holder or the deposits; latches
+//! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.
 
 mod age;

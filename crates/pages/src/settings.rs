@@ -44,8 +44,6 @@ pub struct Settings {
     pub write_batch_pages: usize,
     /// Such batches in flight, for a checkpoint and again for eviction.
     pub write_batches: usize,
-    /// Neighbouring pages that one member coalesces from their owners, to write them together.
-    pub section_pages: u64,
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
     pub recovery_bytes: u64,
@@ -82,7 +80,6 @@ impl Default for Settings {
             checkpoint_tick: Duration::from_millis(25),
             write_batch_pages: 256,
             write_batches: 4,
-            section_pages: 256,
             recovery_bytes: 384 * MIB,
             image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,

@@ -56,7 +56,6 @@ impl Setup {
             checkpoint_tick: millis(&[10, 50]),
             write_batch_pages: *world.choose(&[1, 8, 256]),
             write_batches: *world.choose(&[1, 4]),
-            section_pages: *world.choose(&[4, 16, 256]),
             recovery_bytes: *world.choose(&[256, 16_384]) * KIB,
             scan_chunk_bytes: *world.choose(&[8 << 10, 128 << 10]),
             image_after_changes: *world.choose(&[3, 20, 2048]),

@@ -69,8 +69,6 @@ bugs! {
     CutLogEarly,
     /// A checkpoint overlooks dirty pages that move between instances during it.
     OverlookMovingPages,
-    /// Recovery goes ahead while copies from a dead owner are still on their way to the disk.
-    CoalescePastReconfiguration,
     /// A standby rebuilds a page from its standby copy although later changes may have been cut.
     TrustOldStandbyCopies,
 

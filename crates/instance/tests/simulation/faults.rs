@@ -34,7 +34,7 @@ const MOMENTS: &[&str] = &[
     "redo: ",
     "pages: ",
     "pages: a dead log",
-    "pages: a section",
+    "pages: a checkpoint is",
     "tree: ",
     "snapshot: ",
     "snapshot: an answer",
@@ -57,7 +57,7 @@ const MOMENTS_OF_A_HUB: &[&str] = &[
     "sql: forwarded",
     "sql: forwarded",
     "sql: forwarded",
-    "pages: a section",
+    "pages: a checkpoint is",
     "snapshot: before-images",
     "sql: an interactive",
 ];

@@ -6,14 +6,13 @@ use conclave_types::{Epoch, NodeId};
 
 use crate::cache::Round;
 use crate::peers::message::ToCheckpointer;
-use crate::peers::report::{Progress, Stage, Tally, Usage};
+use crate::peers::report::{Progress, Stage, Usage};
 
 #[derive(Default)]
 pub(super) struct Inbox {
     pub generation: Epoch,
     pub usage: BTreeMap<NodeId, Usage>,
     pub pace: (Round, Progress),
-    pub tallies: BTreeMap<NodeId, Tally>,
     pub stages: BTreeMap<NodeId, (Round, Stage)>,
     pub cut: Round,
 }
@@ -23,7 +22,6 @@ impl Inbox {
         match message {
             ToCheckpointer::Usage(usage) => drop(self.usage.insert(from, usage)),
             ToCheckpointer::Pace(round, progress) => self.pace = (round, progress),
-            ToCheckpointer::Tally(tally) => drop(self.tallies.insert(from, tally)),
             ToCheckpointer::Reached(round, stage) => drop(self.stages.insert(from, (round, stage))),
             ToCheckpointer::Cut(round) => {
                 assert_eq!(self.pace.0, round, "pages invariant 5: a round cuts before it begins");

@@ -10,7 +10,6 @@
 //! A round belongs to one generation and begins only after its recovery, so no log is cut while it
 //! is being read.
 
-mod coalesce;
 mod coordinator;
 mod inbox;
 
@@ -22,11 +21,9 @@ use conclave_redo::{LogSpan, Lsn, Redo};
 use conclave_runtime::{Bug, Watched};
 use conclave_storage::Priority;
 use conclave_types::{Epoch, NodeId};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::cache::{BufferCache, Round};
-use crate::checkpoint::coalesce::{Deposits, Plan};
 use crate::checkpoint::inbox::Inbox;
 use crate::context::Context;
 use crate::disk::PageWriter;
@@ -54,8 +51,7 @@ pub(crate) struct Checkpointer {
     writer: Arc<PageWriter>,
     standby: Arc<Standby>,
     inbox: Watched<Inbox>,
-    deposits: Mutex<Deposits>,
-    /// Shared by the cuts and coalesced writes under way, which a new generation must wait for.
+    /// Shared by the cuts under way, which a new generation must wait for.
     unfinished: Arc<tokio::sync::RwLock<()>>,
     /// The last round finished here, and the end of the log when it began.
     finished: Watched<(Round, Lsn)>,
@@ -73,7 +69,7 @@ impl Checkpointer {
         writer: &Arc<PageWriter>,
         standby: &Arc<Standby>,
     ) -> Arc<Self> {
-        let (inbox, deposits, unfinished, finished, awaited) = Default::default();
+        let (inbox, unfinished, finished, awaited) = Default::default();
         Arc::new(Self {
             context: context.clone(),
             cache: cache.clone(),
@@ -83,7 +79,6 @@ impl Checkpointer {
             writer: writer.clone(),
             standby: standby.clone(),
             inbox,
-            deposits,
             unfinished,
             finished,
             awaited,
@@ -103,7 +98,7 @@ impl Checkpointer {
         });
     }
 
-    /// This member's log, once the cuts and the coalesced writes of earlier generations have ended.
+    /// This member's log, once the cuts of earlier generations have ended.
     pub async fn settled_log(&self) -> LogSpan {
         let _all_finished = self.unfinished.write().await;
         self.redo.span()
@@ -210,17 +205,13 @@ impl Checkpointer {
         round: Round,
         batches: &Arc<Semaphore>,
     ) {
-        let plan = self.plan_round(roster, round).await;
+        self.meet(roster, round, Stage::Begun).await;
         self.standby.note_round_begun().await;
         if self.context.runtime.buggify("pages: leave all writes to the close of a round") {
-            return self.meet(roster, round, Stage::Coalesced).await;
+            return self.meet(roster, round, Stage::Paced).await;
         }
-        tokio::join!(
-            biased;
-            self.coalesce_all(roster, round, &plan),
-            self.write_at_pace(round, &plan, batches),
-        );
-        self.meet(roster, round, Stage::Coalesced).await;
+        self.write_at_pace(round, batches).await;
+        self.meet(roster, round, Stage::Paced).await;
 
         // What is left at the close delays those who ask for it, so leave little.
         for _ in 0..2 {
@@ -231,13 +222,11 @@ impl Checkpointer {
         }
     }
 
-    /// Writes the pages that nobody coalesces. It goes in order of page, like everyone else, so that
-    /// few slip past by moving.
-    async fn write_at_pace(self: &Arc<Self>, round: Round, plan: &Plan, batches: &Arc<Semaphore>) {
+    /// It goes in order of page, like everyone else, so that few slip past by moving.
+    async fn write_at_pace(self: &Arc<Self>, round: Round, batches: &Arc<Semaphore>) {
         for step in 0..STEPS {
             let is_last = self.inbox.read(|inbox| inbox.pace.1) == Progress::ALL;
             let mut pages = self.cache.pages_behind(round).await;
-            pages.retain(|&page| !plan.covers(page, &self.context.settings));
             if !is_last && !pages.is_empty() {
                 let quota = pages.len().div_ceil(STEPS - step);
                 pages.select_nth_unstable(quota - 1);

@@ -18,14 +18,14 @@ use crate::page::{self, Mode, PageId, Version};
 
 /// Copies of pages, in order, whose frames are marked as being written.
 #[derive(Default)]
-pub(crate) struct Batch {
-    pub pages: Vec<(PageId, Version)>,
+struct Batch {
+    pages: Vec<(PageId, Version)>,
     blocks: Vec<u8>,
     logged_at: Lsn,
 }
 
 impl Batch {
-    pub fn ids(&self) -> Vec<PageId> {
+    fn ids(&self) -> Vec<PageId> {
         self.pages.iter().map(|&(page, _)| page).collect()
     }
 }
@@ -75,6 +75,12 @@ impl PageWriter {
         let batch = self.copy_dirty(pages.into_iter());
         let pages = batch.ids();
         let blocks = self.seal(batch).await?;
+        if priority == Priority::Background {
+            self.context.runtime.probe("pages: a checkpoint is writing a batch");
+            if self.context.runtime.buggify("pages: dawdle with a checkpoint's pages") {
+                self.context.runtime.sleep(self.context.settings.dawdle()).await;
+            }
+        }
         let observe = |is_in_flight| {
             for &page in &pages {
                 self.context.observe(|| Event::Writing {
@@ -92,7 +98,7 @@ impl PageWriter {
     }
 
     /// The first step of a write. [`PageWriter::end_writes`] must follow.
-    pub fn copy_dirty(&self, pages: impl Iterator<Item = PageId>) -> Batch {
+    fn copy_dirty(&self, pages: impl Iterator<Item = PageId>) -> Batch {
         let mut batch = Batch::default();
         batch.blocks.reserve(pages.size_hint().0 * BLOCK_SIZE);
         for page in pages {
@@ -108,7 +114,7 @@ impl PageWriter {
     }
 
     /// Returns the batch's blocks once they may leave.
-    pub async fn seal(&self, mut batch: Batch) -> Result<Vec<u8>, Error> {
+    async fn seal(&self, mut batch: Batch) -> Result<Vec<u8>, Error> {
         batch.blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
         if !self.context.runtime.planted(Bug::WriteBeforeRedo) {
             self.redo.durable(batch.logged_at).await?;
@@ -124,7 +130,7 @@ impl PageWriter {
         Ok(batch.blocks)
     }
 
-    pub fn end_writes(&self, pages: &[PageId]) {
+    fn end_writes(&self, pages: &[PageId]) {
         pages.iter().for_each(|&page| self.locks.finish_write(page));
         self.batch_written.notify_waiters();
     }

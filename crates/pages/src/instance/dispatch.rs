@@ -41,8 +41,6 @@ impl Instance {
             recovery.receive_findings(&bytes);
             std::future::ready(Vec::new())
         });
-        let checkpointer = self.checkpointer.clone();
-        mesh.serve_calls(Channel::Checkpoint, move |from, it| checkpointer.deposit(from, &it));
         let instance = self.clone();
         mesh.serve_calls(Channel::Pages, move |_, it| instance.clone().answer(it));
     }
@@ -88,9 +86,6 @@ impl Instance {
             }
             Message::ToHolder(page, it) => self.locks.tell_holder(generation, page, it, image),
             Message::ToBorrower(number, loan) => self.locks.receive_loan(number, loan, image),
-            Message::ToDepositor(round, section) => {
-                self.checkpointer.end_deposit(sender, round, section)
-            }
             Message::ToRecovery(it) => self.recovery.receive(generation, from, it),
             Message::ToCheckpointer(it) => self.checkpointer.receive(generation, from, it),
         }

@@ -63,7 +63,6 @@ impl Instance {
         self.recovery.adopt(generation);
         self.checkpointer.adopt(generation);
         self.locks.adopt(roster);
-        self.checkpointer.reclaim_deposits(roster);
         self.recovery.say_begun(roster);
         self.open_gate(roster);
     }

@@ -12,7 +12,7 @@ use crate::cache::Round;
 use crate::cache::image;
 use crate::clock::Clock;
 use crate::page::{Body, Mode, PageId, Version};
-use crate::peers::report::{Cover, Progress, Section, Stage, Tally, Usage};
+use crate::peers::report::{Cover, Progress, Stage, Usage};
 use crate::peers::roster::{Partition, Roster};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,8 +30,6 @@ pub(crate) enum Message {
     ToPartition(Partition, ToPartition),
     /// The answer to a [`ToDirectory::Borrow`] with this number.
     ToBorrower(u64, Loan),
-    /// The pages that the receiver gave the sender for this section are on disk.
-    ToDepositor(Round, Section),
     ToRecovery(ToRecovery),
     ToCheckpointer(ToCheckpointer),
 }
@@ -149,8 +147,6 @@ pub(crate) enum ToCheckpointer {
     Usage(Usage),
     /// From the coordinator: this round has begun, and this much of it should be done by now.
     Pace(Round, Progress),
-    /// Where the sender's dirty pages were when the round began.
-    Tally(Tally),
     Reached(Round, Stage),
     /// From the coordinator: all have written, so redo from before the round can go.
     Cut(Round),

@@ -22,8 +22,10 @@ impl Progress {
 /// How far a member has got in a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// It has written the sections that it was to coalesce.
-    Coalesced,
+    /// It marks the pages that become dirty with this round.
+    Begun,
+    /// It has made its one pass over the pages, at the round's pace.
+    Paced,
     /// It will send on no more pages that were dirty before the round.
     Closed,
     /// It has no such pages left.
@@ -42,14 +44,6 @@ pub(crate) struct Usage {
     /// Whether somebody is waiting for a checkpoint.
     pub is_urgent: bool,
 }
-
-number_type! {
-    /// A run of `section_pages` pages.
-    Section(u64)
-}
-
-/// How many of a section's pages a member has to write.
-pub(crate) type Tally = Vec<(Section, u64)>;
 
 /// A standby's word that its standby copies stand for a dead member's log up to a position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -119,7 +119,7 @@ fn recovery_can_be_interrupted_anywhere() {
 #[test]
 fn pages_in_transit_survive_deaths_and_joins() {
     simulate(0..16, storm)
-        .assert_reached(&["pages: a request was repeated", "pages: a section was coalesced"]);
+        .assert_reached(&["pages: a request was repeated", "pages: a checkpoint is writing a batch"]);
 }
 
 #[test]
@@ -137,11 +137,6 @@ fn sending_or_writing_a_page_before_its_redo_is_caught() {
 #[test]
 fn sending_a_page_while_it_is_written_is_caught() {
     catch_bug(Bug::ShipWhileWriting, 0..100, no_faults);
-}
-
-#[test]
-fn a_late_write_for_a_dead_owner_is_caught() {
-    catch_bug(Bug::CoalescePastReconfiguration, 0..400, storm);
 }
 
 #[test]

@@ -83,7 +83,7 @@ pub fn back_up_incrementally(stage: &mut Stage) {
         if number > 1 {
             stage.repeat();
             stage.await_probe("compaction: a run was deleted");
-            stage.await_probe("pages: a section was coalesced");
+            stage.await_probe("pages: a checkpoint is writing a batch");
         }
         let began = stage.crowd.now();
         if number == 3 {
