@@ -155,7 +155,6 @@ impl Compactor {
             Ok(()) if take == Take::AllAndLeaves => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
                 agenda.lock().usage.forget_misses();
-                self.router.end_spreading();
             }
             Ok(()) => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")

@@ -4,7 +4,8 @@
 //! see the hub's leaves, and would read the runs for those for ever. So it is told, and the hub reads the few others.
 //!
 //! A tree is *oversized* if its leaves do not fit the cache, although it may not grow at all. Each update then
-//! costs a page's read and its writes on the hub, where a run would cost one read anywhere.
+//! costs a page's read and its writes on the hub, where a run would cost one read anywhere. So are the
+//! largest of several that do not fit together.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,9 @@ const LEAVES_PER_MISS: f64 = 4.0;
 /// The pages that a flush frees stay in their file, so its runs need new space, twice, and with room to spare.
 const FREE_PAGES_PER_LEAF: f64 = 8.0;
 
+/// A tree that fits the cache by itself is blamed only while one in so many of its look-ups could be a miss.
+const LOOKUPS_PER_MISS: f64 = 4.0;
+
 /// How much of the counts is left after each tick.
 const FADING: f64 = 0.95;
 
@@ -39,6 +43,8 @@ pub(crate) struct Usage {
     trees: BTreeMap<TreeId, (f64, f64)>,
     /// Pages that have been read into full caches for look-ups.
     misses: f64,
+    /// The same, fading.
+    recent_misses: f64,
     /// What `misses` must reach before the trees are measured again.
     misses_due: f64,
     oversized: Option<TreeId>,
@@ -47,6 +53,7 @@ pub(crate) struct Usage {
 impl Usage {
     pub fn hear(&mut self, lookups: Vec<(TreeId, Lookups)>, misses: u64) {
         self.misses += misses as f64;
+        self.recent_misses += misses as f64;
         for (tree, more) in lookups {
             let (all, cold) = self.trees.entry(tree).or_default();
             (*all, *cold) = (*all + more.all as f64, *cold + more.cold as f64);
@@ -55,6 +62,7 @@ impl Usage {
 
     /// The warm trees, in order. To be asked once for each tick.
     pub fn close_tick(&mut self) -> Vec<TreeId> {
+        self.recent_misses *= FADING;
         self.trees.retain(|_, (all, cold)| {
             (*all, *cold) = (*all * FADING, *cold * FADING);
             *all > 1.0 - FADING
@@ -102,25 +110,39 @@ impl Compactor {
             self.runtime().sleep(self.settings.tick).await;
             let cache_pages = self.database().forest().pages().statistics().cache_capacity;
             let Some(suspects) = agenda.lock().usage.take_suspects(cache_pages) else { continue };
+            let misses = agenda.lock().usage.recent_misses
+                / self.database().settings().growth_sampling as f64;
             // A tree may have been dropped. There will be another look.
-            let Ok(worst) = self.most_to_blame(suspects, cache_pages).await else { continue };
+            let Ok(worst) = self.most_to_blame(suspects, misses, cache_pages).await else {
+                continue;
+            };
             agenda.lock().usage.judge(worst);
         }
     }
 
     /// The suspect that is likely to miss most, if any takes much of the cache, and its number of leaves.
-    /// One that has runs already gives up its leaves sooner.
+    /// One that has runs already gives up its leaves sooner. `misses` are scaled like the look-ups.
     async fn most_to_blame(
         &self,
         suspects: Vec<(TreeId, f64)>,
+        misses: f64,
         cache_pages: u64,
     ) -> Result<Option<(TreeId, f64)>> {
         let (mut worst, mut most) = (None, 0.0);
         let status = self.database().forest().pages().group().status().await;
         let free_pages = status.map_or(0, |it| it.free_bytes()) / BLOCK_SIZE as u64;
+        let mut measured = Vec::new();
         for (tree, lookups) in suspects {
             let (_, leaves) = self.database().forest().sample_leaves(tree, LEAVES_SAMPLED).await?;
-            let share = if self.database().has_runs_of(tree) { 0.25 } else { 0.5 };
+            measured.push((tree, lookups, leaves));
+        }
+        let is_crowded = measured.iter().map(|it| it.2).sum::<f64>() > cache_pages as f64 * 0.75;
+        for (tree, lookups, leaves) in measured {
+            let share = match self.database().has_runs_of(tree) {
+                _ if is_crowded && misses * LOOKUPS_PER_MISS > lookups => 1.0 / 16.0,
+                true => 0.25,
+                false => 0.5,
+            };
             let blame = lookups * (1.0 - cache_pages as f64 * share / leaves);
             if blame > most && leaves * FREE_PAGES_PER_LEAF <= free_pages as f64 {
                 (worst, most) = (Some((tree, leaves)), blame);

@@ -42,8 +42,6 @@ pub struct Statistics {
     /// The instance that is ready to take the hub's place at once.
     pub standby: Option<Member>,
     pub hot_trees: usize,
-    /// The part of the work on them that stays at its origins unless it has a hot leaf.
-    pub spread: f64,
 }
 
 impl Router {
@@ -183,11 +181,6 @@ impl Router {
         Ok(())
     }
 
-    /// On the hub, says that what did not fit its cache has been moved out of it.
-    pub fn end_spreading(&self) {
-        self.placement.end_spreading();
-    }
-
     /// For an instance that is about to drain: waits until another is ready to be the hub.
     pub async fn await_standby(&self) {
         self.placement.await_standby().await;
@@ -202,7 +195,6 @@ impl Router {
             forwarded: self.forwarder.sent(),
             hub: self.placement.hub(),
             standby: self.placement.standby(),
-            spread: self.placement.spread(),
             hot_trees: self.placement.hot_tree_count(),
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Settings {
     /// Off only in tests: there is then no hub, and every transaction fetches its pages.
     pub forwarding: bool,
-    /// On only in tests: work without a hot leaf stays at its origin, as if the hub had no room.
+    /// On only in tests: work without a hot leaf stays at its origin, so that pages move.
     pub always_spread: bool,
     pub standby: StandbyPolicy,
     /// The most commits a second at which the hub names a second standby.

@@ -118,8 +118,10 @@ fn recovery_can_be_interrupted_anywhere() {
 
 #[test]
 fn pages_in_transit_survive_deaths_and_joins() {
-    simulate(0..16, storm)
-        .assert_reached(&["pages: a request was repeated", "pages: a checkpoint is writing a batch"]);
+    simulate(0..16, storm).assert_reached(&[
+        "pages: a request was repeated",
+        "pages: a checkpoint is writing a batch",
+    ]);
 }
 
 #[test]

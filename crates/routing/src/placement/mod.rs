@@ -6,13 +6,13 @@
 //! instance that keeps missing does not wait for the announcement: it takes the tree for hot, unless
 //! the hub has said that nobody else uses it.
 //!
-//! Only if the hot trees outgrow the hub's cache is the rule narrowed to their hot leaves (`spread`).
+//! Trees that outgrow the hub's cache are no exception: the layer above moves their rows into runs.
 //! The hub counts nothing for the transactions that it is sent.
 //!
 //! The hub keeps its role until it dies or drains, or hands it on while all is idle (`succession`).
 
 mod hot;
-mod spread;
+mod leaf_heat;
 mod succession;
 mod traffic;
 
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::hot::{HeatMap, Verdict};
-use self::spread::{LeafHeat, Spread};
+use self::leaf_heat::LeafHeat;
 use self::succession::{Load, Standbys, Succession, better_hub, successor};
 use self::traffic::{Demand, Traffic};
 use crate::Settings;
@@ -73,8 +73,6 @@ struct Hub {
 struct Routes {
     hub: Option<Hub>,
     trees: Verdict,
-    /// The part of the transactions that the rule judges by their leaves.
-    spread: f64,
     standbys: Standbys,
 }
 
@@ -82,7 +80,6 @@ struct Routes {
 #[derive(Default)]
 struct Judge {
     heat_map: HeatMap,
-    spread: Spread,
     loads: BTreeMap<Member, Load>,
     succession: Succession,
 }
@@ -103,7 +100,8 @@ pub(crate) struct Placement {
     forwarder: Arc<Forwarder>,
     settings: Settings,
     traffic: Traffic,
-    leaves: LeafHeat,
+    /// Only in tests.
+    leaves: Option<LeafHeat>,
     routes: RwLock<Routes>,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
@@ -118,9 +116,9 @@ impl Placement {
             membership: membership.clone(),
             forest: forest.clone(),
             forwarder: forwarder.clone(),
+            leaves: settings.always_spread.then(LeafHeat::new),
             settings,
             traffic: Traffic::default(),
-            leaves: LeafHeat::new(),
             routes: RwLock::default(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
@@ -154,14 +152,6 @@ impl Placement {
         self.routes.read().trees.hot.len()
     }
 
-    pub fn spread(&self) -> f64 {
-        if self.settings.always_spread { 1.0 } else { self.routes.read().spread }
-    }
-
-    pub fn end_spreading(&self) {
-        self.judge.lock().spread = Spread::default();
-    }
-
     /// Counts a transaction that has arrived, and returns the hub if it had better go there.
     pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
         if !self.settings.forwarding {
@@ -169,11 +159,9 @@ impl Placement {
         }
         let missed = self.missed_trees(access_set);
         self.traffic.count(access_set.wants(), &missed);
-        if self.spread() > 0.0 {
+        if let Some(leaves) = &self.leaves {
             let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
-            written
-                .filter_map(|it| self.forest.guess(it))
-                .for_each(|it| self.leaves.count_write(it));
+            written.filter_map(|it| self.forest.guess(it)).for_each(|it| leaves.count_write(it));
         }
         self.hub_for(access_set, &missed)
     }
@@ -198,9 +186,7 @@ impl Placement {
 
     /// The rule. It names no hub on the hub itself.
     fn hub_for(&self, access_set: &AccessSet, missed: &[TreeId]) -> Option<Member> {
-        let spread = self.spread();
-        let is_spread = spread > 0.0 && self.runtime.random() as f64 <= spread * u64::MAX as f64;
-        if is_spread && !self.has_hot_leaf(access_set) {
+        if self.leaves.as_ref().is_some_and(|leaves| !self.has_hot_leaf(leaves, access_set)) {
             return None;
         }
         let (Routes { hub, trees, standbys, .. }, me) =
@@ -219,11 +205,11 @@ impl Placement {
         Some(hub.unwrap_or_else(|| successor(&view, *standbys)).member).filter(|&hub| hub != me)
     }
 
-    fn has_hot_leaf(&self, access_set: &AccessSet) -> bool {
+    fn has_hot_leaf(&self, heat: &LeafHeat, access_set: &AccessSet) -> bool {
         let least =
             self.settings.hot_writes_per_second / self.membership.view().members.len() as u32;
         let mut leaves = access_set.wants().filter_map(|want| self.forest.guess(want));
-        leaves.any(|leaf| self.leaves.is_hot(leaf, least))
+        leaves.any(|leaf| heat.is_hot(leaf, least))
     }
 
     /// The cold trees in which it will write a leaf that is not here, in order.
@@ -293,10 +279,9 @@ impl Placement {
                     self.runtime.probe("placement: the hub died");
                 }
                 let heat_map = HeatMap::inheriting(&routes.trees.hot);
-                let spread = Spread::inheriting(routes.spread);
                 let succession = Succession::inheriting(routes.standbys);
                 drop(routes);
-                *self.judge.lock() = Judge { heat_map, spread, succession, ..Judge::default() };
+                *self.judge.lock() = Judge { heat_map, succession, ..Judge::default() };
             }
         }
     }
@@ -309,11 +294,10 @@ impl Placement {
                 return;
             }
             let trees = self.traffic.close_interval();
-            let is_spread = self.spread() > 0.0;
-            if is_spread {
-                self.leaves.cool(intervals, self.settings.placement_interval);
+            if let Some(leaves) = &self.leaves {
+                leaves.cool(intervals, self.settings.placement_interval);
             }
-            self.forest.set_bystander(!is_spread && self.sends_writes_away(&trees));
+            self.forest.set_bystander(self.leaves.is_none() && self.sends_writes_away(&trees));
             let earlier = std::mem::replace(&mut total, self.total_load(database.counts()));
             let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_standby());
             let report = Report { load, trees, is_ready_to_stand_in };
@@ -352,7 +336,6 @@ impl Placement {
             commits: counts.commits,
             readers: counts.checks,
             pages_read: pages.pages_read,
-            pages_evicted: pages.evicted_pages,
             pages_cached: pages.cached_pages,
         }
     }
@@ -383,12 +366,8 @@ impl Placement {
         if !trees.hot.is_empty() {
             self.runtime.probe("placement: a tree was hot");
         }
-        let spread = judge.spread.close_interval(own_load, !trees.hot.is_empty(), interval);
-        if spread > 0.0 {
-            self.runtime.probe("placement: the hub spread its work");
-        }
         let standbys = self.name_standbys(judge, own_load, view);
-        Routes { hub: Some(hub), trees, spread, standbys }
+        Routes { hub: Some(hub), trees, standbys }
     }
 
     fn heir_on_a_whim(&self, view: &View) -> Option<Member> {

@@ -32,7 +32,7 @@ const PAGES_WORTH_FOLLOWING: u64 = 3_000;
 /// A new hub has enough to do for this many intervals, without lending a standby its pages.
 const INTERVALS_OF_SETTLING: u32 = 12;
 
-/// A standby outlasts a lull this many times longer than work that is spread, or not cached.
+/// A standby outlasts a lull this many times longer than work that stays at its origins, or is not cached.
 const STRAIN_WEIGHT: u32 = 6;
 
 /// What one instance did in one interval, or since it began.
@@ -42,7 +42,6 @@ pub(super) struct Load {
     /// Checks by transactions that were not committing writes.
     pub readers: u64,
     pub pages_read: u64,
-    pub pages_evicted: u64,
     /// At the end.
     pub pages_cached: u64,
 }
@@ -53,7 +52,6 @@ impl Load {
             commits: self.commits - earlier.commits,
             readers: self.readers - earlier.readers,
             pages_read: self.pages_read - earlier.pages_read,
-            pages_evicted: self.pages_evicted - earlier.pages_evicted,
             ..self
         }
     }
