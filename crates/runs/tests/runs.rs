@@ -219,6 +219,29 @@ fn filters_that_do_not_fit_are_loaded_in_part_and_then_stay() {
     });
 }
 
+/// The filters want all the memory, and the ends, which few look-ups need, must not take turns with them.
+#[test]
+fn nothing_is_read_again_under_steady_demand_or_none() {
+    simulate(0..1, |world| async move {
+        let memory_bytes = 96 << 10;
+        let settings = Settings { memory_bytes, segment_blocks: 64, ..Settings::default() };
+        let (_cluster, mut tree) = start(&world, settings).await;
+        for numbers in [0..100_000, 100_000..120_000] {
+            tree.flush_with(Some(Arc::new(|_| 1)), scattered(numbers)).await;
+        }
+        let absent = scattered(1_000_000..1_000_200);
+        for lookups in [0, 200, 2, 0] {
+            let mut reads = Vec::new();
+            for _ in 0..300 {
+                absent.keys().take(lookups).for_each(|key| _ = tree.levels.excludes(key));
+                world.sleep(Duration::from_secs(1)).await;
+                reads.push(tree.store.statistics().reads);
+            }
+            assert_eq!(reads[200], reads[299], "with {lookups} look-ups a second");
+        }
+    });
+}
+
 async fn damage_is_mended_or_reported(world: World) {
     let settings = Settings { memory_bytes: 0, ..Settings::default() };
     let (cluster, mut tree) = start(&world, settings).await;

@@ -77,7 +77,10 @@ impl PageWriter {
         let blocks = self.seal(batch).await?;
         if priority == Priority::Background {
             self.context.runtime.probe("pages: a checkpoint is writing a batch");
-            if self.context.runtime.buggify("pages: dawdle with a checkpoint's pages") {
+            // A round has dozens of batches.
+            let is_chosen = self.context.runtime.random().is_multiple_of(4);
+            if is_chosen && self.context.runtime.buggify("pages: dawdle with a checkpoint's pages")
+            {
                 self.context.runtime.sleep(self.context.settings.dawdle()).await;
             }
         }
