@@ -41,9 +41,9 @@ def update_first(count):
 
 
 def several(count):
-    """Tables that would each fit the default cache here, and together do not."""
-    fill = [it for n in range(count) for it in (ROWS.replace("rows", f"rows{n}"), f"INSERT INTO rows{n} SELECT n, 0, repeat('r', 100) FROM generate_series(1, 80000) n")]
-    return fill, ["\n".join(update_first(80_000).replace("rows", f"rows{n}") for n in range(count))] * 3
+    """Tables that would each fit a cache of 128 MiB, and together do not."""
+    fill = [it for n in range(count) for it in (ROWS.replace("rows", f"rows{n}"), f"INSERT INTO rows{n} SELECT n, 0, repeat('r', 100) FROM generate_series(1, 320000) n")]
+    return fill, ["\n".join(update_first(320_000).replace("rows", f"rows{n}") for n in range(count))] * 3
 
 
 # The statements that fill the table, and the phases.
