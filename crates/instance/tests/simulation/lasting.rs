@@ -102,8 +102,7 @@ fn the_work_leaves_a_hub_whose_link_is_lossy() {
 }
 
 /// Where the simulator puts a sound instance to sleep, for up to 2 s, while others wait for pages.
-const STALLS: [&str; 2] =
-    ["pages: dawdle with a checkpoint's pages", "pages: hear of a generation late"];
+const STALLS: [&str; 1] = ["pages: hear of a generation late"];
 
 /// After 3 s no payment may take over 250 ms. Only the time of those sleeps is excused, and once.
 async fn slow_down_the_hub(world: World, may_stall: bool) {

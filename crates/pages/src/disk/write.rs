@@ -77,12 +77,6 @@ impl PageWriter {
         let blocks = self.seal(batch).await?;
         if priority == Priority::Background {
             self.context.runtime.probe("pages: a checkpoint is writing a batch");
-            // A round has dozens of batches.
-            let is_chosen = self.context.runtime.random().is_multiple_of(4);
-            if is_chosen && self.context.runtime.buggify("pages: dawdle with a checkpoint's pages")
-            {
-                self.context.runtime.sleep(self.context.settings.dawdle()).await;
-            }
         }
         let observe = |is_in_flight| {
             for &page in &pages {
