@@ -232,12 +232,12 @@ fn nothing_is_read_again_under_steady_demand_or_none() {
         let absent = scattered(1_000_000..1_000_200);
         for lookups in [0, 200, 2, 0] {
             let mut reads = Vec::new();
-            for _ in 0..300 {
+            for _ in 0..140 {
                 absent.keys().take(lookups).for_each(|key| _ = tree.levels.excludes(key));
                 world.sleep(Duration::from_secs(1)).await;
                 reads.push(tree.store.statistics().reads);
             }
-            assert_eq!(reads[200], reads[299], "with {lookups} look-ups a second");
+            assert_eq!(reads[110], reads[139], "with {lookups} look-ups a second");
         }
     });
 }

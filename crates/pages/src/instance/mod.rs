@@ -21,7 +21,7 @@ use conclave_types::Member;
 use self::dispatch::Gate;
 use crate::age::Age;
 use crate::cache::hold::Hold;
-use crate::cache::latch::{ReadLatch, WriteLatch};
+use crate::cache::latch::{Peek, ReadLatch, WriteLatch};
 use crate::cache::record::Record;
 use crate::cache::{BufferCache, Frames};
 use crate::checkpoint::Checkpointer;
@@ -215,7 +215,7 @@ impl Pages {
 impl Pages {
     /// Whether all `pages` seem to be cached here in their modes. If so, each of `steps` in turn is
     /// shown those that need no wait, with their indexes, to have the processor load what it will need.
-    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[crate::Peek]) -> bool {
+    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[Peek]) -> bool {
         self.0.cache.warm(pages, steps)
     }
 
