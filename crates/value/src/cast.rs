@@ -273,6 +273,9 @@ fn convert_rare(value: Value, to: Type, context: &Context) -> Result<Value> {
                 scalar => scalar,
             }
         }
+        (Value::Inet(inet), _) if to.is_string() && to != Type::Name => {
+            Value::from_text(to, &format!("{}/{}", inet.host_text(), inet.prefix()), context)?
+        }
         (record @ Value::Record(_), Type::Record) => record,
         (value, _) => Value::from_text(to, &value.to_text(context), context)?,
     })

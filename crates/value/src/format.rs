@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::num::IntErrorKind;
 
-use crate::{Blob, Context, Interval, Numeric, Result, SqlError, SqlState, Type, Value};
+use crate::{Blob, Context, Inet, Interval, Numeric, Result, SqlError, SqlState, Type, Value};
 use crate::{array, json, record, time, user};
 
 /// Checks text from a client: UTF-8 without zero bytes.
@@ -30,6 +30,7 @@ impl Value {
             Type::Numeric => Self::Numeric(Numeric::parse(text)?),
             Type::Float8 => Self::Float(parse_float(text)?),
             Type::Bytea => Self::Bytes(parse_bytea(text)?),
+            Type::Inet => Inet::parse(text)?.value(),
             Type::Uuid => {
                 Self::Uuid(parse_uuid(text).ok_or_else(|| SqlError::invalid_input(target, text))?)
             }
@@ -73,6 +74,7 @@ impl Value {
                 output.extend_from_slice(b"\\x");
                 write_hex(bytes, output);
             }
+            Self::Inet(inet) => output.extend(inet.to_string().bytes()),
             Self::Uuid(bytes) => {
                 for group in [&bytes[..4], &bytes[4..6], &bytes[6..8], &bytes[8..10]] {
                     write_hex(group, output);
@@ -120,6 +122,14 @@ impl Value {
             Type::Numeric => Self::Numeric(Numeric::from_binary(bytes)?),
             Type::Float8 => Self::Float(f64::from_be_bytes(exactly(bytes)?)),
             Type::Bytea => Self::Bytes(bytes.into()),
+            Type::Inet => Inet::from_binary(bytes)
+                .ok_or_else(|| {
+                    SqlError::new(
+                        SqlState::INVALID_BINARY_REPRESENTATION,
+                        "invalid external \"inet\" value",
+                    )
+                })?
+                .value(),
             Type::Uuid => Self::Uuid(exactly(bytes)?),
             Type::Date => Self::Date(time::add_days(i32::from_be_bytes(exactly(bytes)?), 0)?),
             Type::Timestamp => Self::Timestamp(timestamp()?),
@@ -175,6 +185,7 @@ impl Value {
             Self::Float(float) => output.extend(float.to_be_bytes()),
             Self::Text(text) | Self::Char(text) => output.extend_from_slice(text.as_bytes()),
             Self::Bytes(bytes) => output.extend_from_slice(bytes),
+            Self::Inet(inet) => inet.write_binary(output),
             Self::Uuid(bytes) => output.extend_from_slice(bytes),
             Self::Date(date) => output.extend(date.to_be_bytes()),
             Self::Interval(interval) => {

@@ -48,6 +48,7 @@ pub fn encode(value: &Value, output: &mut Vec<u8>) {
         Value::Char(text) => encode_text(unpadded(text), output),
         Value::Bytes(bytes) => encode_bytes(bytes, output),
         Value::Numeric(number) => encode_numeric(number, output),
+        Value::Inet(inet) => output.extend([PRESENT].into_iter().chain(inet.to_bytes())),
         Value::Uuid(bytes) => {
             output.push(PRESENT);
             output.extend_from_slice(bytes);
@@ -192,6 +193,7 @@ impl Reader<'_, '_> {
             }
             Type::Char => Value::Char(self.text()?),
             Type::Bytea => Value::Bytes(self.bytes()?.into()),
+            Type::Inet => crate::Inet::from_bytes(self.fixed()?)?.value(),
             Type::Uuid => Value::Uuid(self.fixed()?),
             Type::Numeric => Value::Numeric(self.numeric()?),
             Type::Float4 => Value::Real(self.float()? as f32),

@@ -71,6 +71,7 @@ fn widest_type(value: &Value) -> Type {
         Value::Text(_) | Value::Labeled(_) | Value::Null => Type::Text,
         Value::Char(_) => Type::Char,
         Value::Bytes(_) => Type::Bytea,
+        Value::Inet(_) => Type::Inet,
         Value::Uuid(_) => Type::Uuid,
         Value::Date(_) => Type::Date,
         Value::Time(_) => Type::Time,

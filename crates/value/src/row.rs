@@ -46,6 +46,8 @@ const LABELED: u8 = 0xDB;
 const ARRAY: u8 = 0xDC;
 /// Then a count, and each field's name and value.
 const RECORD: u8 = 0xDD;
+/// Then the bytes of its key.
+const INET: u8 = 0xDE;
 /// The limit on a value's size keeps it less deep than this.
 const DEPTH_MAX: usize = 24;
 
@@ -66,6 +68,7 @@ pub fn encode(value: &Value, output: &mut Vec<u8>) {
         Value::Timestamp(at) => encode_tagged(TIMESTAMP, &[*at], &[], output),
         Value::TimestampTz(at) => encode_tagged(TIMESTAMP_TZ, &[*at], &[], output),
         Value::Float(float) => encode_tagged(FLOAT, &[float.to_bits() as i64], &[], output),
+        Value::Inet(inet) => encode_tagged(INET, &[], &inet.to_bytes(), output),
         Value::Uuid(bytes) => encode_tagged(UUID, &[], bytes, output),
         Value::Interval(span) => encode_tagged(
             INTERVAL,
@@ -208,6 +211,8 @@ fn take_value(input: &mut &[u8], depth: usize) -> Option<Value> {
         TIMESTAMP => Value::Timestamp(take_integer(input)?),
         TIMESTAMP_TZ => Value::TimestampTz(take_integer(input)?),
         FLOAT => Value::Float(f64::from_bits(take_integer(input)? as u64)),
+        INET => crate::Inet::from_bytes(input.split_off(..crate::Inet::BYTES)?.try_into().ok()?)?
+            .value(),
         UUID => Value::Uuid(input.split_off(..16)?.try_into().ok()?),
         tag @ (SMALL_NUMERIC | WIDE_NUMERIC) => Value::Numeric(take_numeric(tag, input)?),
         INTERVAL => {

@@ -83,6 +83,8 @@ types! {
     Any (2276, 0, 4, "any", "\"any\""),
     AnyElement (2283, 0, 4, "anyelement", "anyelement"),
     AnyArray (2277, 0, -1, "anyarray", "anyarray"),
+    /// A type like any other, which came later.
+    Inet (869, 1041, -1, "inet", "inet"),
 }
 
 /// A type as it is stored and sent. The flag makes it an array.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ecow::{EcoString, EcoVec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Array, Interval, Labeled, Numeric, Record, json};
+use crate::{Array, Inet, Interval, Labeled, Numeric, Record, json};
 
 /// A string that is stored inline if short, and shared if not.
 pub type Text = EcoString;
@@ -47,6 +47,7 @@ pub enum Value {
     Labeled(Arc<Labeled>),
     Array(Arc<Array>),
     Record(Arc<Record>),
+    Inet(Arc<Inet>),
 }
 
 const _: () = assert!(size_of::<crate::Result<Value>>() <= 24);
@@ -153,7 +154,8 @@ impl Value {
             Self::Labeled(_) => 16,
             Self::Array(_) => 17,
             Self::Record(_) => 18,
-            Self::Null => 19,
+            Self::Inet(_) => 19,
+            Self::Null => 20,
         }
     }
 
@@ -199,6 +201,7 @@ impl Ord for Value {
             (Self::Char(a), Self::Char(b)) => unpadded(a).cmp(unpadded(b)),
             (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
             (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
+            (Self::Inet(a), Self::Inet(b)) => a.cmp(b),
             (Self::Date(a), Self::Date(b)) => a.cmp(b),
             (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
             _ => self.compare_rare(other),
@@ -235,6 +238,7 @@ impl Hash for Value {
             Self::Char(text) => unpadded(text).hash(hasher),
             Self::Bytes(bytes) => bytes.hash(hasher),
             Self::Uuid(bytes) => bytes.hash(hasher),
+            Self::Inet(inet) => inet.hash(hasher),
             Self::Date(days) => days.hash(hasher),
             Self::Interval(interval) => interval.span().hash(hasher),
             Self::Null => self.rank().hash(hasher),

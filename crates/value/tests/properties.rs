@@ -55,6 +55,12 @@ fn values(base: Type) -> BoxedStrategy<Value> {
         Type::Bytea => prop::collection::vec(select(vec![0, 1, 0xFE, 0xFF]), 0..5)
             .prop_map(|bytes| Value::Bytes(bytes.into()))
             .boxed(),
+        Type::Inet => (any::<std::net::IpAddr>(), 0..=32)
+            .prop_map(|(host, prefix)| {
+                Value::from_text(Type::Inet, &format!("{host}/{prefix}"), &Context::default())
+                    .unwrap()
+            })
+            .boxed(),
         Type::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
         Type::Date => integers(22).prop_map(|days| Value::Date(days as i32)).boxed(),
         Type::Timestamp => timestamps().prop_map(Value::Timestamp).boxed(),
@@ -213,6 +219,7 @@ fn nested() -> Vec<(Type, &'static str)> {
     vec![
         (Type::Array(&Type::Text), r#"{ a\,b , "c\"d",NULL}"#),
         (Type::Int2Vector, "1 2"),
+        (Type::Inet.array().unwrap(), "{10.1.2.3/8,::ffff:1.2.3.4,2001:db8::1/64}"),
         (pair, r#"(1,"{""a b"",c}")"#),
         (pair.array().unwrap(), r#"{"(1,)",NULL}"#),
         (Type::Jsonb, r#"{"a": [1.50, "\u00e9", null], "b": {"c": true}}"#),

@@ -108,6 +108,10 @@ impl Activity {
         address.inspect(|address| (*address).clone_into(&mut state.client));
     }
 
+    pub fn client_host(&self) -> Option<String> {
+        Some(self.state.lock().client.rsplit_once(':')?.0.trim_matches(['[', ']']).to_owned())
+    }
+
     /// Without a text, the last statement goes on being shown.
     pub fn begin(&self, text: Option<&[u8]>, now: Instant) {
         let state = &mut *self.state.lock();

@@ -3,7 +3,7 @@
 use conclave_syntax::ast::{self, Expr, ExprKind};
 use conclave_value::{
     Cast, Coercion, Comparison, Context, DeclaredType, Function, Resolved, Result, Type, Value,
-    common_type, resolve_operator,
+    common_type, is_aggregate, resolve_operator,
 };
 
 use super::Binder;
@@ -378,8 +378,36 @@ impl Binder<'_> {
         Ok(subquery_task(SubqueryKind::Exists, query, Vec::new(), outside, Type::Bool.into()))
     }
 
+    /// In `(SELECT sum(x))`, the aggregate belongs to the query that `x` does.
+    fn own_aggregate_in<'q>(&mut self, query: &'q ast::Query) -> Result<Option<&'q Expr>> {
+        let ast::QueryBody::Select(select) = &query.body else { return Ok(None) };
+        let ([ast::SelectItem::Expr { expr, .. }], []) = (&select.items[..], &select.from[..])
+        else {
+            return Ok(None);
+        };
+        let ExprKind::Function(call) = &expr.kind else { return Ok(None) };
+        if !is_aggregate(&call.name) || call.over.is_some() {
+            return Ok(None);
+        }
+        let bare = ast::Select { items: select.items.clone(), ..Default::default() };
+        if *query != ast::QueryBody::Select(Box::new(bare)).into() {
+            return Ok(None);
+        }
+        let first = self.references.len();
+        self.expressions(&call.arguments)?;
+        let is_own =
+            |slot: &Slot| self.scopes.last().is_some_and(|it| it.names.owner_of(*slot).is_some());
+        Ok(self.references[first..].iter().any(is_own).then_some(expr))
+    }
+
     /// Returns also the name of its column.
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<(Expression, String)> {
+        if let Some(call) = self.own_aggregate_in(query)? {
+            return Ok((
+                self.expression(call)?,
+                query.first_column_name().unwrap_or_default().to_owned(),
+            ));
+        }
         let (query, outside, fields) = self.subquery(query)?;
         let Ok([Field { name, declared }]) = <[_; 1]>::try_from(fields) else {
             fail!(SYNTAX_ERROR, "subquery must return only one column");

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, Expr, ExprKind, Step, unqualified};
 use conclave_value::{Result, Type, Value};
 
@@ -65,7 +66,12 @@ fn surrounded(table: &Table, trigger: &Trigger, body: &str) -> Result<ast::Block
     if let Some(condition) = &trigger.condition {
         let unchanged =
             Step::Return(Some(conclave_syntax::parse_expression("coalesce(new, old)")?));
-        let branches = vec![(conclave_syntax::parse_expression(condition)?, steps)];
+        // It is tested inside the trigger, but must not see that.
+        let condition = conclave_syntax::rewrite(condition, |referent, name| {
+            (referent == Referent::Function && unqualified(name) == "pg_trigger_depth")
+                .then(|| "_pg_outer_trigger_depth".to_owned())
+        })?;
+        let branches = vec![(conclave_syntax::parse_expression(&condition)?, steps)];
         steps = vec![Step::If { branches, otherwise: vec![unchanged] }];
     }
     Ok(ast::Block { label: None, declarations, body: steps, handlers: Vec::new() })

@@ -86,6 +86,7 @@ fn category(base: Type) -> &'static str {
         Type::Array(_) | Type::Int2Vector | Type::OidVector => "A",
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
         Type::Interval => "T",
+        Type::Inet => "I",
         Type::Numeric | Type::Float4 | Type::Float8 | Type::Oid => "N",
         Type::Unknown => "X",
         Type::Record | Type::Void => "P",

@@ -214,7 +214,7 @@ impl From<QueryBody> for Query {
 }
 
 impl Query {
-    pub(super) fn first_column_name(&self) -> Option<&str> {
+    pub fn first_column_name(&self) -> Option<&str> {
         match &self.body {
             QueryBody::Select(select) => match select.items.first()? {
                 SelectItem::Expr { expr, alias } => {

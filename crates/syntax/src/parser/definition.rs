@@ -148,8 +148,7 @@ impl Parser<'_> {
     }
 
     fn storage_parameter_list(&mut self) -> Result<()> {
-        const KNOWN: &str =
-            "deduplicate_items fillfactor pages_per_range parallel_workers toast_tuple_target";
+        const KNOWN: &str = "deduplicate_items fillfactor log_autovacuum_min_duration pages_per_range parallel_workers toast_tuple_target";
         match self
             .option_list()?
             .iter()

@@ -31,7 +31,7 @@ const STANDARD_NAMES: &[(&str, Type)] = &[
 
 const MISSING_TYPES: &str = "aclitem any anyarray anycompatible anycompatiblearray anycompatiblemultirange \
     anycompatiblenonarray anycompatiblerange anyelement anyenum anymultirange anynonarray anyrange bit box cid cidr \
-    circle cstring datemultirange daterange event_trigger fdw_handler gtsvector index_am_handler inet int4multirange \
+    circle cstring datemultirange daterange event_trigger fdw_handler gtsvector index_am_handler int4multirange \
     int4range int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money national \
     nchar nummultirange numrange path point polygon refcursor regcollation regconfig regdictionary regoper \
     regoperator table_am_handler tid timetz tsm_handler tsmultirange tsquery tsrange tstzmultirange tstzrange \

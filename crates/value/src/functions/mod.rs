@@ -312,7 +312,7 @@ pub fn resolve_operator(
         }
         _ => given.clone(),
     };
-    let is_absent = is_absent(symbol);
+    let is_absent = is_absent(symbol) || given.contains(&Type::Inet);
     let call = || {
         left.map_or_else(|| format!("{symbol} {right}"), |left| format!("{left} {symbol} {right}"))
     };

@@ -62,6 +62,14 @@ static BYTES: &[Function] = overloads! {
     "int2send"(number: Int2) -> Bytea = (number as i16).to_be_bytes();
     "int4send"(number: Int4) -> Bytea = (number as i32).to_be_bytes();
     "int8send"(number: Int8) -> Bytea = number.to_be_bytes();
+    "inet"(inet: Inet) -> Inet = *inet;
+    "host"(inet: Inet) -> Text = inet.host_text();
+    "masklen"(inet: Inet) -> Int4 = inet.prefix();
+    "family"(inet: Inet) -> Int4 = if inet.host().is_ipv4() { 4 } else { 6 };
+    "<<="(inner: Inet, outer: Inet) -> Bool = outer.covers(inner);
+    ">>="(outer: Inet, inner: Inet) -> Bool = outer.covers(inner);
+    "<<"(inner: Inet, outer: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
+    ">>"(outer: Inet, inner: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     "uuid_send"(bytes: Uuid) -> Bytea = bytes;
     "convert_to"(text: Text, encoding: Text) -> Bytea = require_utf8(encoding).map(|()| text)?;
     "convert_from"(bytes: Bytea, encoding: Text) -> Text = require_utf8(encoding).and(crate::client_text(bytes))?;

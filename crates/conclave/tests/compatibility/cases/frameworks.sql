@@ -39,3 +39,11 @@ select to_json(h), row_to_json(c) from holders h full join (select id from cards
 select id, to_jsonb(n) from generate_series(1, 2) n right join cards on n = id
 
 create function newest() returns int language plpgsql as $$ declare n int; begin n := max(id) from cards; if count(*) > 5 from cards then return 0; end if; return n + pg_trigger_depth(); end $$; select newest()
+create function restate() returns trigger language plpgsql as $$ begin update holders set name = name || pg_trigger_depth(); return null; end $$
+create trigger once after update on holders when (pg_trigger_depth() = 0) execute function restate(); update holders set card = 2; table holders
+
+create table visits (origin inet primary key); insert into visits values ('10.1.2.3'), ('10.1.2.3/8'), ('10.0.0.0/9'), ('9.255.0.1'), ('::ffff:1.2.3.4'), ('::1.2.3.4'), ('2001:DB8::0:1/64'), ('::1')
+select origin, origin::text, host(origin), masklen(origin), family(origin), origin << '10.0.0.0/8', origin <<= '10.0.0.0/8', to_json(origin) from visits where origin > '9.0.0.0' order by origin
+select '10.1.2.3/33'::inet
+refused: select origin + 1 from visits
+select (select max(origin::text)), (select count(*)) from visits
