@@ -1,8 +1,9 @@
 //! Advisory locks, which hold across the cluster.
 //!
 //! A lock is a row of the root tree that lists its holders, changed in a transaction of its own.
-//! A holder whose instance has been evicted counts for nothing: it can commit nothing more, and
-//! its session is closed. Waiters poll, so there is no queue, and deadlocks end only by a timeout.
+//! A holder whose instance has been evicted counts for nothing: its session is closed, and it can commit
+//! nothing more, because a session that has a lock sends no work to the hub, which no fence would stop.
+//! Waiters poll, so there is no queue, and deadlocks end only by a timeout.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -191,6 +192,10 @@ impl Grant {
 }
 
 impl AdvisoryLocks {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// Gives up the transaction's locks, or the session's. There is nothing to await if it has none.
     pub fn release(&self, of_transaction: bool) -> Option<impl Future<Output = Vec<()>> + use<>> {
         let mut grants = self.0.lock();

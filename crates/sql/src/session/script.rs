@@ -11,13 +11,13 @@ use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
 use conclave_value::SqlState;
 
+use super::Identity;
 use super::command::Block;
 use super::forward::{ForwardedRequest, send_batch};
 use super::remote::RemoteSession;
 use super::step::Step;
 use crate::catalog::Table;
 use crate::change::Changer;
-use crate::deadline::Deadline;
 use crate::execute::{Executor, Origin, Work};
 use crate::plan::Body;
 use crate::stop::{Flow, Stop};
@@ -163,7 +163,9 @@ impl Script {
         if self.work.is_interactive {
             engine.runtime().hurry();
         }
+        let may_leave = origin.identity.locks.is_empty();
         let may_go_remote = match self.site {
+            Site::Local(_) if !may_leave => false,
             Site::Local(_) => self.work.is_interactive && engine.router().other_hub().is_some(),
             Site::Remote(_) => true,
             Site::Pinned(_) | Site::Forwarded(_) => false,
@@ -183,7 +185,7 @@ impl Script {
             .last()
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
-        if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
+        if may_leave && will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
             for _ in 0..SCHEMAS_MAX {
                 let is_forwardable = self.predict(0, access_set);
                 let hub = if is_forwardable { self.route(engine, access_set).await? } else { None };
@@ -358,7 +360,7 @@ impl Script {
             self.work.read_catalog(engine).await?;
             forwarded.require_version(&self.work.catalog)?;
         }
-        let deadline = origin.as_ref().map(|origin| &origin.identity.deadline);
+        let identity = origin.as_ref().map(|origin| origin.identity);
         let origin = origin.map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
         if start == 0 && executor.work.is_draft() {
@@ -419,7 +421,7 @@ impl Script {
             return Box::pin(commit).await.map(|()| (ending, failed));
         }
         drop(executor);
-        self.conclude(engine, deadline, ending).await.map(|()| (ending, failed))
+        self.conclude(engine, identity, ending).await.map(|()| (ending, failed))
     }
 
     /// Commits or confirms what has been run.
@@ -427,7 +429,7 @@ impl Script {
     async fn conclude(
         &mut self,
         engine: &Engine,
-        deadline: Option<&Deadline>,
+        identity: Option<&Identity>,
         ending: Ending,
     ) -> Flow<()> {
         if ending == Ending::Stays {
@@ -438,7 +440,9 @@ impl Script {
         }
         let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
         if transaction.is_batch()
-            && Box::pin(send_batch(engine, transaction, deadline, commits)).await?
+            && identity.is_none_or(|it| it.locks.is_empty())
+            && Box::pin(send_batch(engine, transaction, identity.map(|it| &it.deadline), commits))
+                .await?
         {
             return Ok(());
         }

@@ -127,6 +127,47 @@ fn a_holder_that_is_getting_on_is_not_overtaken() {
     });
 }
 
+/// The write is still on its way when its origin dies, and the lock goes to another.
+#[test]
+fn nothing_sent_under_an_advisory_lock_commits_once_another_has_it() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut a, mut b) = hot_table(&world).await;
+        let mut blocker = connect(&cluster, 3).await;
+        let (update, read) =
+            ("UPDATE t SET n = n + 1 WHERE id = 1", "SELECT n FROM t WHERE id = 1");
+        let (first, last) = match world.seed() % 2 {
+            0 => ("SELECT pg_advisory_lock(1)".to_owned(), update),
+            _ => (format!("SELECT pg_advisory_lock(1); BEGIN; {update}"), "COMMIT"),
+        };
+        for statement in first.split("; ") {
+            a.run(statement).await;
+        }
+        blocker.run(&format!("BEGIN; {read} FOR UPDATE")).await;
+        // It takes a message for the others to learn that rows of this table are being locked.
+        world.sleep(Duration::from_millis(50)).await;
+        let kill = async {
+            world.sleep(Duration::from_millis(20)).await;
+            cluster.node(1).kill();
+            b.run("SELECT pg_advisory_lock(1)").await;
+        };
+        let keep_busy = async {
+            loop {
+                blocker.run(read).await;
+                world.sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = kill => {}
+            _ = join(a.query(last), keep_busy) => {}
+        }
+        let seen = b.run(read).await;
+        blocker.run("ROLLBACK").await;
+        world.sleep(Duration::from_secs(1)).await;
+        assert_eq!(b.run(read).await, seen);
+    });
+}
+
 #[test]
 fn a_transaction_outlives_its_hub_at_any_step() {
     let coverage = simulate(0..16, |world| async move {
