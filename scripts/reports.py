@@ -51,12 +51,13 @@ def main():
     parser.add_argument("ours")
     parser.add_argument("theirs")
     parser.add_argument("--load", type=int, metavar="SIZE", help="transfers, or TPC-H's suppliers")
+    parser.add_argument("--load-through", metavar="URL", help="another instance, so that the queries start cold")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--limit", type=int, default=60, help="seconds for one query")
     parser.add_argument("--only", default="", help="a pattern for the names of queries")
     options = parser.parse_args()
     if options.load:
-        load(options.set, options.ours, options.theirs, options.load)
+        load(options.set, options.load_through or options.ours, options.theirs, options.load)
     text = (WORKLOAD / f"reports/{options.set}-queries.sql").read_text()
     ratios, wrong = [], 0
     print(f"{'seconds: median (worst)':28}{'Conclave':>16}{'PostgreSQL':>16}   ratio")

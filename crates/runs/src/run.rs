@@ -198,10 +198,19 @@ impl Run {
             return Ok(block);
         }
         let bytes = self.read(directory, place..place + 1, Priority::Read).await?;
+        Ok(self.cache(place, &bytes[..PAYLOAD_SIZE]))
+    }
+
+    pub(crate) fn cache(&self, place: u64, payload: &[u8]) -> Bytes {
         // It takes just the memory of a page, so either can have what the other has freed.
-        let block = Bytes::copy_from_slice(&bytes[..PAYLOAD_SIZE]);
-        self.store.cache().insert(key, block.clone());
-        Ok(block)
+        let block = Bytes::copy_from_slice(payload);
+        self.store.cache().insert((self.meta.id.number, place), block.clone());
+        block
+    }
+
+    /// The blocks, if all are in the cache.
+    pub(crate) fn cached(&self, places: Range<u64>) -> Option<Vec<Bytes>> {
+        places.map(|place| self.store.cache().get(&(self.meta.id.number, place))).collect()
     }
 
     pub(crate) async fn read(

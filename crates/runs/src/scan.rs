@@ -12,7 +12,7 @@ use conclave_storage::Priority;
 use conclave_types::{Direction, KeyRange};
 use futures::future::try_join_all;
 
-use crate::file::payloads;
+use crate::file::{PAYLOAD_SIZE, payloads};
 use crate::filter::KeyHash;
 use crate::layout::Digest;
 use crate::levels::{Layer, skip_gap};
@@ -47,6 +47,8 @@ struct Reader {
     rest: KeyRange,
     direction: Direction,
     priority: Priority,
+    /// Whether even long reads go through the block cache.
+    caches: bool,
     /// How many blocks to read next. It doubles, so that short scans read little.
     read_ahead: usize,
 }
@@ -71,6 +73,14 @@ impl Levels {
         self.demand.count(false);
         Scan::new(&self.layers, range, direction, (Priority::Read, 1))
     }
+
+    /// The same for runs that may well be scanned again. They are cached if they all fit.
+    pub fn scan_and_cache(&self, range: KeyRange, direction: Direction) -> Scan {
+        let mut scan = self.scan(range, direction);
+        let fits = self.bytes() <= self.store.cache().capacity() / 8 * 7;
+        scan.sources.iter_mut().for_each(|source| source.reader.caches = fits);
+        scan
+    }
 }
 
 impl Scan {
@@ -85,7 +95,14 @@ impl Scan {
             let mut rest = range.clone();
             skip_gap(layer, &mut rest, direction);
             if !rest.is_empty() {
-                let reader = Reader { layer: layer.clone(), rest, direction, priority, read_ahead };
+                let reader = Reader {
+                    layer: layer.clone(),
+                    rest,
+                    direction,
+                    priority,
+                    caches: false,
+                    read_ahead,
+                };
                 sources.push(Source { reader, entries: Entries::default(), passed: 0, next: None });
             }
         }
@@ -286,8 +303,17 @@ impl Reader {
         if chosen.len() == 1 && self.priority == Priority::Read {
             let block = run.block(directory, blocks.start).await?;
             entries.add(&block, &self.rest).map_err(|it| run.malformed(it))?;
+        } else if let Some(cached) = self.caches.then(|| run.cached(blocks.clone())).flatten() {
+            entries.bytes.reserve(cached.len() * PAYLOAD_SIZE * 3 / 2);
+            let mut cached = cached.iter();
+            cached
+                .try_for_each(|it| entries.add(it, &self.rest))
+                .map_err(|it| run.malformed(it))?;
         } else {
-            let bytes = run.read(directory, blocks, self.priority).await?;
+            let bytes = run.read(directory, blocks.clone(), self.priority).await?;
+            if self.caches {
+                blocks.zip(payloads(&bytes)).for_each(|(place, it)| _ = run.cache(place, it));
+            }
             entries.bytes.reserve(bytes.len() * 3 / 2);
             let mut payloads = payloads(&bytes);
             payloads

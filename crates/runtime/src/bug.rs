@@ -115,6 +115,8 @@ bugs! {
     DraftIgnoresChanges,
     /// Trees that a draft builds do not follow the rows that others change.
     RebuildIgnoresChanges,
+    /// A tree that a snapshot once found untouched is never asked about again.
+    QuietTreeStaysQuiet,
     /// A hold never keeps readers out.
     HoldsAdmitReaders,
     /// A patch is listed beneath leaves that were not flushed.

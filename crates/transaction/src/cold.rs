@@ -154,7 +154,7 @@ impl Database {
                 Some(open) => open,
                 None => {
                     let manifest = self.manifest_for(tree, trimmed, deleted).await?;
-                    let scan = manifest.levels.scan(rest.clone(), direction);
+                    let scan = manifest.levels.scan_and_cache(rest.clone(), direction);
                     Box::new(ColdCursor { manifest, scan, position: KeyBuffer::new() })
                 }
             };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use conclave_pages::Mode;
 use conclave_runtime::Task;
-use conclave_tree::{Leaf, LeafCopy, Side, TreeId, Want};
+use conclave_tree::{Fetch, Leaf, LeafCopy, Side, TreeId, Want};
 pub(crate) use conclave_types::{Direction, KeyRange, key_after};
 
 use crate::cold::{ColdCursor, unless_tombstone};
@@ -176,6 +176,7 @@ pub struct Cursor {
     /// How many leaves to fetch next time. It doubles, so that short scans fetch little.
     pub(crate) read_ahead: usize,
     pub(crate) max_read_ahead: usize,
+    pub(crate) fetch: Fetch,
     pub(crate) next_batch: Option<Task<Result<Batch>>>,
     pub(crate) runs: Option<Box<ColdCursor>>,
     /// Rows that were looked at, of which the first `delivered` have been returned.
@@ -224,6 +225,7 @@ impl Cursor {
             copies,
             read_ahead: 1,
             max_read_ahead: crate::scan::READ_AHEAD_MAX,
+            fetch: Fetch::Borrow,
             next_batch,
             runs: None,
             ready,
@@ -249,10 +251,16 @@ impl Cursor {
     /// Copies the next entries of `leaf`, at which the scan must be, until `limit` of them are rows
     /// rather than tombstones. Returns them, and the range that they are all of.
     pub(crate) fn copy_from(&self, leaf: &Leaf, limit: usize) -> (Rows, KeyRange) {
-        let (mut entries, mut left, mut rows) = (Rows::default(), self.rest.clone(), 0);
+        let mut entries = Rows::default();
         if limit == usize::MAX && self.read_ahead == self.max_read_ahead {
             entries.reserve(256, 2 * conclave_types::BLOCK_SIZE);
         }
+        let range = self.copy_into(leaf, limit, &mut entries);
+        (entries, range)
+    }
+
+    pub(crate) fn copy_into(&self, leaf: &Leaf, limit: usize, entries: &mut Rows) -> KeyRange {
+        let (mut left, mut rows) = (self.rest.clone(), 0);
         let push = |(key, value): (conclave_tree::Key, &[u8])| {
             entries.push_parts(key.prefix, key.suffix, value);
             rows += usize::from(unless_tombstone(value).is_some());
@@ -268,7 +276,7 @@ impl Cursor {
             true => left.advance_to(edge, self.direction),
             false => left.advance_past(entries.row(entries.len() - 1).0, self.direction),
         }
-        (entries, self.rest.before(&left, self.direction))
+        self.rest.before(&left, self.direction)
     }
 
     pub(crate) fn has_ready(&self) -> bool {

@@ -227,6 +227,7 @@ impl Cursor {
         Self {
             read_ahead: self.read_ahead,
             max_read_ahead: self.max_read_ahead,
+            fetch: self.fetch,
             copies,
             runs,
             ..fresh
@@ -263,7 +264,7 @@ impl Cursor {
 }
 
 /// How many of the `stored` rows make a batch, once their long values are in it.
-fn rows_in_batch(stored: &Rows) -> usize {
+pub(crate) fn rows_in_batch(stored: &Rows) -> usize {
     let mut bytes = 0;
     let has_room = |(_, value): &(&[u8], &[u8])| {
         let before = bytes;
@@ -275,8 +276,8 @@ fn rows_in_batch(stored: &Rows) -> usize {
 
 async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {
     let KeyRange { low, high } = &cursor.rest;
-    let copies =
-        forest.borrow_leaves(cursor.tree, low, Some(high), cursor.direction, cursor.read_ahead);
+    let (tree, direction, count) = (cursor.tree, cursor.direction, cursor.read_ahead);
+    let copies = forest.copy_leaves((tree, cursor.fetch), low, Some(high), direction, count);
     cursor.copies = copies.await?.into();
     cursor.read_further();
     Ok(())
@@ -367,7 +368,15 @@ fn copy_batch(database: Database, mut cursor: Cursor) -> BoxFuture<'static, Resu
         let mut rows = Rows::default();
         while let Some(copy) = cursor.copies.front().filter(|_| room > 0 && !cursor.rest.is_empty())
         {
-            let slice = Slice::of(&copy.leaf(), &cursor, usize::MAX);
+            let leaf = copy.leaf();
+            if !rows.is_empty() && leaf.marks().copied == Generation::NONE {
+                // It has nothing but rows, which can go straight into the batch.
+                let range = cursor.copy_into(&leaf, usize::MAX, &mut rows);
+                cursor.rest.advance_to(range.end(cursor.direction), cursor.direction);
+                cursor.drop_passed_copies();
+                continue;
+            }
+            let slice = Slice::of(&leaf, &cursor, usize::MAX);
             let (mut cold, mut range) = (Cold::default(), slice.range.clone());
             if slice.marks.trimmed > Generation::NONE {
                 let portion =

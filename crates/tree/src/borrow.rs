@@ -10,6 +10,14 @@ use crate::node::{Bearing, Node};
 use crate::space::require_written;
 use crate::{Direction, Forest, LeafCopy, Result, Side, TreeId, Want};
 
+/// How a reader that needs only copies gets leaves that are elsewhere.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fetch {
+    Borrow,
+    /// With shared locks. Their next writer will have to recall them.
+    Keep,
+}
+
 /// A range of keys on one level of a tree, and the end to start from.
 #[derive(Clone, Copy)]
 pub(crate) struct Stretch<'a> {
@@ -74,6 +82,28 @@ impl Forest {
         Ok(copies.await?.into_iter().map(LeafCopy).collect())
     }
 
+    /// The same, and perhaps leaving them in the cache for the next time.
+    pub async fn copy_leaves(
+        &self,
+        (tree, fetch): (TreeId, Fetch),
+        low: &[u8],
+        high: Option<&[u8]>,
+        direction: Direction,
+        count: usize,
+    ) -> Result<Vec<LeafCopy>> {
+        if fetch == Fetch::Keep {
+            self.keep(Stretch { tree, level: 0, low, high, direction }, count).await;
+        }
+        self.borrow_leaves(tree, low, high, direction, count).await
+    }
+
+    /// Whatever it fails to bring is borrowed.
+    async fn keep(&self, stretch: Stretch<'_>, count: usize) {
+        self.0.runtime.probe("tree: a reader kept its leaves");
+        let pages = self.likely_pages(stretch, count).into_iter().flatten();
+        _ = self.claim().acquire(&Vec::from_iter(pages.map(|it| (it, Mode::Shared)))).await;
+    }
+
     pub(crate) async fn borrow_page(&self, page: PageId) -> Result<PageCopy> {
         let copy = self.pages().borrow(page).await?;
         require_written(page, copy.version())?;
@@ -90,8 +120,15 @@ impl Forest {
             self.descend(stretch.first(), Descent::Cached).await?;
             likely = self.likely_pages(stretch, count);
         }
-        let borrows = likely.into_iter().flatten().map(|page| self.borrow_page(page));
-        let mut fetched = try_join_all(borrows.collect::<Vec<_>>()).await?;
+        let likely = likely.unwrap_or_default();
+        let mut fetched = Vec::with_capacity(likely.len());
+        for &page in &likely {
+            let Some(copy) = self.pages().copy_at_hand(page) else { break };
+            require_written(page, copy.version())?;
+            fetched.push(copy);
+        }
+        let borrows = likely[fetched.len()..].iter().map(|&page| self.borrow_page(page));
+        fetched.extend(try_join_all(borrows.collect::<Vec<_>>()).await?);
         fetched.reverse();
 
         let mut copies: Vec<PageCopy> = Vec::with_capacity(fetched.len());

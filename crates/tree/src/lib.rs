@@ -71,6 +71,7 @@ use conclave_runtime::Runtime;
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
+pub use borrow::Fetch;
 pub use builder::Builder;
 pub use change::apply;
 pub use check::{ForestReport, TreeReport};

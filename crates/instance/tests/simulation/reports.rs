@@ -5,7 +5,8 @@ use std::time::Duration;
 use conclave_instance::Settings;
 use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_simulator::{World, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
 
 use crate::connection::Connection;
 use crate::drains::{ask, connect};
@@ -61,4 +62,28 @@ fn long_values_are_fetched_together() {
         let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
         assert!(world.within(2 * BOUND, session.unwrap().check(false)).await.unwrap().sound);
     });
+}
+
+async fn a_quiet_table_is_written_after_all(world: World) {
+    let (cluster, mut writer) = start(&world, 200).await;
+    let mut reader = connect(&cluster, 2).await.unwrap();
+    let scan = "SELECT sum(length(body)) FROM notes";
+    let join = "SELECT sum(length(body)) FROM generate_series(0, 2999, 500) g JOIN notes ON id = g";
+    assert_eq!(ask(&mut reader, "BEGIN READ ONLY").await.error, None);
+    for change in ["SELECT 1", "SELECT 1", "UPDATE notes SET body = '' WHERE id = 1500"] {
+        assert_eq!(ask(&mut writer, change).await.error, None);
+        assert_eq!(ask(&mut reader, scan).await.results, [[[200 * ROWS]]]);
+        assert_eq!(ask(&mut reader, join).await.results, [[[200 * 6]]]);
+    }
+    assert_eq!(ask(&mut reader, "COMMIT").await.error, None);
+    assert_eq!(ask(&mut reader, scan).await.results, [[[200 * (ROWS - 1)]]]);
+}
+
+#[test]
+fn a_snapshot_that_has_kept_a_table_still_misses_no_change() {
+    simulate(0..3, a_quiet_table_is_written_after_all).assert_reached(&[
+        "tree: a reader kept its leaves",
+        "snapshot: one question stood for several reads",
+    ]);
+    catch_bug(Bug::QuietTreeStaysQuiet, 0..3, a_quiet_table_is_written_after_all);
 }

@@ -196,6 +196,14 @@ impl Pages {
         (cache.frames().bare_count().saturating_sub(copies) * BLOCK_SIZE) as u64
     }
 
+    /// Whether an eighth of the cache is free, beyond standby copies and `bytes` that others use of it.
+    pub fn has_room_beside(&self, bytes: u64) -> bool {
+        let cache = &self.0.cache;
+        let taken =
+            cache.lent_frames().max(bytes as usize / BLOCK_SIZE) + self.0.standby.frames_taken();
+        cache.frames().free_count().saturating_sub(taken) > cache.frames().capacity() / 8
+    }
+
     pub fn statistics(&self) -> Statistics {
         let (frames, redo) = (self.0.cache.frames(), self.0.redo.usage());
         Statistics {
@@ -317,6 +325,11 @@ impl Pages {
     /// page's lock where it is, and takes no room in the cache.
     pub async fn borrow(&self, page: PageId) -> Result<PageCopy, Error> {
         self.0.locks.borrow(page).await
+    }
+
+    /// The same, if it needs no wait.
+    pub fn copy_at_hand(&self, page: PageId) -> Option<PageCopy> {
+        self.0.locks.copy_at_hand(page)
     }
 
     /// A claim on nothing yet.

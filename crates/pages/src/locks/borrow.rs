@@ -45,6 +45,11 @@ impl Locks {
         self.context.unless_blocked(self.borrow_patiently(page)).await
     }
 
+    pub fn copy_at_hand(&self, page: PageId) -> Option<PageCopy> {
+        let (copy, logged_at) = self.cache.copy(page)?;
+        (logged_at <= self.redo.durable_position()).then_some(copy)
+    }
+
     async fn borrow_patiently(self: &Arc<Self>, page: PageId) -> Result<PageCopy, Error> {
         let mut claim = None;
         for attempt in 0.. {

@@ -1,13 +1,13 @@
 //! Reading a snapshot, with a draft's patches and writes laid over it.
 
 use conclave_profile::Wait;
-use conclave_tree::TreeId;
+use conclave_tree::{Fetch, TreeId};
 use conclave_types::{KeyBuffer, KeyRange};
 
 use crate::cold::unless_tombstone;
 use crate::overflow::Header;
 use crate::patch::{Patch, PatchReader};
-use crate::scan::next_batch;
+use crate::scan::{next_batch, rows_in_batch};
 use crate::snapshot::{Coverage, Snapshot};
 use crate::{Cursor, Direction, Error, Intent, RESERVED, Result, Rows, Transaction};
 
@@ -39,6 +39,16 @@ impl Transaction {
         }
     }
 
+    /// Leaves are kept only if that costs nobody anything. A draft is likely to change what it reads.
+    fn fetch_on(&self, snapshot: &Snapshot, tree: TreeId) -> Fetch {
+        let has_room = || {
+            let runs = self.database.runs().statistics();
+            self.database.0.pages.has_room_beside(runs.resident_bytes + runs.cached_bytes)
+        };
+        let keeps = !self.is_draft() && snapshot.has_stayed_quiet(tree) && has_room();
+        if keeps { Fetch::Keep } else { Fetch::Borrow }
+    }
+
     /// The next batch of a scan on the snapshot.
     pub(crate) async fn scan_snapshot(
         &mut self,
@@ -48,6 +58,7 @@ impl Transaction {
         let (tree, direction) = (cursor.tree, cursor.direction);
         self.require_coverage(snapshot, tree)?;
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
+        cursor.fetch = self.fetch_on(snapshot, tree);
         let (mut range, mut rows) = next_batch(&self.database, cursor).await?;
         if !self.is_private(tree) {
             let has_changed;
@@ -99,14 +110,34 @@ impl Transaction {
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
         self.attempt.unconfirmed = true;
         let rows = match self.is_private(tree) {
-            true => self.database.copy_rows(tree, keys).await?,
-            false => snapshot.look_up_all(&self.database, tree, keys).await?,
+            true => self.database.copy_rows((tree, Fetch::Borrow), keys).await?,
+            false => {
+                snapshot
+                    .look_up_all(&self.database, (tree, self.fetch_on(&snapshot, tree)), keys)
+                    .await?
+            }
         };
         let mut own = Vec::new();
         for &key in keys.iter().filter(|_| self.has_changed(tree)) {
             own.extend(self.own_entry(tree, key).await?.map(|entry| (key, entry)));
         }
         Ok(rows.overlaid(Direction::Forward, own.iter().map(|(key, it)| (*key, it.as_deref()))))
+    }
+
+    /// The same with their long values, for a reader that is no draft. Those may make it stop early, so
+    /// it also says how many of the keys it has dealt with.
+    pub async fn get_all(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<(Rows, usize)> {
+        assert!(!self.is_draft(), "invariant 1: a draft's reads would go unchecked");
+        let (stored, snapshot) =
+            (self.look_up_all(tree, keys).await?, self.attempt.snapshot.clone());
+        if !stored.iter().any(|(_, value)| Header::is_one(value)) {
+            return Ok((stored, keys.len()));
+        }
+        let (count, snapshot) = (rows_in_batch(&stored), snapshot.expect("it has read one"));
+        let done = stored
+            .get(count)
+            .map_or(keys.len(), |(next, _)| keys.partition_point(|key| *key < next));
+        Ok((snapshot.with_overflows(&self.database, tree, &stored, count).await?, done))
     }
 
     /// Writes in memory hide all patches, so those that a new one covers take its values.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use conclave_runtime::Bug;
-use conclave_tree::TreeId;
+use conclave_tree::{Fetch, TreeId};
 use conclave_types::{KeyBuffer, KeyRange};
 
 use super::Applied;
@@ -59,7 +59,7 @@ impl Changes {
         let Some(Changed { keys, before, .. }) = self.next_keys().await? else { return Ok(None) };
         let (Round { database, from, to }, tree) = (&self.round, self.tree);
         let sought = Vec::from_iter(keys.iter().map(|key| &key[..]));
-        let after = to.look_up_all(database, tree, &sought).await?;
+        let after = to.look_up_all(database, (tree, Fetch::Borrow), &sought).await?;
         let after = to.with_overflows(database, tree, &after, after.len()).await?;
         let before = from.with_overflows(database, tree, &before, before.len()).await?;
         Ok(Some(Changed { keys, before, after }))
@@ -115,7 +115,12 @@ impl Transaction {
             }
             if reads.relies_on_rows {
                 let existed = Vec::from_iter(before.iter().map(|(key, _)| key));
-                if round.to.look_up_all(&self.database, tree, &existed).await?.len() < existed.len()
+                if round
+                    .to
+                    .look_up_all(&self.database, (tree, Fetch::Borrow), &existed)
+                    .await?
+                    .len()
+                    < existed.len()
                 {
                     return Ok(false);
                 }

@@ -3,7 +3,7 @@
 //! Each costs a copy of a leaf and a question to every member. One after another, a few hundred a
 //! second would be all, and a table can grow faster than that.
 
-use conclave_tree::{Generation, Side, TreeId};
+use conclave_tree::{Fetch, Generation, Side, TreeId};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
 
@@ -18,6 +18,8 @@ const READS_AT_ONCE: usize = 128;
 
 /// Fewer keys than this are looked up one after another, since neighbours often share a leaf.
 const KEYS_PER_LANE_MIN: usize = 4;
+
+type Source = (TreeId, Fetch);
 
 /// Stored values that were read ahead of their lookups: the last batch of each tree.
 #[derive(Default)]
@@ -48,8 +50,12 @@ impl Transaction {
 
 impl Database {
     /// The rows that exist of these ascending keys, each as it was at some instant during the call.
-    pub(crate) async fn copy_rows(&self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
-        let copied = self.copy_from_leaves(tree, keys).await?;
+    pub(crate) async fn copy_rows(
+        &self,
+        source @ (tree, _): Source,
+        keys: &[&[u8]],
+    ) -> Result<Rows> {
+        let copied = self.copy_from_leaves(source, keys).await?;
         if copied.in_runs.is_empty() {
             return Ok(copied.rows);
         }
@@ -64,38 +70,44 @@ impl Database {
         tree: TreeId,
         keys: &[&'a [u8]],
     ) -> Result<Vec<&'a [u8]>> {
-        let mut in_runs = self.copy_from_leaves(tree, keys).await?.in_runs.into_iter().peekable();
+        let mut in_runs = self
+            .copy_from_leaves((tree, Fetch::Borrow), keys)
+            .await?
+            .in_runs
+            .into_iter()
+            .peekable();
         Ok(keys.iter().copied().filter(|key| in_runs.next_if_eq(key).is_none()).collect())
     }
 
-    async fn copy_from_leaves<'a>(&self, tree: TreeId, keys: &[&'a [u8]]) -> Result<Copied<'a>> {
+    async fn copy_from_leaves<'a>(&self, source: Source, keys: &[&'a [u8]]) -> Result<Copied<'a>> {
         let (mut copied, mut rest) = (Copied::default(), keys);
         if keys.len() > READS_AT_ONCE * KEYS_PER_LANE_MIN {
             // Over runs, one leaf often has the range of them all.
-            self.copy_from_next_leaf(tree, &mut rest, &mut copied).await?;
+            self.copy_from_next_leaf(source, &mut rest, &mut copied).await?;
         }
         let lanes = rest.chunks(rest.len().div_ceil(READS_AT_ONCE).max(KEYS_PER_LANE_MIN));
-        let copies = try_join_all(Vec::from_iter(lanes.map(|keys| self.copy_in_turn(tree, keys))));
+        let copies =
+            try_join_all(Vec::from_iter(lanes.map(|keys| self.copy_in_turn(source, keys))));
         copies.await?.into_iter().for_each(|more| copied.append(more));
         Ok(copied)
     }
 
-    async fn copy_in_turn<'a>(&self, tree: TreeId, mut keys: &[&'a [u8]]) -> Result<Copied<'a>> {
+    async fn copy_in_turn<'a>(&self, source: Source, mut keys: &[&'a [u8]]) -> Result<Copied<'a>> {
         let mut copied = Copied::default();
         while !keys.is_empty() {
-            self.copy_from_next_leaf(tree, &mut keys, &mut copied).await?;
+            self.copy_from_next_leaf(source, &mut keys, &mut copied).await?;
         }
         Ok(copied)
     }
 
     async fn copy_from_next_leaf<'a>(
         &self,
-        tree: TreeId,
+        source: Source,
         keys: &mut &[&'a [u8]],
         copied: &mut Copied<'a>,
     ) -> Result<()> {
         let copies =
-            self.0.forest.borrow_leaves(tree, keys[0], None, Direction::Forward, 1).await?;
+            self.0.forest.copy_leaves(source, keys[0], None, Direction::Forward, 1).await?;
         let leaf = copies[0].leaf();
         let count = keys.partition_point(|key| leaf.covers(key, Side::At));
         assert!(count > 0, "the first leaf borrowed holds the first key asked for");
@@ -134,12 +146,12 @@ impl Snapshot {
     pub async fn look_up_all(
         &self,
         database: &Database,
-        tree: TreeId,
+        source @ (tree, _): Source,
         keys: &[&[u8]],
     ) -> Result<Rows> {
         let Some((first, last)) = keys.first().zip(keys.last()) else { return Ok(Rows::default()) };
         let (rows, range) =
-            (database.copy_rows(tree, keys).await?, KeyRange::new(first, &key_after(last)));
+            (database.copy_rows(source, keys).await?, KeyRange::new(first, &key_after(last)));
         self.undo((tree, Direction::Forward), (&range, keys), rows).await.map(|(rows, _)| rows)
     }
 

@@ -26,6 +26,7 @@
 mod before_images;
 mod gather;
 mod keeping;
+mod quiet;
 mod spill;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ use self::before_images::{BeforeImage, Page};
 pub(crate) use self::gather::ReadAhead;
 pub use self::keeping::Bequest;
 use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
+use self::quiet::QuietTrees;
 use crate::rows::{Direction, KeyRange, Rows, key_after};
 use crate::{Database, Error, KeyBuffer, Result, Settings};
 
@@ -264,6 +266,7 @@ impl Opener {
                 id: SnapshotId { opener: self.membership.me(), number: self.opened },
                 demand: demand.clone(),
                 cut: Era::default(),
+                quiet_trees: QuietTrees::default(),
                 blocked_limit: self.settings.blocked_limit,
             };
             if snapshot.establish(patience).await.is_ok() {
@@ -287,6 +290,7 @@ pub(crate) struct Snapshot {
     id: SnapshotId,
     demand: Demand,
     cut: Era,
+    quiet_trees: QuietTrees,
     blocked_limit: Duration,
 }
 
@@ -347,6 +351,9 @@ impl Snapshot {
         (range, keys): (&KeyRange, &[&[u8]]),
         rows: Rows,
     ) -> Result<(Rows, bool)> {
+        if self.is_untouched(tree).await {
+            return Ok((rows, false));
+        }
         // The first round finds every row that was changed before it was copied. But members answer
         // at different times, so it may show a later change to a row and miss the one before. The
         // second shows all that came before whatever the first did.
@@ -362,6 +369,7 @@ impl Snapshot {
         if changed.is_empty() {
             return Ok((rows, false));
         }
+        self.note_change(tree);
         let (mut earliest, _) = self.earliest_before_images(question).await?;
         earliest.retain(|key, _| changed.contains_key(key));
         let changes = earliest.iter().map(|(key, row)| (&key[..], row.value.as_deref()));

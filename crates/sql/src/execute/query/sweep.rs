@@ -20,6 +20,7 @@ const RANGES_PER_LANE: usize = 4;
 const LANE_BYTES: usize = 64 << 10;
 /// Skipping so many rows costs as much as starting at another place.
 const ROWS_PER_SEEK: usize = 300;
+const KEYS_AT_ONCE: usize = 1024;
 const BATCH_ROWS: usize = 2048;
 
 pub(super) struct KeyRange {
@@ -48,6 +49,8 @@ struct Lane {
     reader: Option<Transaction>,
     ranges: VecDeque<KeyRange>,
     cursor: Option<Cursor>,
+    /// Its ranges are single keys that lie far apart, and one question to the members serves many.
+    looks_up: bool,
     found: VecDeque<Entries>,
 }
 
@@ -75,19 +78,23 @@ impl Sweep {
     pub fn new(snapshot: Option<&Transaction>, scan: &Scan, ranges: Vec<KeyRange>) -> Self {
         let tree = scan.table.tree_of(scan.access.path);
         let is_dense = scan.is_dense && ranges.len() > LANES_MAX;
-        let size = ranges
-            .len()
-            .div_ceil(if is_dense { DENSE_LANES } else { LANES_MAX })
-            .max(RANGES_PER_LANE);
+        let is_whole_key = scan.has_whole_keys();
+        let looks_up = !is_dense && is_whole_key && snapshot.is_some_and(|it| !it.is_draft());
+        let (lanes, least) = match (is_dense, looks_up) {
+            (true, _) => (DENSE_LANES, RANGES_PER_LANE),
+            (_, true) => (DENSE_LANES, KEYS_AT_ONCE),
+            _ => (LANES_MAX, RANGES_PER_LANE),
+        };
+        let size = ranges.len().div_ceil(lanes).max(least);
         let (mut ranges, mut lanes) = (ranges.into_iter(), VecDeque::new());
         while ranges.len() > 0 {
             let (reader, ranges) =
                 (snapshot.map(Transaction::fork), ranges.by_ref().take(size).collect());
-            let mut lane = Lane { reader, ranges, cursor: None, found: VecDeque::new() };
+            let mut lane = Lane { reader, ranges, cursor: None, looks_up, found: VecDeque::new() };
             lane.cursor = is_dense.then(|| lane.seek(tree).long());
             lanes.push_back(lane);
         }
-        Self { tree, are_points: scan.has_whole_keys(), lanes }
+        Self { tree, are_points: is_whole_key, lanes }
     }
 
     pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<Entries>> {
@@ -126,6 +133,9 @@ impl Lane {
 
     /// Reads one batch.
     async fn read(&mut self, engine: &Engine, tree: TreeId, are_points: bool) -> Flow<()> {
+        if self.looks_up {
+            return self.look_up(tree).await;
+        }
         let mut cursor = self.cursor.take().unwrap_or_else(|| self.seek(tree));
         let rows = match &mut self.reader {
             Some(reader) => reader.scan(&mut cursor, usize::MAX).await?,
@@ -140,6 +150,17 @@ impl Lane {
         let is_dense = (before - self.ranges.len()).saturating_sub(1) * ROWS_PER_SEEK >= rows.len();
         let is_within = self.ranges.front().is_some_and(|range| range.low[..] <= *last);
         self.cursor = (is_dense || is_within).then_some(cursor);
+        Ok(())
+    }
+
+    async fn look_up(&mut self, tree: TreeId) -> Flow<()> {
+        let keys = Vec::from_iter(self.ranges.iter().take(KEYS_AT_ONCE).map(|it| &it.low[..]));
+        let reader = self.reader.as_mut().expect("it is on a snapshot");
+        let (rows, count) = reader.get_all(tree, &keys).await?;
+        self.ranges.drain(..count);
+        let mut entries = Entries::default();
+        rows.iter().for_each(|(key, value)| entries.push(key, value));
+        self.found.push_back(entries);
         Ok(())
     }
 
