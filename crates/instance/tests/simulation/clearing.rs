@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::client::{Client, Form, Outcome};
 use crate::connection::{Row, Statement};
+use crate::disks;
 use crate::faults::Faults;
 use crate::ledger::Ledger;
 use crate::run::{PATIENCE, Run, SECOND, Trouble};
@@ -329,6 +330,9 @@ async fn the_day_is_struck(world: World) {
         clients
             .push(run.runtime.spawn_owned(Teller::new(&run, &books, "receipts", 2 + number).pay()));
     }
+    clients.extend(
+        run.is_reshaping.get().then(|| run.runtime.spawn_owned(disks::operate(run.clone()))),
+    );
     world.sleep(3 * SECOND).await;
     match world.chance(0.5) {
         true => Faults::new(&ledger).strike().await,
