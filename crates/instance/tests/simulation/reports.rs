@@ -68,14 +68,17 @@ async fn a_quiet_table_is_written_after_all(world: World) {
     let (cluster, mut writer) = start(&world, 200).await;
     let mut reader = connect(&cluster, 2).await.unwrap();
     let scan = "SELECT sum(length(body)) FROM notes";
-    let banks = Vec::from_iter((0..101).map(|it| it.to_string())).join(",");
-    let by_index = format!("{scan} WHERE bank IN ({banks})");
+    let banks = Vec::from_iter((100..200).map(|it| it.to_string())).join(",");
+    // The limit keeps it on the index, where it reads many places at once.
+    let by_index = format!(
+        "SELECT sum(length(body)) FROM (SELECT body FROM notes WHERE bank IN ({banks}) LIMIT 99) s"
+    );
     let join = "SELECT sum(length(body)) FROM generate_series(0, 2999, 500) g JOIN notes ON id = g";
     assert_eq!(ask(&mut reader, "BEGIN READ ONLY").await.error, None);
     for change in ["SELECT 1", "SELECT 1", "UPDATE notes SET body = '' WHERE id = 1500"] {
         assert_eq!(ask(&mut writer, change).await.error, None);
         assert_eq!(ask(&mut reader, scan).await.results, [[[200 * ROWS]]]);
-        assert_eq!(ask(&mut reader, &by_index).await.results, [[[200 * ROWS]]]);
+        assert_eq!(ask(&mut reader, &by_index).await.results, [[[200 * 30]]]);
         assert_eq!(ask(&mut reader, join).await.results, [[[200 * 6]]]);
     }
     assert_eq!(ask(&mut reader, "COMMIT").await.error, None);

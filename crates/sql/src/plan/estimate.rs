@@ -17,6 +17,8 @@ pub(super) mod cost {
     pub const SEEK: f64 = 3000.0;
     /// The same, when many are under way at once.
     pub const BATCHED_SEEK: f64 = 300.0;
+    /// The same for a whole key, of which a thousand share one round.
+    pub const BATCHED_GET: f64 = 40.0;
     pub const BUILD: f64 = 3.0;
     pub const PROBE: f64 = 1.5;
     pub const SORT: f64 = 4.0;
@@ -24,6 +26,8 @@ pub(super) mod cost {
     pub const SPILL: f64 = 4.0;
     pub const ROWS_IN_MEMORY: f64 = 4e6;
 }
+
+const LONG_LIST: f64 = 32.0;
 
 /// What a condition keeps, if nothing is known of it.
 pub(super) const UNKNOWN_FRACTION: f64 = 0.4;
@@ -152,6 +156,11 @@ impl Sizes {
             && access.equal.len() == scan.table.columns_of(access.path).len()
         {
             read = read.min(seeks);
+        }
+        // A long list is not tried on the sample.
+        if seeks > LONG_LIST {
+            let columns = &used[..access.equal.len()];
+            read = read.min(total * seeks / self.distinct_columns(&scan.table, columns).0);
         }
         let rows = (total * self.fraction(scan, conditions.iter())).min(read);
         let each = if access.path == Path::Primary { 1.0 } else { 1.0 + cost::BATCHED_SEEK };

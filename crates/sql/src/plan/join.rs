@@ -294,8 +294,12 @@ fn price_by_key(sizes: &Sizes, left: &Outline, join: &mut Join) -> f64 {
             });
             let is_merged = first.is_some() && first == left.ascends_by;
             let passes = if is_merged { 1.0 } else { (count / BATCH_ROWS).ceil() };
-            let seeks = (count * cost::BATCHED_SEEK).min(passes * sizes.row_count(&scan.table));
-            scan.is_dense = seeks < count * cost::BATCHED_SEEK;
+            let total = sizes.row_count(&scan.table);
+            let seek = if scan.has_whole_keys() { cost::BATCHED_GET } else { cost::BATCHED_SEEK };
+            let seeks = (count * seek).min(passes * total);
+            if seeks < count * seek {
+                scan.dense_from = if is_merged { 0 } else { (total / seek) as usize };
+            }
             cost::SEEK + seeks + count * (each - cost::SEEK + 2.0 + cost::BUILD)
         }
         // A loop is ruinous if the estimate is too low, so it must be much the better.

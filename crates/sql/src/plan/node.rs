@@ -110,8 +110,8 @@ pub(crate) struct Scan {
     pub enough: Option<Limit>,
     /// Ascending keys at which it may be divided among workers.
     pub cuts: Vec<Vec<u8>>,
-    /// The keys that a join looks up in it are expected to lie close together.
-    pub is_dense: bool,
+    /// If a join looks up so many keys in it at once, they are expected to lie close together.
+    pub dense_from: usize,
     pub estimate: Option<Estimate>,
 }
 
@@ -374,7 +374,7 @@ impl Scan {
             wait: LockWait::Wait,
             enough: None,
             cuts: Vec::new(),
-            is_dense: false,
+            dense_from: usize::MAX,
             estimate: None,
         }
     }

@@ -77,7 +77,7 @@ impl Sweep {
     /// The ranges ascend, and do not overlap.
     pub fn new(snapshot: Option<&Transaction>, scan: &Scan, ranges: Vec<KeyRange>) -> Self {
         let tree = scan.table.tree_of(scan.access.path);
-        let is_dense = scan.is_dense && ranges.len() > LANES_MAX;
+        let is_dense = ranges.len() > scan.dense_from.max(LANES_MAX);
         let is_whole_key = scan.has_whole_keys();
         let looks_up = !is_dense && is_whole_key && snapshot.is_some_and(|it| !it.is_draft());
         let (lanes, least) = match (is_dense, looks_up) {
