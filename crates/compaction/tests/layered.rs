@@ -444,7 +444,11 @@ async fn commit_draft(database: &Database, draft: &Transaction) {
 async fn assert_stays_deleted(world: &World, database: &Database, tree: TreeId, key: &[u8]) {
     world.sleep(Duration::from_secs(1)).await;
     let mut reader = database.begin();
-    let is_there = committed!(reader, { reader.get(tree, key, Intent::Read).await?.is_some() });
+    let is_there = committed!(reader, {
+        let mut cursor = Cursor::prefix(tree, key, Direction::Forward, Intent::Read);
+        let is_scanned = !reader.scan(&mut cursor, 1).await?.is_empty();
+        is_scanned || reader.get(tree, key, Intent::Read).await?.is_some()
+    });
     assert_eq!(is_there, Ok(false), "a deleted row is back");
 }
 
@@ -462,6 +466,21 @@ fn the_commit_of_a_patch_keeps_its_tombstones() {
     let failure =
         catch_bug(Bug::PatchDropsTombstones, 0..4, a_draft_deletes_a_row_of_its_own_patch);
     assert!(failure.contains("a deleted row is back"), "{failure}");
+}
+
+/// Only the leaves beneath the patch are flushed. To any other, a tombstone is a row.
+#[test]
+fn a_draft_deletes_a_row_far_from_its_patch() {
+    simulate(0..4, |world| async move {
+        let (_cluster, nodes, tree) = start(&world, Settings::off()).await;
+        let (database, mut filler) = (&nodes[0].database, nodes[0].database.begin());
+        committed!(filler, { (0..100).try_for_each(|it| filler.put(tree, &[it], &[7; 200]))? })
+            .unwrap();
+        let mut draft = patch_with(database, tree, &[200]).await;
+        set(&mut draft, tree, &[0], None).await.unwrap();
+        commit_draft(database, &draft).await;
+        assert_stays_deleted(&world, database, tree, &[0]).await;
+    });
 }
 
 async fn a_patch_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {

@@ -3,7 +3,7 @@
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Needs, Side, Supplies, TreeId, Want, Write};
+use conclave_tree::{Generation, Latched, Leaf, Needs, Side, Supplies, TreeId, Want, Write};
 use smallvec::SmallVec;
 
 use crate::cold::{Entry, TOMBSTONE};
@@ -390,13 +390,10 @@ impl Transaction {
         let growth = self.measure_growth(&latched, stamp);
         let writes: SmallVec<[Write; 8]> = indexed()
             .map(|(want, write)| {
-                // The manifest does not have the runs that this very commit lists.
-                let is_needed = || {
-                    (self.attempt.patched.iter().any(|(tree, _)| *tree == write.tree)
-                        && !shared.runtime.planted(Bug::PatchDropsTombstones))
-                        || self.database.needs_tombstone(write.tree, &latched.leaf(want), write.key)
+                let tombstone = || {
+                    self.needs_tombstone((write.tree, write.key), &latched.leaf(want))
+                        .then_some(TOMBSTONE)
                 };
-                let tombstone = || is_needed().then_some(TOMBSTONE);
                 Write { want, key: write.key, value: write.value.or_else(tombstone) }
             })
             .collect();
@@ -410,6 +407,15 @@ impl Transaction {
         let logged = |position| shared.last_writes.note(rows, position);
         let position = latched.apply_and_tell(&writes, note, supplies, logged);
         position.inspect(|_| shared.growth.add(&growth)).map_err(Obstacle::Supplies)
+    }
+
+    /// The manifest does not have the runs that this very commit lists. Every leaf above those has been
+    /// copied, and one that never was would take a tombstone for a row.
+    fn needs_tombstone(&self, (tree, key): (TreeId, &[u8]), leaf: &Leaf) -> bool {
+        let may_be_patched = self.attempt.patched.iter().any(|it| it.0 == tree)
+            && leaf.marks().copied > Generation::NONE
+            && !self.database.0.runtime.planted(Bug::PatchDropsTombstones);
+        may_be_patched || self.database.needs_tombstone(tree, leaf, key)
     }
 
     /// The reads have just been found to stand, so they give the rows that are in the runs.
