@@ -153,6 +153,8 @@ def compare(options, name):
     with servers(options.conclave, options.port + 10 * multiprocessing.current_process()._identity[0]) as urls:
         theirs = new_database(urls[1])
         undisturbed = [ask(theirs, *statement).state for statement in setup + script]
+        if "lost" in undisturbed:
+            return name, counts, [f"PostgreSQL itself did not survive {name}"]
         ours, theirs = connect(urls[0]), new_database(urls[1])
         for position, (sql, data) in enumerate(setup + script):
             answer = ask(ours, sql, data)

@@ -329,9 +329,9 @@ impl Binder<'_> {
             declared: output.declared,
         };
         let columns = names.into_iter().zip(&assignments).map(column).collect();
-        // Like any other, it is pruned unless something reads it.
+        // It has no type, by which `prune` knows to drop it unless something reads it.
         let (alias, witness) = (ast::unqualified(alias).to_owned(), self.allocate(1).start);
-        assignments.push((witness, Expression::constant(Value::Bool(true), Type::Bool)));
+        assignments.push((witness, Expression::constant(Value::Bool(true), Type::Void)));
         let relation = Relation { alias, columns, witness: Some(witness), ..Relation::default() };
         Ok((query.node.projected(assignments, true), relation))
     }

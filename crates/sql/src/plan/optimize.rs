@@ -12,6 +12,8 @@ use std::mem::take;
 
 use conclave_transaction::Intent;
 
+use conclave_value::Type;
+
 use super::access::Order;
 use super::*;
 
@@ -77,6 +79,11 @@ pub(crate) fn prune(node: &mut Node, is_used: &dyn Fn(Slot) -> bool) {
         let is_key = |column| column == table.columns.len() || table.key.contains(&column);
         let is_wanted = |slot| is_used(slot) || (scan.queues && is_key(slot - scan.base));
         scan.wanted = scan.row().map(is_wanted).collect();
+    }
+    if let Node::Project { assignments, .. } = node {
+        let is_witness =
+            |value: &Expression| value.base() == Type::Void && value.as_constant().is_some();
+        assignments.retain(|(slot, value)| !is_witness(value) || is_used(*slot));
     }
     node.inputs_mut().into_iter().for_each(|input| prune(input, is_used));
 }
@@ -215,8 +222,16 @@ impl Planner<'_> {
             })
         };
         let mut below = Vec::new();
+        // `x = ANY (array)` and `x IN (query)` read the row only through their left side.
+        let restate_condition = |condition: &Expression| match condition.as_subquery() {
+            Some(subquery) if !subquery.is_correlated && is_movable(condition) => {
+                let operands = condition.operands.iter().map(restate).collect::<Option<_>>()?;
+                Some(Expression { operands, ..condition.clone() })
+            }
+            _ => restate(condition),
+        };
         conditions
-            .retain(|condition| restate(condition).map(|restated| below.push(restated)).is_none());
+            .retain(|it| restate_condition(it).map(|restated| below.push(restated)).is_none());
         let restate_key =
             |key: &SortKey| Some(SortKey { expression: restate(&key.expression)?, ..*key });
         match order.keys.iter().map(restate_key).collect::<Option<Vec<_>>>() {

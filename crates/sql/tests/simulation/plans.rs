@@ -19,6 +19,7 @@ fn everyday_queries_read_by_key_and_do_not_sort() {
             "SELECT sum(amount) OVER (PARTITION BY account ORDER BY number) FROM entries WHERE account IN (1, 2)",
             "SELECT * FROM accounts a JOIN transfers t ON t.payer = a.id WHERE bank = 1 AND reference = 2",
             "SELECT * FROM rich WHERE id = 1 OR id = 2",
+            "SELECT * FROM rich WHERE id = ANY (string_to_array(now()::text, '')::bigint[]) ORDER BY id",
             "DELETE FROM accounts WHERE id IN (SELECT payee FROM transfers WHERE payer = 1)",
         ];
         for text in by_key {
