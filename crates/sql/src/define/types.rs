@@ -138,11 +138,19 @@ impl Definer<'_, '_> {
                 _ if !cascade => return Err(depended_on(&gone.title(), &user.title()).into()),
                 // They are found to be broken.
                 Object::View(_) => {}
-                Object::Table(_) => unsupported!(
-                    "dropping a column of {} along with {}",
-                    user.title(),
-                    gone.title()
-                ),
+                Object::Table(table) => {
+                    let has_it = |table: &&Arc<Table>| {
+                        table.live_columns().any(|it| is_it(it.1.declared.base))
+                    };
+                    while let Some(table) =
+                        self.catalog().table(&table.name).ok().filter(has_it).cloned()
+                    {
+                        let found = table.live_columns().find(|it| is_it(it.1.declared.base));
+                        Box::pin(self.drop_column(&table, found.expect("it has one").0, cascade))
+                            .await?;
+                    }
+                    Box::pin(self.drop_broken_views(&table.name, &gone.title(), cascade)).await?;
+                }
                 _ if self.catalog().object(&user.key()).is_none() => {}
                 _ => {
                     self.remove(user).await?;

@@ -33,18 +33,17 @@ pub(crate) async fn sweep_temporary_schemas(
                 }
                 _ => None,
             });
-        let names = Vec::from_iter(abandoned).join(", ");
-        if !names.is_empty() {
-            drop_schemas(&engine, &names).await;
+        for name in Vec::from_iter(abandoned) {
+            drop_schema(&engine, name).await;
         }
     }
 }
 
-async fn drop_schemas(engine: &Engine, names: &str) {
+async fn drop_schema(engine: &Engine, name: &str) {
     let user =
         User { name: engine.settings().administrator.as_str().into(), is_administrator: true };
     let mut session = Session::new(user, "", &[]).expect("no option can be wrong");
-    let query = Request::Query(format!("DROP SCHEMA IF EXISTS {names} CASCADE").into());
+    let query = Request::Query(format!("DROP SCHEMA IF EXISTS {name} CASCADE").into());
     _ = session.run(Some(engine), &mut vec![query], &mut Log).await;
     _ = engine.current_catalog().await;
 }

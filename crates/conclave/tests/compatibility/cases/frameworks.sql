@@ -47,3 +47,4 @@ select origin, origin::text, host(origin), masklen(origin), family(origin), orig
 select '10.1.2.3/33'::inet
 refused: select origin + 1 from visits
 select (select max(origin::text)), (select count(*)) from visits
+drop type state cascade; select * from cards where id = 1
