@@ -93,11 +93,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Long enough for every wait on a page to run out of patience.
-    pub(crate) fn dawdle(&self) -> Duration {
-        8 * self.patience
-    }
-
     /// The `cache_bytes` that gives room for `pages` pages.
     pub const fn cache_bytes_for(pages: u64) -> u64 {
         pages * BYTES_PER_FRAME

@@ -82,13 +82,6 @@ pub async fn drain(
     }
 }
 
-impl Database {
-    /// See [`Pages::dawdle`].
-    pub fn dawdle(&self) -> Duration {
-        self.0.pages.dawdle()
-    }
-}
-
 impl Settings {
     /// Makes the rare paths common with little data and little traffic.
     pub fn small() -> Self {

@@ -102,7 +102,7 @@ fn the_work_leaves_a_hub_whose_link_is_lossy() {
 }
 
 /// Where the simulator puts a sound instance to sleep, for up to 2 s, while others wait for pages.
-const STALLS: [&str; 1] = ["pages: hear of a generation late"];
+const STALL: &str = "pages: hear of a generation late";
 
 /// After 3 s no payment may take over 250 ms. Only the time of those sleeps is excused, and once.
 async fn slow_down_the_hub(world: World, may_stall: bool) {
@@ -112,8 +112,8 @@ async fn slow_down_the_hub(world: World, may_stall: bool) {
     let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
     let (victim, other) = (cluster.node(hub), hub % 3 + 1);
     world.configure(|settings| settings.buggify = may_stall);
-    let stalls = || STALLS.iter().map(|site| world.probe_count(site) as u32).sum::<u32>();
-    let (earlier, stall_max) = (stalls(), cluster.stack(other).unwrap().pages.dawdle() * 5 / 4);
+    let stalls = || world.probe_count(STALL) as u32;
+    let (earlier, stall_max) = (stalls(), cluster.stack(other).unwrap().pages.lateness_max());
     let limp = async {
         match world.seed() % 4 {
             0 => victim.starve(20 * MILLISECOND),

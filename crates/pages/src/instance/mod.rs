@@ -375,9 +375,9 @@ impl Pages {
 
 #[cfg(feature = "testing")]
 impl Pages {
-    /// For how long the simulator keeps pages from moving when it has a checkpoint dawdle.
-    pub fn dawdle(&self) -> std::time::Duration {
-        self.0.context.settings.dawdle()
+    /// The longest that the simulator keeps a member from hearing of a generation.
+    pub fn lateness_max(&self) -> std::time::Duration {
+        10 * self.0.context.settings.patience
     }
 
     /// Every other part holds the cache or the file, so these are the last to go.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use conclave_simulator::{World, simulate};
+use conclave_simulator::simulate;
 use conclave_transaction::{Cursor, Database, Direction, Intent, Result, Transaction, TreeId};
 use futures::future::{join, join_all};
 
@@ -57,21 +57,6 @@ fn a_deadlock_ends_with_one_winner() {
     });
 }
 
-/// Does not count the time for which the simulator itself keeps pages from moving.
-async fn sleep_unstalled(world: &World, stall: Duration, mut left: Duration) {
-    let step = Duration::from_millis(10);
-    let (mut stalls, mut stalled_until) = (0, Duration::ZERO);
-    while !left.is_zero() {
-        world.sleep(step).await;
-        let count = world.probe_count("pages: dawdle with coalesced pages");
-        if std::mem::replace(&mut stalls, count) < count {
-            stalled_until = world.elapsed() + stall;
-        } else if world.elapsed() > stalled_until {
-            left = left.saturating_sub(step);
-        }
-    }
-}
-
 #[test]
 fn a_wide_writer_gets_past_hot_narrow_ones() {
     let coverage = simulate(0..4, |world| async move {
@@ -91,7 +76,7 @@ fn a_wide_writer_gets_past_hot_narrow_ones() {
             });
         }
         world.sleep(Duration::from_millis(500)).await;
-        let (mut transaction, stall) = (life.layers.begin(), life.layers.dawdle());
+        let mut transaction = life.layers.begin();
         let wide = async {
             committed!(transaction, {
                 let cursor = Cursor::prefix(tree, &[], Direction::Forward, Intent::Write);
@@ -104,7 +89,7 @@ fn a_wide_writer_gets_past_hot_narrow_ones() {
         tokio::select! {
             biased;
             outcome = wide => outcome.unwrap(),
-            () = sleep_unstalled(&world, stall, Duration::from_secs(3)) => panic!("the writer starves"),
+            () = world.sleep(Duration::from_secs(3)) => panic!("the writer starves"),
         }
     });
     coverage.assert_reached(&["transaction: took a turn"]);
