@@ -44,6 +44,14 @@ stopped growing hold 16 MiB.
 In scenario 3 without a standby, 2.7 GB of redo were 1% too much for the survivors' memory, so all of it was read twice: 4.3 s and then
 3.4 s more. A larger `redo_target` now brings the memory for it.
 
+## Still a miss
+
+`scripts/stalls.py` on five instances at 20,000 a second, with 3 million past transfers, at a load of 50 to 80. One run; the books verified
+against the acknowledgements. The longest waits were 59 ms with no fault from the first second on, 450 and 404 ms for the two kills, 38 ms for
+the rejoin, 108 ms for restarting all in turn, and 3.0 s for killing everything. But **a pause 6 s after those restarts cost 3.7 s.**
+The restarts had used up the standbys, and the next had not yet copied 130,000 pages. Each change of membership had also cancelled the
+checkpoint, so 650 MB of redo were read, most of it in dead logs. Hurrying either would load the new hub's link ([124](124-a-second-standby.md)), and was not tried.
+
 ```sh
 conclave-audit faults pause-hub,limping-hub,isolate-hub,mute --placement on-hub
 HISTORY=20000000 scripts/stalls.py target/release/conclave
