@@ -1,12 +1,12 @@
-//! mimalloc, behind a stack of each thread's last freed blocks.
+//! jemalloc, behind a stack of each thread's last freed blocks.
 //!
-//! A transaction allocates some dozens of blocks and frees them within microseconds. mimalloc hands
-//! out all of a page's other free blocks before one that has just been freed, so each transaction
-//! would work in memory that the processor has forgotten. See journal 170 for the gain.
+//! A transaction allocates some dozens of blocks and frees them within microseconds, so the stack keeps it
+//! in memory that the processor remembers (journal 170). The caches' blocks are freed by any thread, and
+//! jemalloc's shared arenas waste far less on that than a heap for each thread does (journal 230).
 //!
 //! # Invariant
 //!
-//! A block whose layout has a [`Class`] was allocated from mimalloc with that class's layout, so it
+//! A block whose layout has a [`Class`] was allocated from jemalloc with that class's layout, so it
 //! serves any other layout of the class. While it is on a stack, its first word links to the next.
 
 #![expect(unsafe_code, reason = "an allocator cannot be written without it")]
@@ -15,11 +15,15 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
-use mimalloc::MiMalloc;
+use tikv_jemallocator::Jemalloc;
+
+/// Few arenas, so that what one thread frees serves another, and memory goes back within a second.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &[u8; 64] = b"narenas:4,dirty_decay_ms:1000,background_thread:true,thp:always\0";
 
 const ALIGNMENT: usize = 16;
 /// Up to here the classes are `ALIGNMENT` apart. Beyond it there are four to each doubling, as
-/// mimalloc's own are, so no memory is lost by rounding.
+/// jemalloc's own are, so no memory is lost by rounding.
 const EVEN_BYTES_MAX: usize = 128;
 const BYTES_MAX: usize = 16 << 10;
 const CLASSES: usize = Class::of_size(BYTES_MAX).index + 1;
@@ -96,7 +100,7 @@ impl Drop for Stacks {
         for class in sizes.take_while(|&size| size <= BYTES_MAX).map(Class::of_size) {
             while let Some(block) = self.0[class.index].pop() {
                 // SAFETY: the invariant.
-                unsafe { MiMalloc.dealloc(block, class.layout()) };
+                unsafe { Jemalloc.dealloc(block, class.layout()) };
             }
         }
     }
@@ -110,34 +114,34 @@ thread_local! {
 
 pub struct Allocator;
 
-// SAFETY: every block comes from mimalloc, at least as large and as aligned as was asked, and goes
+// SAFETY: every block comes from jemalloc, at least as large and as aligned as was asked, and goes
 // back with the layout that it came with. A block is on at most one stack, and only while it is free.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.alloc(layout) } };
+        let Some(class) = Class::of(layout) else { return unsafe { Jemalloc.alloc(layout) } };
         let kept = STACKS.try_with(|stacks| stacks.0[class.index].pop()).ok().flatten();
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.layout()) })
+        kept.unwrap_or_else(|| unsafe { Jemalloc.alloc(class.layout()) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let Some(class) = Class::of(layout) else {
-            return unsafe { MiMalloc.dealloc(block, layout) };
+            return unsafe { Jemalloc.dealloc(block, layout) };
         };
         if STACKS.try_with(|stacks| unsafe { stacks.0[class.index].push(block) }) != Ok(true) {
-            unsafe { MiMalloc.dealloc(block, class.layout()) };
+            unsafe { Jemalloc.dealloc(block, class.layout()) };
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
+        unsafe { Jemalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
         let new = unsafe { Layout::from_size_align_unchecked(size, old.align()) };
         match (Class::of(old), Class::of(new)) {
-            (None, None) => unsafe { MiMalloc.realloc(block, old, size) },
+            (None, None) => unsafe { Jemalloc.realloc(block, old, size) },
             (before, after) if before == after => block,
             _ => unsafe {
                 let moved = self.alloc(new);

@@ -21,7 +21,7 @@ use futures::future::try_join_all;
 use hdrhistogram::Histogram;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const MEMBER: Member = Member { node: NodeId(1), incarnation: Incarnation(1) };
 const HOLE_BYTES: u64 = 1 << 30;
