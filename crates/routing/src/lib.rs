@@ -31,6 +31,6 @@ mod settings;
 #[cfg(feature = "testing")]
 mod testing;
 
-pub use forward::{Forwarded, RequestId};
+pub use forward::{Forwarded, Pressure, RequestId};
 pub use router::{Router, Statistics};
 pub use settings::{Settings, StandbyPolicy};

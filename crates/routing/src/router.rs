@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::forward::Forwarder;
 use crate::forward::replies::Replies;
 use crate::placement::Placement;
-use crate::{Forwarded, RequestId, Settings};
+use crate::{Forwarded, Pressure, RequestId, Settings};
 
 /// A reader with a longer reply waits with it, and so stays within the limits on its memory.
 const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
@@ -120,8 +120,8 @@ impl Router {
     }
 
     /// Whether forwarded transactions have lately been kept waiting, this instance's or here.
-    pub fn is_under_pressure(&self) -> bool {
-        self.forwarder.pressure.is_felt(self.database.runtime().now())
+    pub fn pressure(&self) -> Option<Pressure> {
+        self.forwarder.pressure.read(self.database.runtime().now())
     }
 
     /// Has `hub` run `request` in the transaction's place, and returns its handler's reply.

@@ -269,7 +269,7 @@ impl Engine {
     /// Leave to compute, for a worker of a long query. While payments wait, only one has it at a time.
     pub(crate) async fn worker_thread(&self) -> SemaphorePermit<'_> {
         let count =
-            if self.router().is_under_pressure() { worker_threads(self.runtime()) } else { 1 };
+            if self.router().pressure().is_some() { worker_threads(self.runtime()) } else { 1 };
         self.0.worker_threads.acquire_many(count as u32).await.expect("it is never closed")
     }
 

@@ -24,7 +24,7 @@ const BATCH_MAX: usize = 8;
 const WORKERS_MAX: usize = 12;
 
 /// A queue that is no longer than this may be passed.
-const SHORT_QUEUE: usize = 64;
+pub(super) const SHORT_QUEUE: usize = 64;
 
 /// The workers end with the incarnation, and then nobody moves the queue.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -62,8 +62,8 @@ impl<T: Send + 'static> Inbox<T> {
         }
     }
 
-    /// Returns whether the queue is long.
-    pub fn push(&self, request: T) -> bool {
+    /// Returns the length of the queue.
+    pub fn push(&self, request: T) -> usize {
         let mut waiting = self.waiting.lock();
         waiting.push_back(Entry::Request(request));
         let length = waiting.len();
@@ -71,7 +71,7 @@ impl<T: Send + 'static> Inbox<T> {
         if length == 1 {
             self.arrival.notify_one();
         }
-        length > SHORT_QUEUE
+        length
     }
 
     /// Lets the requests that are waiting go first, if there are many.

@@ -27,8 +27,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use self::inbox::Inbox;
-use self::pressure::{LATE_REPLY, Pressure};
+use self::inbox::{Inbox, SHORT_QUEUE};
+pub use self::pressure::Pressure;
+use self::pressure::{BACKLOG, Gauge, LATE_REPLY};
 
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
@@ -85,7 +86,7 @@ pub(crate) struct Forwarder {
     blocked_limit: Duration,
     state: Mutex<State>,
     pub inbox: Arc<Inbox<Forwarded>>,
-    pub pressure: Pressure,
+    pub pressure: Gauge,
 }
 
 #[derive(Default)]
@@ -118,7 +119,7 @@ impl Forwarder {
             blocked_limit,
             state: Mutex::default(),
             inbox: Inbox::new(runtime),
-            pressure: Pressure::default(),
+            pressure: Gauge::default(),
         });
         runtime.spawn(forwarder.clone().watch_hubs());
         forwarder
@@ -146,6 +147,9 @@ impl Forwarder {
             let logged_after = state.log_reached.get(&hub).copied().unwrap_or_default();
             let entry = Unanswered { hub, logged_after, sent_at, being_looked_up: false, outcome };
             state.unanswered.insert(number, entry);
+            if state.unanswered.len() > BACKLOG {
+                self.pressure.note(Pressure::Overload, sent_at);
+            }
             number
         };
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
@@ -171,7 +175,7 @@ impl Forwarder {
             assert_eq!(entry.hub, hub, "invariant 1: only the hub that was asked may answer");
             let now = self.runtime.now();
             if now - entry.sent_at > LATE_REPLY {
-                self.pressure.note(now);
+                self.pressure.note(Pressure::Delay, now);
             }
             // The client may have gone.
             let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
@@ -214,12 +218,18 @@ impl Forwarder {
                     let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_forwarded(weight);
-                    if forwarder.inbox.push(Forwarded { origin: from, id, request, stopwatch }) {
-                        forwarder.pressure.note(forwarder.runtime.now());
-                    }
+                    forwarder.enqueue(Forwarded { origin: from, id, request, stopwatch });
                 }
             }
         });
+    }
+
+    fn enqueue(&self, forwarded: Forwarded) {
+        let length = self.inbox.push(forwarded);
+        if length > SHORT_QUEUE {
+            let pressure = if length > BACKLOG { Pressure::Overload } else { Pressure::Delay };
+            self.pressure.note(pressure, self.runtime.now());
+        }
     }
 
     pub fn send_reply(&self, id: RequestId, reply: &[u8]) {

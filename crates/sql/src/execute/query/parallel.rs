@@ -7,14 +7,16 @@
 //!
 //! All the workers of an instance together compute on half of its threads at most, and each gives
 //! its thread up every few hundred microseconds, so payments do not wait for them. If payments wait
-//! all the same, the workers share one thread.
+//! all the same, the workers share one thread, and a part of one while the hub is overloaded.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
+use conclave_routing::Pressure;
 use conclave_runtime::Task;
 use conclave_transaction::Error;
 use futures::future::{BoxFuture, try_join_all};
@@ -34,6 +36,9 @@ use crate::stop::Flow;
 /// A worker passes rows on so many bytes at a time, and so many of those may wait for each part.
 const MESSAGE_BYTES: usize = 48 << 10;
 const MESSAGES_MAX: usize = 4;
+
+/// Before each turn. The timer rounds it up to a millisecond, which leaves the workers about a quarter of one thread.
+const REST_IN_OVERLOAD: Duration = Duration::from_micros(100);
 
 /// What takes all the rows of a node, or one worker's share of them.
 pub(super) trait Sink: Sized + Send + 'static {
@@ -226,6 +231,9 @@ fn spawn<T: Send + 'static>(engine: &Engine, work: BoxFuture<'static, T>) -> Tas
         let mut work = pin!(work);
         loop {
             let thread = own.worker_thread().await;
+            if own.router().pressure() == Some(Pressure::Overload) {
+                own.runtime().sleep(REST_IN_OVERLOAD).await;
+            }
             if let Poll::Ready(output) = poll_fn(|cx| Poll::Ready(work.as_mut().poll(cx))).await {
                 return output;
             }
