@@ -60,6 +60,21 @@ fn normal_literal(text: &str, base: Type) -> Option<String> {
     })
 }
 
+/// The same for `column IN ('a', 'b')`, which is how many tools make an enum.
+fn normal_choice(table: &Table, text: &str) -> Option<String> {
+    let ExprKind::InList(sought, list) = conclave_syntax::parse_expression(text).ok()?.kind else {
+        return None;
+    };
+    let ExprKind::Column { name, .. } = &sought.kind else { return None };
+    let choices = list.iter().map(|it| match &it.kind {
+        ExprKind::Literal(Value::Text(text), _) => Some(format!("{}::text", literal(text))),
+        _ => None,
+    });
+    let choices = choices.collect::<Option<Vec<_>>>()?.join(", ");
+    (list.len() > 1 && table.columns[table.find_column(name)?].declared == Type::Text.into())
+        .then(|| format!("{} = ANY (ARRAY[{choices}])", quote(name)))
+}
+
 pub(crate) fn default(table: &Table, column: &Column) -> Result<Option<String>> {
     let Some(default) = &column.default else { return Ok(None) };
     Ok(match default {
@@ -149,7 +164,8 @@ impl Deparser<'_> {
     }
 
     fn condition(&self, table: &Table, condition: &Formula) -> Result<String> {
-        self.text(&format!("({})", formula(table, condition)?))
+        let text = formula(table, condition)?;
+        self.text(&format!("({})", normal_choice(table, &text).unwrap_or(text)))
     }
 
     fn table_name(&self, table: &Table) -> String {

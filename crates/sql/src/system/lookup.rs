@@ -130,6 +130,9 @@ impl<'a> Lookup<'a> {
             _ if let Some(it) = super::relation(schema_of(name), unqualified(name)) => it.oid,
             _ => {
                 let key = catalog.resolve(name);
+                if unqualified(name).starts_with("pg_") && !catalog.is_name_taken(&key) {
+                    unsupported!("the system catalog {name}");
+                }
                 let index = catalog.index(&key).and_then(|table| {
                     let is_it = |&path: &Path| table.name_of(path) == unqualified(&key);
                     indexes(table).find(is_it).map(|path| table.oid_of(path))

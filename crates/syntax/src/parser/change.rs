@@ -32,6 +32,9 @@ impl Parser<'_> {
     fn insert(&mut self, with: Option<With>) -> Result<Box<Insert>> {
         self.expect("insert into")?;
         let table = self.target(false)?;
+        if self.at("(") && self.symbol_at(2) == "." && !self.at_parenthesized_query() {
+            return Err(self.unsupported("inserting into a field of a column"));
+        }
         let columns =
             if self.at_parenthesized_query() { Vec::new() } else { self.optional_name_list()? };
         self.refuse(&["overriding user value"])?;

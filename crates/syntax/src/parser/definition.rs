@@ -547,6 +547,8 @@ impl Parser<'_> {
         if self.at("set (") || self.at("reset (") {
             self.advance();
             return self.storage_parameter_list().map(|()| true);
+        } else if self.eat("replica identity using index") {
+            return self.name().map(|_| true);
         } else if self.eat("replica identity") {
             return self.expect_one_of(&[("default", true), ("full", true), ("nothing", true)]);
         }

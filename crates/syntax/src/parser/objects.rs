@@ -34,6 +34,9 @@ impl Parser<'_> {
             Column => self.column_name().map(|(table, name)| (Some(table), name))?,
             Constraint | Trigger => {
                 let name = self.name()?;
+                if self.at("on domain") && self.symbol_at(2) != "is" {
+                    return Err(self.unsupported("naming a constraint of a domain here"));
+                }
                 (Some(self.expect("on").and_then(|()| self.object_name())?), name)
             }
             _ => (None, self.object_name()?),

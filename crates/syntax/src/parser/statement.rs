@@ -143,7 +143,7 @@ impl Parser<'_> {
         self.eat("table");
         let tables = self.list(|parser| {
             parser.eat("only");
-            parser.object_name()
+            parser.object_name().inspect(|_| _ = parser.eat("*"))
         })?;
         let modes = [
             ("in access share mode", LockMode::Open),

@@ -48,3 +48,4 @@ select '10.1.2.3/33'::inet
 refused: select origin + 1 from visits
 select (select max(origin::text)), (select count(*)) from visits
 drop type state cascade; select * from cards where id = 1
+create table moods (mood text check (mood in ('up', 'down'))); select pg_get_constraintdef(oid) from pg_constraint where conrelid = 'moods'::regclass
