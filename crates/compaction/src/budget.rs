@@ -20,10 +20,15 @@ const TICKS_REMEMBERED: f64 = 20.0;
 /// Each flush of promoted rows gives them back this part of their room.
 const PROMOTED_REGAIN: u64 = 128;
 
+/// The next hub hears of so many trees.
+const BEQUEATHED_MAX: usize = 16;
+
 /// How each tree has grown since its last flush.
 #[derive(Default)]
 pub(crate) struct Budget {
     trees: BTreeMap<TreeId, Growth>,
+    /// The growth that the flushes under way are to take away.
+    flushing: BTreeMap<TreeId, Growth>,
     /// What has been added to all of them lately, fading.
     recent_bytes: f64,
     /// How much less than `Settings::promoted_bytes` the cache has room for.
@@ -45,6 +50,24 @@ impl Budget {
 
     pub fn take_all(&mut self) -> Vec<(TreeId, Growth)> {
         std::mem::take(&mut self.trees).into_iter().collect()
+    }
+
+    /// What the next hub must know. Without it, hubs that change often enough would never flush.
+    pub fn bequest(&self) -> Vec<(TreeId, Growth)> {
+        let mut all =
+            Vec::from_iter(self.trees.iter().chain(&self.flushing).map(|(a, b)| (*a, *b)));
+        all.sort_by_key(|(_, growth)| std::cmp::Reverse(growth.added + growth.promoted));
+        all.truncate(BEQUEATHED_MAX);
+        all
+    }
+
+    /// A hub that is still alive reports the same growth too, which only brings one flush forward.
+    pub fn inherit(&mut self, bequest: Vec<(TreeId, Growth)>) {
+        bequest.into_iter().for_each(|(tree, it)| *self.trees.entry(tree).or_default() += it);
+    }
+
+    pub fn note_flushes_under_way(&mut self, is_under_way: impl Fn(TreeId) -> bool) {
+        self.flushing.retain(|&tree, _| is_under_way(tree));
     }
 
     /// How many bytes a second flushes are to move now. To be asked once for each tick.
@@ -94,7 +117,7 @@ impl Budget {
                 tree
             }
         };
-        self.trees.remove(&tree);
+        self.flushing.extend(self.trees.remove_entry(&tree));
         Some(tree)
     }
 
@@ -111,4 +134,26 @@ impl Budget {
 
 fn is_queue(growth: &Growth) -> bool {
     growth.removed * ADDED_PER_REMOVED > growth.added + growth.promoted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_falls_due_and_is_repeated_however_often_the_hub_changes() {
+        let (settings, mut budget) = (Settings::default(), Budget::default());
+        let tree: TreeId = conclave_types::codec::decode(&[100, 1]).unwrap();
+        let mut live_a_while = |ends_its_flush: bool| {
+            let bequest = std::mem::take(&mut budget).bequest();
+            budget.inherit(bequest);
+            let added = settings.delta_bytes / 2;
+            budget.add([(tree, Growth { added, ..Growth::default() })], &settings);
+            let due = budget.take_due(&settings, |_| true);
+            budget.note_flushes_under_way(|_| !ends_its_flush);
+            due.is_some()
+        };
+        let flushed = [false, false, true, true].map(&mut live_a_while);
+        assert_eq!(flushed, [false, true, true, false]);
+    }
 }

@@ -76,16 +76,22 @@ impl Compactor {
         self.serve_reports(&agenda);
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
         let (pace, mut reporter) = (Pace::new(Pace::UNLIMITED), Reporter::default());
-        let mut busy = BTreeMap::<TreeId, Task<()>>::new();
+        let (mut busy, mut bequest) = (BTreeMap::<TreeId, Task<()>>::new(), Vec::new());
         loop {
             self.runtime().sleep(self.settings.tick).await;
             let mut report = reporter.next(database);
             busy.retain(|_, task| task.now_or_never().is_none());
+            agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
             let is_rival = self.runtime().buggify("flush: a rival");
             let advice = if let Some(hub) = self.router.other_hub().filter(|_| !is_rival) {
                 report.growth.extend(agenda.lock().budget.take_all());
-                self.report(hub, report).await
+                let advice = self.report(hub, report).await;
+                advice.as_ref().inspect(|advice| bequest.clone_from(&advice.bequest));
+                advice.unwrap_or_default()
             } else {
+                if !is_rival {
+                    agenda.lock().budget.inherit(std::mem::take(&mut bequest));
+                }
                 agenda.lock().hear(report, &self.settings);
                 self.start_what_is_due(&agenda, &mut busy, &pace);
                 let mut agenda = agenda.lock();
@@ -93,7 +99,8 @@ impl Compactor {
                 let mut warm_trees = agenda.usage.close_tick();
                 warm_trees.retain(|&tree| database.has_runs_of(tree));
                 let memories = agenda.memories.close_tick();
-                agenda.advice = Advice { is_behind, warm_trees, memories };
+                let bequest = agenda.budget.bequest();
+                agenda.advice = Advice { is_behind, warm_trees, memories, bequest };
                 agenda.advice.clone()
             };
             self.choose_proxies(&advice.memories);

@@ -33,6 +33,8 @@ pub(crate) struct Advice {
     pub warm_trees: Vec<TreeId>,
     /// The members that have just reported, and the memory of their runs.
     pub memories: Vec<(Member, u64)>,
+    /// For whoever is the next hub.
+    pub bequest: Vec<(TreeId, Growth)>,
 }
 
 /// What the hub decides by.
@@ -80,17 +82,15 @@ impl Agenda {
 
 impl Compactor {
     /// A report that is lost only puts a flush or a retrieval off.
-    pub(crate) async fn report(&self, hub: Member, report: Report) -> Advice {
+    pub(crate) async fn report(&self, hub: Member, report: Report) -> Option<Advice> {
         let database = self.database();
         let has_news = !report.growth.is_empty() || !report.clutter.is_empty() || report.misses > 0;
         if !has_news && !database.is_slowing_large_commits() && !database.has_runs() {
-            return Advice::default();
+            return None;
         }
         let call = self.membership().mesh().call(hub, Channel::Growth, &codec::encode(&report));
-        match self.runtime().timeout(self.settings.retry_pause, call).await {
-            Ok(Ok(reply)) => codec::decode(&reply).expect("a member answers only with advice"),
-            _ => Advice::default(),
-        }
+        let reply = self.runtime().timeout(self.settings.retry_pause, call).await.ok()?.ok()?;
+        Some(codec::decode(&reply).expect("a member answers only with advice"))
     }
 
     pub(crate) fn serve_reports(&self, agenda: &Arc<Mutex<Agenda>>) {
