@@ -5,6 +5,7 @@ use std::sync::Arc;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
 use conclave_types::{BLOCK_SIZE, codec};
+use futures::future::OptionFuture;
 
 use super::{Control, persist};
 use crate::headroom::leave_headroom;
@@ -15,6 +16,15 @@ use crate::protocol::{FileChange, FileState, MemberRequest};
 use crate::{Error, File, Purpose};
 
 const NAME_LENGTH_MAX: usize = 255;
+
+impl FileChange {
+    fn can_wait(self) -> bool {
+        let (Self::Create { purpose, .. } | Self::Extend { purpose, .. }) = self else {
+            return false;
+        };
+        purpose == Purpose::Tidying
+    }
+}
 
 impl Control {
     /// Makes `change` unless `request` has made it already, and sees it through.
@@ -49,8 +59,9 @@ impl Control {
         self.node.runtime.probe("storage: step asked");
         // A file in quarantine waits, but without keeping other files waiting.
         let (_changing, file) = loop {
+            let tidying = OptionFuture::from(change.can_wait().then(|| self.tidying.lock())).await;
             let next = self.next_change.lock().await;
-            let changing = (self.changing.lock().await, next);
+            let changing = (self.changing.lock().await, next, tidying);
             let file = self.catalog.read(|catalog| catalog.named(name).cloned());
             match &file {
                 Some(file) if self.catalog.read(|catalog| catalog.is_shrinking(file.id)) => {

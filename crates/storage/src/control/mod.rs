@@ -42,6 +42,8 @@ pub(crate) struct Control {
     changing: Mutex<()>,
     /// Members' changes wait here for `changing`, so that a move or a resync is behind one at most.
     next_change: Mutex<()>,
+    /// Changes that can wait queue here first, so that any other is behind at most one of them.
+    tidying: Mutex<()>,
     /// Held, before `changing`, by whoever changes the goal or makes an epoch for it.
     reshaping: Mutex<()>,
     /// What kept the rebalancing from its last step.
@@ -74,6 +76,7 @@ impl Control {
             queue,
             changing: Mutex::new(()),
             next_change: Mutex::new(()),
+            tidying: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
