@@ -123,7 +123,10 @@ impl Transaction {
         let had_read = self.attempt.unconfirmed;
         self.confirm_midway().await?;
         if had_read {
-            self.forget_conflicts();
+            // A reader that keeps losing its snapshot just after its first answers must give up in the end.
+            if !self.is_on_snapshot() {
+                self.forget_conflicts();
+            }
         }
         Ok(())
     }
