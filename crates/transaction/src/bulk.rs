@@ -258,7 +258,6 @@ async fn merge(inputs: Vec<Patch>, output: &mut Output) -> Result<()> {
             None => drop(PeekMut::pop(head)),
         }
     }
-    inputs.into_iter().for_each(|input| input.discard(&database));
     Ok(())
 }
 

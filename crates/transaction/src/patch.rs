@@ -12,7 +12,7 @@
 //!    patch's range, and a snapshot that asks about any of that range is given up.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use conclave_runs::{Levels, Listed, NewRun, Rank, Scan};
 use conclave_runtime::Bug;
@@ -37,8 +37,30 @@ const READS_AT_ONCE: usize = 32;
 /// Sorted entries and tombstones that no tree lists yet. Their files last while a clone does.
 #[derive(Clone)]
 pub struct Patch {
-    runs: Arc<[NewRun]>,
+    files: Arc<Files>,
     pub(crate) levels: Arc<Levels>,
+}
+
+/// They are freed at once, or a transaction that keeps running again would outrun the sweeps.
+struct Files {
+    database: Database,
+    runs: Vec<NewRun>,
+    /// Only a sweep can then tell whether they are needed.
+    may_be_listed: AtomicBool,
+}
+
+impl Drop for Files {
+    fn drop(&mut self) {
+        if *self.may_be_listed.get_mut() {
+            return;
+        }
+        let (store, runs) = (self.database.runs().clone(), std::mem::take(&mut self.runs));
+        self.database.0.runtime.spawn(async move {
+            for run in runs {
+                let _ = store.delete(run.meta.id).await;
+            }
+        });
+    }
 }
 
 /// The key of a before-image that stands for all the rows that a patch has replaced. No row has it.
@@ -88,20 +110,26 @@ impl Patch {
     /// The runs ascend.
     pub(crate) fn new(database: &Database, runs: Vec<NewRun>) -> Self {
         let listed = runs.iter().map(|run| Listed { rank: Rank::BOTTOM, meta: run.meta.clone() });
-        Self { levels: database.runs().no_runs().replaced_by(listed), runs: runs.into() }
+        let levels = database.runs().no_runs().replaced_by(listed);
+        let files = Files { database: database.clone(), runs, may_be_listed: false.into() };
+        Self { levels, files: files.into() }
     }
 
     pub(crate) fn runs(&self) -> &[NewRun] {
-        &self.runs
+        &self.files.runs
     }
 
     pub(crate) fn listed_at(&self, rank: Rank) -> impl Iterator<Item = Listed> {
-        self.runs.iter().map(move |run| Listed { rank, meta: run.meta.clone() })
+        self.files.may_be_listed.store(true, Ordering::SeqCst);
+        self.runs().iter().map(move |run| Listed { rank, meta: run.meta.clone() })
     }
 
     /// All its keys lie in this, if it has any.
     pub fn keys(&self) -> Option<KeyRange> {
-        Some(KeyRange::new(&self.runs.first()?.meta.keys.low, &self.runs.last()?.meta.keys.high))
+        Some(KeyRange::new(
+            &self.runs().first()?.meta.keys.low,
+            &self.runs().last()?.meta.keys.high,
+        ))
     }
 
     pub fn reader(&self) -> PatchReader {
@@ -122,16 +150,6 @@ impl Patch {
             }
         }
         Ok(false)
-    }
-
-    /// Frees one that has no clone, without waiting for a sweep.
-    pub(crate) fn discard(self, database: &Database) {
-        let store = database.runs().clone();
-        database.0.runtime.spawn(async move {
-            for run in self.runs.iter() {
-                let _ = store.delete(run.meta.id).await;
-            }
-        });
     }
 }
 

@@ -370,7 +370,11 @@ async fn verify(run: &Run, batches: &[Batch]) {
 }
 
 async fn batches_are_struck(world: World) {
-    let mut shape = Shape::draw(&world);
+    let shape = Shape::draw(&world);
+    batches_are_struck_in(world, shape).await;
+}
+
+async fn batches_are_struck_in(world: World, mut shape: Shape) {
     shape.layout.instances = shape.layout.instances.min(3);
     shape.accounts = 12;
     let sql = &mut shape.settings.sql;
@@ -420,4 +424,14 @@ fn batches_have_a_serial_order() {
 fn reusing_a_load_by_its_tables_alone_is_caught() {
     let failure = catch_bug(Bug::ReuseLoadByTables, 0..100, batches_are_struck);
     assert!(failure.contains("differs from the serial run"), "{failure}");
+}
+
+/// Each patch is a few kilobytes, and there is room for fifty extents.
+#[test]
+fn patches_never_fill_a_small_group() {
+    simulate(0..16, |world| async move {
+        let mut shape = Shape::draw(&world).with_scarce_extents(3);
+        shape.layout.disk_size.0 = 56 << 20;
+        batches_are_struck_in(world, shape).await;
+    });
 }

@@ -288,12 +288,7 @@ fn l10_a_before_image_that_ignores_the_runs_is_caught() {
 #[test]
 fn padding_never_fills_a_small_group() {
     simulate((0..8).map(|it| 3 * it + 1), |world| async move {
-        let mut shape = Shape::draw(&world);
-        (shape.layout.instances, shape.layout.disks) = (8, 3);
-        shape.layout.disk_hosts = conclave_instance::config::Layout::default().disk_hosts;
-        let settings = &mut shape.settings;
-        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (1 << 20, 4 << 20);
-        (settings.compaction.slice_bytes, settings.transaction.runs.run_bytes) = (1 << 16, 1 << 19);
+        let shape = Shape::draw(&world).with_scarce_extents(8);
         scenario_of(world, shape).await;
     });
 }

@@ -69,6 +69,16 @@ impl Shape {
             backs_up: world.seed() % 5 == 4,
         }
     }
+
+    /// The fewest disks, and the largest logs and extents.
+    pub fn with_scarce_extents(mut self, instances: u16) -> Self {
+        (self.layout.instances, self.layout.disks) = (instances, 3);
+        self.layout.disk_hosts = Layout::default().disk_hosts;
+        let settings = &mut self.settings;
+        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (1 << 20, 4 << 20);
+        (settings.compaction.slice_bytes, settings.transaction.runs.run_bytes) = (1 << 16, 1 << 19);
+        self
+    }
 }
 
 fn millis(world: &World, choices: &[u64]) -> Duration {

@@ -16,7 +16,7 @@ use super::rewrite::touches_every_row;
 use super::write::{check_key_length, check_row};
 use crate::activity::{Meter, Stage};
 use crate::catalog::{ForeignKey, Object, Path, Table};
-use crate::execute::{Built, Concern, Executor, Frame, RowStore, TableReader, Work};
+use crate::execute::{Built, Concern, Executor, Frame, RowStore, Space, TableReader, Work};
 use crate::memory::size_of_values;
 use crate::plan::{Action, CopyIn, Modify, Node, Plan};
 use crate::stop::{Flow, Stop};
@@ -194,6 +194,11 @@ impl Changer<'_, '_> {
     fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
         match (modify.is_insert(), work.prefers_loads) {
+            (_, false) if may_patch && work.space == Space::Tight => {
+                let extent_size =
+                    self.executor.engine.database().forest().pages().group().extent_size();
+                (settings.load_threshold_bytes / 16).max(extent_size as usize)
+            }
             (true, true) => SMALL_INSERT_BYTES.min(settings.load_threshold_bytes),
             // A draft's writes go through the leaves in the commit that changes the schema version,
             // for which every transaction waits.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::{Cursor, Direction, Intent, Patch, Purpose, Rows, TreeId};
+use conclave_transaction::{Cursor, Direction, Intent, Patch, Rows, TreeId};
 
 use super::Changer;
 use super::load::Loader;
@@ -13,7 +13,7 @@ use super::watch::{decode_all, uses_once};
 use super::write::check_row;
 use crate::activity::Stage;
 use crate::catalog::{ForeignKey, Path, Table};
-use crate::execute::{Frame, RowStore};
+use crate::execute::{Frame, RowStore, Space};
 use crate::plan::{Action, Modify, Plan};
 use crate::stop::Flow;
 
@@ -57,7 +57,7 @@ impl Changer<'_, '_> {
             |action| matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
         let referrers = self.executor.catalog().referrers(&modify.table);
         self.executor.engine.database().can_patch()
-            && !self.executor.work.has_met_full_disks
+            && self.executor.work.space != Space::Full
             && (plan.preludes.is_empty() || uses_once(plan, &modify.table))
             && match &modify.action {
                 Action::Insert { on_conflict, .. } => on_conflict.is_none(),
@@ -79,8 +79,9 @@ impl Changer<'_, '_> {
         self.executor.engine.runtime().probe("sql: made a patch of a large change");
         let (table, mut count) = (&modify.table, 0);
         let is_delete = matches!(modify.action, Action::Delete { .. });
+        self.executor.work.draft().has_patched = true;
         self.executor.work.draft().has_patched_a_delete |= is_delete;
-        let purpose = if is_delete { Purpose::FlushingDeletes } else { Purpose::Growth };
+        let purpose = self.executor.work.purpose_of_patch(is_delete);
         let mut loader =
             Loader::for_purpose(self.executor, table, &Vec::from_iter(table.paths()), purpose);
         self.executor.set_loading(true);

@@ -60,6 +60,8 @@ impl<'a> Recipe<'a> {
         let recipe = self.hash(executor, built).await?;
         let (work, built) = (&mut *executor.work, built.clone());
         let (positions, drawn) = (work.tape.draws.positions(), work.drawn.clone());
+        // What an earlier run built here did not fit, and takes space.
+        work.tape.loads.retain(|load| load.statement != work.statement);
         work.tape.loads.push(Load {
             statement: work.statement,
             recipe,

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::{FreshTree, TreeId};
+use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::{Context, Value};
 
 use super::{Executor, Work};
@@ -46,8 +46,18 @@ pub(crate) struct Draft {
     /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
     pub targets: BTreeSet<TreeId>,
     pub watches: Vec<Watch>,
+    pub has_patched: bool,
     pub has_patched_a_delete: bool,
     pub changed: BTreeSet<ObjectKey>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Space {
+    Ample,
+    /// A patch takes a whole extent for each tree, so smaller changes go through the leaves.
+    Tight,
+    /// All do, since deleting there may need no room.
+    Full,
 }
 
 /// Those that have been lost.
@@ -174,11 +184,25 @@ impl Work {
         (self.draft, self.wants_snapshot) = (Some(Box::default()), true);
     }
 
-    /// Has the next run do without patches. Returns false if that cannot help.
-    pub fn avoid_patches(&mut self) -> bool {
-        let has_deleted = self.draft.as_ref().is_some_and(|draft| draft.has_patched_a_delete);
-        self.has_met_full_disks |= has_deleted;
-        has_deleted && self.is_replayable
+    /// Has the next run use less space for patches. Returns false if that cannot help.
+    pub fn spare_space(&mut self) -> bool {
+        let Some(draft) = self.draft.as_ref().filter(|_| self.is_replayable) else { return false };
+        self.space = match self.space {
+            Space::Ample if draft.has_patched => Space::Tight,
+            Space::Tight if draft.has_patched_a_delete => Space::Full,
+            _ => return false,
+        };
+        self.tape.loads.clear();
+        true
+    }
+
+    /// A transaction that can run again first leaves the disks' slack to those that cannot wait.
+    pub fn purpose_of_patch(&self, is_delete: bool) -> Purpose {
+        match is_delete {
+            _ if self.space == Space::Ample && self.is_replayable => Purpose::Tidying,
+            true => Purpose::FlushingDeletes,
+            false => Purpose::Growth,
+        }
     }
 
     /// Goes back to the start. It takes no measures on pages, as a draft has none.

@@ -35,7 +35,7 @@ pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
 pub(crate) use self::deferred::{Deferred, Duty};
-pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Watch};
+pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::query::{Cursor, TableReader};
 use self::query::{Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};

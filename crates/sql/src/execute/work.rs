@@ -7,7 +7,7 @@ use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
 use conclave_value::Context;
 use smallvec::SmallVec;
 
-use super::draft::Draft;
+use super::draft::{Draft, Space};
 use super::tape::Tape;
 use super::{Deferred, Drawn, HeldCursors, Portal};
 use crate::Engine;
@@ -44,8 +44,8 @@ pub(crate) struct Work {
     pub first_planned_by_cost: Option<u32>,
     /// It was too large, so even middling changes are made in bulk.
     pub prefers_loads: bool,
-    /// A patch found no room, whereas deleting through the leaves may need none.
-    pub has_met_full_disks: bool,
+    /// What its patches have found.
+    pub space: Space,
     /// Its earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
     /// Tables that a draft would read, and that its plans do not name.
@@ -125,7 +125,7 @@ impl Work {
             wants_snapshot: false,
             first_planned_by_cost: None,
             prefers_loads: false,
-            has_met_full_disks: false,
+            space: Space::Ample,
             is_replayable: true,
             subjects: Vec::new(),
             draft: None,

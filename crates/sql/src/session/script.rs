@@ -316,7 +316,7 @@ impl Script {
                     self.work.is_long_writer(engine) || self.work.spare_other_tables()
                 }
                 Err(Stop::Lost(error))
-                    if error.state == SqlState::DISK_FULL && self.work.avoid_patches() =>
+                    if error.state == SqlState::DISK_FULL && self.work.spare_space() =>
                 {
                     false
                 }
