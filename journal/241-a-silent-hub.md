@@ -50,7 +50,7 @@ In scenario 3 without a standby, 2.7 GB of redo were 1% too much for the survivo
 against the acknowledgements. The longest waits were 59 ms with no fault from the first second on, 450 and 404 ms for the two kills, 38 ms for
 the rejoin, 108 ms for restarting all in turn, and 3.0 s for killing everything. But **a pause 6 s after those restarts cost 3.7 s.**
 The restarts had used up the standbys, and the next had not yet copied 130,000 pages. Each change of membership had also cancelled the
-checkpoint, so 650 MB of redo were read, most of it in dead logs. Hurrying either would load the new hub's link ([124](124-a-second-standby.md)), and was not tried.
+checkpoint, so 650 MB of redo were read, most of it in dead logs. That was before [245](245-a-checkpoint-that-never-ended.md).
 
 ```sh
 conclave-audit faults pause-hub,limping-hub,isolate-hub,mute --placement on-hub

@@ -165,6 +165,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [242. Holding a hot row](242-holding-a-hot-row.md)
 - [243. 08007 without a fault](243-unknown-without-a-fault.md)
 - [244. An advisory lock and its fence](244-a-lock-and-its-fence.md)
+- [245. A checkpoint that never ended](245-a-checkpoint-that-never-ended.md)
 - [155. Backups that share their files](155-backups-that-share-their-files.md)
 - [156. Headroom for deletes](156-headroom-for-deletes.md)
 - [157. Checking runs, old disks, and two failing seeds](157-checking-runs-and-two-failures.md)

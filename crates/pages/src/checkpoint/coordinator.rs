@@ -20,6 +20,8 @@ struct Policy {
     target_bytes: f64,
     interval: Duration,
     duration: Duration,
+    /// The dead logs, which a recovery has to read as well.
+    dead_bytes: f64,
 }
 
 /// Redo in logs that have all but stopped growing, as after a load. No standby follows those, so a
@@ -57,12 +59,23 @@ impl Policy {
     /// It is paced to end when this part of what was left has been used.
     const END_AT: f64 = 0.7;
 
-    fn new(settings: &Settings, member_count: usize) -> Self {
+    /// A round that is resumed gets at least this part of its duration.
+    const RESUMED_PART: u32 = 5;
+
+    /// Dead logs have no standby, and one failure is often followed by more. So they halve the time.
+    fn new(settings: &Settings, member_count: usize, dead_logs: &[LogSpan]) -> Self {
+        let dead_bytes: u64 = dead_logs.iter().map(LogSpan::bytes).sum();
         Self {
             target_bytes: settings.redo_target(member_count) as f64,
             interval: settings.checkpoint_interval,
-            duration: settings.checkpoint_duration,
+            duration: settings.checkpoint_duration / if dead_bytes > 0 { 2 } else { 1 },
+            dead_bytes: dead_bytes as f64,
         }
+    }
+
+    fn resuming_after(self, spent: Duration) -> Self {
+        let duration = self.duration.saturating_sub(spent).max(self.duration / Self::RESUMED_PART);
+        Self { duration, ..self }
     }
 
     fn is_due(&self, logs: &[Usage], waited: Duration) -> bool {
@@ -85,7 +98,7 @@ impl Policy {
             elapsed.div_duration_f64(self.duration),
             (total(logs) - total(at_start)) / room,
             // Rounds that changes of membership keep cancelling must hurry in the end.
-            (total(logs) - self.target_bytes) / room,
+            (total(logs) + self.dead_bytes - self.target_bytes) / room,
         ];
         Progress::of(at_start.iter().zip(logs).map(of_log).chain(fractions).fold(0.0, f64::max))
     }
@@ -101,15 +114,18 @@ impl Checkpointer {
         roster: &Roster,
         mut dead_logs: Vec<LogSpan>,
     ) -> Result<(), Error> {
-        let policy = Policy::new(&self.context.settings, roster.members.len());
         let usage = || self.inbox.read(|inbox| inbox.usage.values().copied().collect::<Vec<_>>());
         let mut round = Round::start_of(roster.generation);
         self.await_inbox(|inbox| inbox.usage.len() == roster.members.len()).await;
         loop {
+            let mut policy = Policy::new(&self.context.settings, roster.members.len(), &dead_logs);
+            let resumed =
+                self.resumable(&dead_logs).filter(|_| round == Round::start_of(roster.generation));
             let idle_since = self.context.runtime.now();
             let limit = self.context.settings.leftover_redo_bytes;
             let mut leftovers = Leftovers { limit, measured: (idle_since, usage()) };
             while dead_logs.is_empty()
+                && resumed.is_none()
                 && !leftovers.are_large(&usage(), self.context.runtime.now())
                 && !policy.is_due(&usage(), self.context.runtime.now() - idle_since)
             {
@@ -117,12 +133,17 @@ impl Checkpointer {
             }
 
             round = round.next();
+            let mut horizon = round;
+            if let Some((open, spent)) = resumed {
+                self.context.runtime.probe("pages: a round was resumed");
+                (horizon, policy) = (open, policy.resuming_after(spent));
+            }
             let (started, at_start) = (self.context.runtime.now(), usage());
             let mut progress = Progress(0);
             while progress < Progress::ALL {
                 let elapsed = self.context.runtime.now() - started;
                 progress = progress.max(policy.progress(&at_start, &usage(), elapsed));
-                self.tell_all(roster, ToCheckpointer::Pace(round, progress));
+                self.tell_all(roster, ToCheckpointer::Pace { round, horizon, progress });
                 if progress < Progress::ALL {
                     self.context.runtime.sleep(self.context.settings.checkpoint_tick).await;
                 }
@@ -131,6 +152,16 @@ impl Checkpointer {
             let (elapsed, bytes) = (self.context.runtime.now() - started, total(&at_start));
             tracing::info!(bytes, ?elapsed, "finished a checkpoint");
         }
+    }
+
+    /// The round that was cut short, and its age. It must have begun after the recovery of every dead
+    /// log that holds anything: finishing it retires them all, and standbys rely on that.
+    fn resumable(&self, dead_logs: &[LogSpan]) -> Option<(Round, Duration)> {
+        let open = self.open_round.lock();
+        let open = open.as_ref()?;
+        let is_covered = |log: &LogSpan| log.bytes() == 0 || open.dead.contains(&log.member);
+        let is_whole = dead_logs.iter().all(is_covered);
+        is_whole.then(|| (open.round, self.context.runtime.now() - open.began))
     }
 
     async fn finish_round(
@@ -161,7 +192,12 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn policy() -> Policy {
-        Policy { target_bytes: 1000.0, interval: 100 * SECOND, duration: 10 * SECOND }
+        Policy {
+            target_bytes: 1000.0,
+            interval: 100 * SECOND,
+            duration: 10 * SECOND,
+            dead_bytes: 0.0,
+        }
     }
 
     fn log(used: u64, capacity: u64) -> Usage {

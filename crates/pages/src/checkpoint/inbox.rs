@@ -13,6 +13,8 @@ pub(super) struct Inbox {
     pub generation: Epoch,
     pub usage: BTreeMap<NodeId, Usage>,
     pub pace: (Round, Progress),
+    /// That round itself, or the one that it resumes.
+    pub horizon: Round,
     pub stages: BTreeMap<NodeId, (Round, Stage)>,
     pub cut: Round,
 }
@@ -21,7 +23,9 @@ impl Inbox {
     pub fn note(&mut self, from: NodeId, message: ToCheckpointer) {
         match message {
             ToCheckpointer::Usage(usage) => drop(self.usage.insert(from, usage)),
-            ToCheckpointer::Pace(round, progress) => self.pace = (round, progress),
+            ToCheckpointer::Pace { round, horizon, progress } => {
+                (self.pace, self.horizon) = ((round, progress), horizon);
+            }
             ToCheckpointer::Reached(round, stage) => drop(self.stages.insert(from, (round, stage))),
             ToCheckpointer::Cut(round) => {
                 assert_eq!(self.pace.0, round, "pages invariant 5: a round cuts before it begins");

@@ -8,7 +8,9 @@
 //! disk, and so is everything in the dead logs, since recovery marks what it rebuilds as dirty.
 //!
 //! A round belongs to one generation and begins only after its recovery, so no log is cut while it
-//! is being read.
+//! is being read. But one that a mere join has cut short is *resumed*: the next round has the old one
+//! for its *horizon*, writes only the pages that are dirty from before that, and cuts the logs where
+//! they ended then. A member that noted no end then cuts nothing.
 
 mod coordinator;
 mod inbox;
@@ -18,9 +20,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use conclave_redo::{LogSpan, Lsn, Redo};
-use conclave_runtime::{Bug, Watched};
+use conclave_runtime::{Bug, Instant, Watched};
 use conclave_storage::Priority;
-use conclave_types::{Epoch, NodeId};
+use conclave_types::{Epoch, Member, NodeId};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::cache::{BufferCache, Round};
@@ -42,6 +45,16 @@ const STEPS: usize = 32;
 const TRICKLE_PAGES: usize = 32;
 const TRICKLE_PAUSE: Duration = Duration::from_micros(500);
 
+/// A round that has begun here, and has not ended.
+struct OpenRound {
+    round: Round,
+    began: Instant,
+    /// The end of this member's log then.
+    covered: Lsn,
+    /// Those whose logs had been recovered by then.
+    dead: Vec<Member>,
+}
+
 pub(crate) struct Checkpointer {
     context: Context,
     cache: Arc<BufferCache>,
@@ -51,6 +64,7 @@ pub(crate) struct Checkpointer {
     writer: Arc<PageWriter>,
     standby: Arc<Standby>,
     inbox: Watched<Inbox>,
+    open_round: Mutex<Option<OpenRound>>,
     /// Shared by the cuts under way, which a new generation must wait for.
     unfinished: Arc<tokio::sync::RwLock<()>>,
     /// The last round finished here, and the end of the log when it began.
@@ -79,6 +93,7 @@ impl Checkpointer {
             writer: writer.clone(),
             standby: standby.clone(),
             inbox,
+            open_round: Mutex::default(),
             unfinished,
             finished,
             awaited,
@@ -138,9 +153,10 @@ impl Checkpointer {
         dead_logs: Vec<LogSpan>,
     ) -> Result<(), Error> {
         let is_coordinator = roster.coordinator() == self.context.me.node;
+        let dead = Vec::from_iter(dead_logs.iter().map(|log| log.member));
         tokio::select! {
             biased;
-            result = self.take_part(roster) => result,
+            result = self.take_part(roster, &dead) => result,
             result = self.report_usage(roster) => result,
             result = self.coordinate(roster, dead_logs), if is_coordinator => result,
         }
@@ -167,35 +183,53 @@ impl Checkpointer {
         }
     }
 
-    async fn take_part(self: &Arc<Self>, roster: &Arc<Roster>) -> Result<(), Error> {
+    async fn take_part(
+        self: &Arc<Self>,
+        roster: &Arc<Roster>,
+        dead: &[Member],
+    ) -> Result<(), Error> {
         let mut round = Round::start_of(roster.generation);
         loop {
             round = round.next();
             self.await_inbox(|inbox| inbox.pace.0 == round).await;
-            // In this order: whoever appended up to here had marked its pages with an earlier round.
-            let covered = self.redo.end();
-            self.cache.begin_round(round);
+            let horizon = self.inbox.read(|inbox| inbox.horizon);
+            let covered = self.begin_round(round, horizon, dead);
             if !self.context.runtime.planted(Bug::CutLogEarly) {
-                self.write_round(roster, round).await;
+                self.write_round(roster, round, horizon).await;
             }
             self.standby.note_round_ending();
             self.tell_all(roster, ToCheckpointer::Reached(round, Stage::Written));
             self.await_inbox(|inbox| inbox.cut == round).await;
+            *self.open_round.lock() = None;
             self.cut_log(round, covered).await;
         }
     }
 
-    async fn write_round(self: &Arc<Self>, roster: &Arc<Roster>, round: Round) {
+    /// Returns how far the log can be cut once no page is dirty from before `horizon`.
+    fn begin_round(&self, round: Round, horizon: Round, dead: &[Member]) -> Lsn {
+        // In this order: whoever appended up to here had marked its pages with an earlier round.
+        let covered = self.redo.end();
+        self.cache.begin_round(round);
+        let mut open = self.open_round.lock();
+        if horizon == round {
+            let began = self.context.runtime.now();
+            *open = Some(OpenRound { round, began, covered, dead: dead.to_vec() });
+        }
+        let noted = open.as_ref().filter(|open| open.round == horizon);
+        noted.map_or_else(|| self.finished.get().1, |open| open.covered)
+    }
+
+    async fn write_round(self: &Arc<Self>, roster: &Arc<Roster>, round: Round, horizon: Round) {
         let batches = Arc::new(Semaphore::new(self.context.settings.write_batches));
-        self.write_most(roster, round, &batches).await;
+        self.write_most(roster, round, horizon, &batches).await;
         if !self.context.runtime.planted(Bug::OverlookMovingPages) {
-            self.locks.close_round(round);
+            self.locks.close_round(horizon);
             self.meet(roster, round, Stage::Closed).await;
         }
         if self.context.runtime.buggify("pages: dawdle at the close of a round") {
             self.context.runtime.sleep(4 * self.context.settings.checkpoint_tick).await;
         }
-        self.writer.write_all(self.cache.pages_behind(round).await, round, &batches).await;
+        self.writer.write_all(self.cache.pages_behind(horizon).await, horizon, &batches).await;
     }
 
     /// The writing here is only for speed: the close would be enough.
@@ -203,6 +237,7 @@ impl Checkpointer {
         self: &Arc<Self>,
         roster: &Arc<Roster>,
         round: Round,
+        horizon: Round,
         batches: &Arc<Semaphore>,
     ) {
         self.meet(roster, round, Stage::Begun).await;
@@ -210,23 +245,23 @@ impl Checkpointer {
         if self.context.runtime.buggify("pages: leave all writes to the close of a round") {
             return self.meet(roster, round, Stage::Paced).await;
         }
-        self.write_at_pace(round, batches).await;
+        self.write_at_pace(horizon, batches).await;
         self.meet(roster, round, Stage::Paced).await;
 
         // What is left at the close delays those who ask for it, so leave little.
         for _ in 0..2 {
-            let pages = self.cache.pages_behind(round).await;
+            let pages = self.cache.pages_behind(horizon).await;
             if pages.len() > self.context.settings.write_batch_pages {
-                self.writer.write_all(pages, round, batches).await;
+                self.writer.write_all(pages, horizon, batches).await;
             }
         }
     }
 
     /// It goes in order of page, like everyone else, so that few slip past by moving.
-    async fn write_at_pace(self: &Arc<Self>, round: Round, batches: &Arc<Semaphore>) {
+    async fn write_at_pace(self: &Arc<Self>, horizon: Round, batches: &Arc<Semaphore>) {
         for step in 0..STEPS {
             let is_last = self.inbox.read(|inbox| inbox.pace.1) == Progress::ALL;
-            let mut pages = self.cache.pages_behind(round).await;
+            let mut pages = self.cache.pages_behind(horizon).await;
             if !is_last && !pages.is_empty() {
                 let quota = pages.len().div_ceil(STEPS - step);
                 pages.select_nth_unstable(quota - 1);

@@ -146,7 +146,11 @@ pub(crate) enum ToCheckpointer {
     /// To the coordinator, once the sender has rebuilt all its lost pages.
     Usage(Usage),
     /// From the coordinator: this round has begun, and this much of it should be done by now.
-    Pace(Round, Progress),
+    Pace {
+        round: Round,
+        horizon: Round,
+        progress: Progress,
+    },
     Reached(Round, Stage),
     /// From the coordinator: all have written, so redo from before the round can go.
     Cut(Round),

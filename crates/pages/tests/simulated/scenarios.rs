@@ -281,3 +281,28 @@ fn a_full_disk_group_stops_growth_and_nothing_else() {
         assert_eq!(rig.unavailable(), 0);
     });
 }
+
+#[test]
+fn a_checkpoint_ends_in_its_time_however_many_join_meanwhile() {
+    let coverage = simulate(0..6, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut setup = Setup::small(1000);
+        setup.pages.checkpoint_duration = 20 * SECOND;
+        setup.pages.redo.capacity_bytes = 32 << 20;
+        let rig = Rig::start(&world, Shape::new(5, 4), setup, Workload::new(60, 8, 5, 1500)).await;
+        rig.run_clients();
+        world.sleep(SECOND).await;
+        let retired = world.probe_count("pages: a dead log was retired");
+        (3..=5).for_each(|node| rig.cluster.node(node).kill());
+        for node in 3..=5 {
+            world.sleep(3 * SECOND).await;
+            rig.cluster.node(node).restart();
+        }
+        world
+            .until(4 * SECOND, || world.probe_count("pages: a dead log was retired") > retired)
+            .await;
+        rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        rig.heal_and_verify().await;
+    });
+    coverage.assert_reached(&["pages: a round was resumed"]);
+}

@@ -1,0 +1,22 @@
+# A checkpoint that never ended
+
+**Problem.** On eight machines, with a hub killed or an instance rejoining every 4 to 10 s, two checkpoints ended in eight minutes. The
+redo grew to 4.4 GB, and a kill went from costing 0.7 s to 1.9 s. Every change of membership cancelled the round, the next began from
+nothing and was paced over 30 s again, and dead logs did not count towards its hurry.
+
+| option (reasoned) | why not |
+|---|---|
+| Only hurry after a cancelled round | At full speed one took 6 to 9 s there, which is longer than most gaps, and it fills the hub's link. |
+| Write first the pages that the last round had not reached | The others are dirty again within seconds, and must be written again. |
+| Resume after a death too | The dead log could not be retired with the cut. A standby takes a cut of its primary's log to mean that its predecessors' are gone, and would drop copies that stand for them. |
+| **Resume the round, unless a log with records has died since it began** | Chosen. |
+
+A page is marked with the round in which it became dirty. So the old round's cut is still right once no page is dirty from before that
+round, whichever generation sees to it, and pages that were dirtied again need no second write. Dead logs now also count towards the
+target, and halve a round's time to 15 s.
+
+A death of the hub still begins a new round, but then nearly every page has to be written anyway. So does any other departure, which is a loss.
+
+In the simulator, whose checker compares every cut with what is on the disks, 119 of 240 runs under faults resumed a round, and all passed.
+
+Repeat: `cargo test -p conclave-pages a_checkpoint_ends_in_its_time`.
