@@ -173,6 +173,11 @@ Entries stay as they were written, and many use words that the code has since gi
 - [159. Moves that queued behind runs](159-moves-behind-runs.md)
 - [177. A backlog is taken back from the runs](177-retrieving-a-backlog.md)
 - [178. Runs under other tables, and on one machine](178-runs-under-other-tables.md)
+- [230. Where the memory went](230-where-the-memory-went.md)
+- [231. Filters for 2.4 billion transfers in 1 GiB](231-filters-that-do-not-fit.md)
+- [232. Wide rows, random keys and cold rows](232-wide-rows-and-random-keys.md)
+- [233. What the runs made needless](233-what-runs-made-needless.md)
+- [234. Incremental backups of 3.4 GiB](234-backups-of-gigabytes.md)
 - [183. What 9,000 seeds found once there were runs](183-a-sweep-with-runs.md)
 - [190. Two instances that followed the wrong hub](190-two-hubs.md)
 - [192. Files are loaded among old rows, and beside each other](192-loading-among-old-rows.md)
