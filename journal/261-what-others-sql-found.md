@@ -16,7 +16,7 @@
 | another answer | 172 | 214 |
 
 Most refusals are partitions, inheritance, ranges, JSON paths, rules, text search and replication. More answers differ now because more statements run. Of the 214, 146 name the catalog or a `pg_` function. The others that we read are ties in
-an order, gaps in sequences, a whole row's type, the isolation level, the last digit of a variance, cursors whose table changes while they are open, `VALUES (t.*)`, the keys that `row_to_json` takes from an alias, a cascade to minus zero,
+an order, gaps in sequences, a whole row's type, the isolation level, the last digit of a variance, cursors whose table changes while they are open, the keys that `row_to_json` takes from an alias, a cascade to minus zero,
 and what follows from a statement that we accept.
 
 Wrong answers that it found, now fixed (feb3d08, 3f16c43):
@@ -24,6 +24,7 @@ Wrong answers that it found, now fixed (feb3d08, 3f16c43):
 - **The whole row of an outer join's missing side was not null,** so `count(t.*)` and `json_agg(t)` were wrong.
 - **`WHEN OTHERS` caught our refusals,** and the routine went on as if its statement had failed. It no longer catches 0A000.
 - A `BEFORE` trigger could add an index to the table that was being written, by its older definition. That is refused.
+- `ROW(t.*)` and `VALUES (t.*)` made a row inside a row. Outside `IS DISTINCT FROM` they are refused (since that count).
 - `DISTINCT ON` beside a set-returning function lost rows, and is refused. A name was not equal to a literal longer than 63 bytes.
 
 ## Frameworks

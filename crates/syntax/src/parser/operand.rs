@@ -70,9 +70,10 @@ impl Parser<'_> {
         Ok(if self.at_parenthesized_query() {
             ExprKind::Subquery(Box::new(self.parenthesized(Self::query)?))
         } else {
+            let start = self.next;
             match <[Expr; 1]>::try_from(self.parenthesized(Self::expressions)?) {
                 Ok([only]) => only.kind,
-                Err(items) => ExprKind::Row(items),
+                Err(items) => self.refuse_spread_row(start).map(|()| ExprKind::Row(items))?,
             }
         })
     }
@@ -120,9 +121,7 @@ impl Parser<'_> {
             ("exists", "(") => {
                 |parser| Ok(ExprKind::Exists(Box::new(parser.parenthesized(Self::query)?)))
             }
-            ("row", "(") => {
-                |parser| parser.optional_items(Self::expression).and_then(|items| parser.row(items))
-            }
+            ("row", "(") => |parser| parser.row_items(),
             ("coalesce", "(") => {
                 |parser| parser.parenthesized(Self::expressions).map(ExprKind::Coalesce)
             }
@@ -150,11 +149,41 @@ impl Parser<'_> {
         form(self).map(Some)
     }
 
-    fn row(&self, items: Vec<Expr>) -> Result<ExprKind> {
-        if items.is_empty() {
-            Err(self.unsupported("an empty row"))
+    /// What follows the word `ROW`.
+    fn row_items(&mut self) -> Result<ExprKind> {
+        let start = self.next;
+        let mut items = self.optional_items(Self::expression)?;
+        // Triggers ask whether `ROW(NEW.*) IS DISTINCT FROM ROW(OLD.*)`, and the rows themselves do as well.
+        let is_compared =
+            self.at("is") || start.checked_sub(2).is_some_and(|at| self.tokens[at].text == "from");
+        match &items[..] {
+            [] => Err(self.unsupported("an empty row")),
+            [Expr { kind: ExprKind::Column { .. }, .. }]
+                if is_compared && self.spreads_row(start) =>
+            {
+                Ok(items.remove(0).kind)
+            }
+            _ => self.refuse_spread_row(start).map(|()| ExprKind::Row(items)),
+        }
+    }
+
+    /// Whether an item of the list in parentheses, from `start` up to here, ends in `.*`.
+    fn spreads_row(&self, start: usize) -> bool {
+        let mut depth = 0;
+        self.tokens[start..self.next].windows(3).any(|tokens| {
+            let [first, second, third] = [0, 1, 2]
+                .map(|at| if tokens[at].kind == Kind::String { "" } else { &*tokens[at].text });
+            depth += i32::from(first == "(") - i32::from(first == ")");
+            (depth, first, second) == (1, ".", "*") && matches!(third, "," | ")")
+        })
+    }
+
+    /// There it would stand for the row's fields, and not for the row.
+    pub(super) fn refuse_spread_row(&self, start: usize) -> Result<()> {
+        if self.spreads_row(start) {
+            Err(self.unsupported("a row's .* in a list of values"))
         } else {
-            Ok(ExprKind::Row(items))
+            Ok(())
         }
     }
 

@@ -171,7 +171,9 @@ impl Parser<'_> {
 
     fn simple_query(&mut self) -> Result<Query> {
         if self.eat("values") {
+            let start = self.next;
             let rows = self.list(|parser| parser.parenthesized(Self::expressions))?;
+            self.refuse_spread_row(start)?;
             if rows.iter().any(|row| row.len() != rows[0].len()) {
                 return Err(self.invalid("VALUES lists must all be the same length"));
             }

@@ -49,3 +49,6 @@ refused: select origin + 1 from visits
 select (select max(origin::text)), (select count(*)) from visits
 drop type state cascade; select * from cards where id = 1
 create table moods (mood text check (mood in ('up', 'down'))); select pg_get_constraintdef(oid) from pg_constraint where conrelid = 'moods'::regclass
+select row(h.*) is distinct from row(h.*), row(to_json(h.*)) from holders h
+refused: select row(h.*, 1) from holders h
+refused: select * from holders h, lateral (values (h.*)) v
