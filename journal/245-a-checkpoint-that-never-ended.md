@@ -19,4 +19,11 @@ A death of the hub still begins a new round, but then nearly every page has to b
 
 In the simulator, whose checker compares every cut with what is on the disks, 119 of 240 runs under faults resumed a round, and all passed.
 
+## No standby either
+
+None of that run's failures had a standby. A recovery without one leaves 20,000 to 30,000 pages on every survivor, which then move to the new hub.
+Their frames were free but kept their memory, and a standby counted only frames that had none. So one such recovery made the next more likely. It now
+takes the memory of any free frame. It also borrows 128 pages at a time instead of 48, which at 3 ms a round trip should bring 140,000 pages in
+under 10 s. Both follow from the logs and the code; neither was measured alone.
+
 Repeat: `cargo test -p conclave-pages a_checkpoint_ends_in_its_time`.

@@ -22,8 +22,7 @@ const WORKERS_MAX: usize = 4;
 const CHANGES_PER_YIELD: usize = 256;
 
 /// Pages that are borrowed at once. The primary's redo may have to wait behind them.
-const SEED_PAGES: usize = 48;
-const HURRIED_SEED_PAGES: usize = 128;
+const SEED_PAGES: usize = 128;
 
 /// A standby that is so many chunks from the end has caught up.
 const CHUNKS_BEHIND_MAX: u64 = 16;
@@ -192,12 +191,13 @@ impl Standby {
         join_all((0..workers).map(start)).await.into_iter().all(|it| it.is_ok()).then_some(())
     }
 
-    /// Standby copies get the memory of frames that have no body, less some for the cache and the runs to
+    /// Standby copies get the memory of the free frames, less some for the cache and the runs to
     /// grow into. Those whose entries have been cut go first. Returns whether the rest fit.
     fn make_room(&self, replica: &Replica, cut: Option<Lsn>) -> bool {
-        let room =
-            self.cache.frames().bare_count().saturating_sub(self.cache.frames().capacity() / 8);
-        let used = || replica.frames_taken();
+        let (frames, used) = (self.cache.frames(), || replica.frames_taken());
+        let room = frames.free_count().saturating_sub(frames.capacity() / 8);
+        // Pages that have passed through this cache, as in a recovery, have left their memory behind.
+        frames.strip(used() + frames.capacity() / 8);
         if used() <= room {
             return true;
         }
@@ -233,8 +233,7 @@ impl Standby {
                 waiting.reverse();
             }
             let (is_hurried, began) = (replica.state.lock().is_hurried, self.context.runtime.now());
-            let count = if is_hurried { HURRIED_SEED_PAGES } else { SEED_PAGES };
-            let wave = waiting.split_off(waiting.len().saturating_sub(count));
+            let wave = waiting.split_off(waiting.len().saturating_sub(SEED_PAGES));
             if !self.context.membership.view().is_on_duty(replica.primary) {
                 // Its pages are on their way here, or lost.
                 self.context.runtime.sleep(REST).await;
