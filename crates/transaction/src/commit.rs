@@ -250,22 +250,28 @@ impl Transaction {
 
     async fn validate_and_apply(&mut self, goal: Goal<'_>) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
-        if !self.attempt.assumptions.is_empty() {
+        let is_batch = !self.attempt.assumptions.is_empty();
+        if is_batch {
             Box::pin(self.settle_assumptions()).await?;
         }
         let mut supplies = Supplies::default();
         let (is_large, mut turn) = (self.is_large(), None);
+        let mut located = Located::new();
         if is_large {
-            let supplies = matches!(goal, Goal::Apply { .. }).then_some(&mut supplies);
-            turn = Box::pin(self.await_large_turn(supplies)).await;
+            let inserts = is_batch && matches!(goal, Goal::Apply { .. });
+            turn = Box::pin(self.await_large_turn(inserts.then_some(&mut supplies))).await;
+        }
+        if turn.is_some() {
+            // Finding its leaves afresh costs less than latching them all to learn that one has split.
+            let find = self.overcome(Obstacle::MissingLeaves, goal, &mut located, &mut supplies);
+            Box::pin(find).await?;
         }
         let mut patience = self.database.patience();
-        let mut located = Located::new();
         loop {
             let began = is_large.then(|| self.database.0.runtime.now());
             let outcome = self.try_validate_and_apply(goal, &located, &mut supplies);
             began.inspect(|&began| self.database.rest_after_large_commit(began));
-            drop(turn.take());
+            turn.take_if(|_| matches!(outcome, Err(Obstacle::Held | Obstacle::Turn(_))));
             match outcome {
                 Ok(validated) => {
                     self.let_go();

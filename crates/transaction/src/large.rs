@@ -1,8 +1,8 @@
 //! Large commits take turns, and leave most of the time to small ones.
 //!
 //! A commit latches all its leaves at once. With thousands of random keys that is most of a delta, for
-//! some milliseconds, and a few such commits in a row would keep every small one waiting. Nobody
-//! rests while there are no small commits.
+//! some milliseconds. Two at once would keep splitting each other's leaves and starting again, and a few in
+//! a row would keep every small one waiting. Nobody rests while there are no small commits.
 
 use std::time::Duration;
 
@@ -50,6 +50,9 @@ impl Database {
     }
 
     pub(crate) fn rest_after_large_commit(&self, began: Instant) {
+        if !self.is_busy() {
+            return;
+        }
         let (now, mut until) = (self.0.runtime.now(), self.0.large_commits.rest_until.lock());
         let rest = ((now - began) * REST_PER_WORK).min(self.0.settings.turn_limit);
         *until = (*until).max(now + rest);
@@ -69,7 +72,7 @@ impl Transaction {
     ) -> Option<OwnedMutexGuard<()>> {
         let is_urgent = self.conflicting_since.is_some()
             || TreeId::FIXED.iter().any(|&tree| self.attempt.writes.touches(tree));
-        if is_urgent || !self.database.is_busy() {
+        if is_urgent {
             return None;
         }
         self.let_go();
@@ -87,6 +90,6 @@ impl Transaction {
             shared.runtime.sleep_until(rest_until).await;
             turn
         };
-        shared.runtime.timeout(shared.settings.turn_limit, turn).await.ok()
+        shared.runtime.timeout(shared.settings.blocked_limit / 4, turn).await.ok()
     }
 }
