@@ -315,6 +315,36 @@ fn a_report_goes_on_while_others_restart_and_is_never_wrong() {
     ]);
 }
 
+#[test]
+fn a_report_goes_on_whenever_it_began_during_a_restart() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, 3).await;
+        let (is_restarted, row) = (Watched::new(false), "SELECT n FROM counts WHERE id = 1");
+        let begin_many = async {
+            let mut reports = Vec::new();
+            while !is_restarted.get() && reports.len() < 400 {
+                let mut connection = connect(&cluster, 1).await.unwrap();
+                assert_eq!(
+                    ask(&mut connection, &format!("BEGIN READ ONLY; {row}")).await.error,
+                    None
+                );
+                reports.push(connection);
+            }
+            reports
+        };
+        let restart = async {
+            restart(&cluster, 3).await;
+            is_restarted.set(true);
+        };
+        let (reports, ()) = tokio::join!(biased; begin_many, restart);
+        // So none can be run again unseen.
+        assert_eq!(ask(&mut connect(&cluster, 2).await.unwrap(), &increment(1)).await.error, None);
+        for mut connection in reports {
+            assert_eq!(ask(&mut connection, "SELECT sum(n) FROM counts").await.error, None);
+        }
+    });
+}
+
 /// The second would cancel the generation in which the first is given its part of the locks.
 #[test]
 fn instances_that_join_together_have_no_log_read() {

@@ -59,6 +59,8 @@ struct State {
     before_images: BeforeImages,
     /// How many have been handed in that some snapshot needed.
     filed: u64,
+    /// This member has made its will, and would take any later snapshot along when it leaves.
+    is_leaving: bool,
 }
 
 struct Open {
@@ -207,7 +209,8 @@ impl Keeping {
         // A new member can change no page until this one has heard of it. It must be beyond the cut.
         let members_since = self.membership.view().members_since;
         let valid = state.open.get(&id).is_some_and(|open| open.members_since == members_since)
-            && !self.membership.is_evicted();
+            && !self.membership.is_evicted()
+            && !state.is_leaving;
         let reply = match request {
             Request::Prepare { members_since: theirs, .. } if theirs != members_since => {
                 Reply::GivenUp

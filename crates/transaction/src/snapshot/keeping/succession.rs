@@ -46,7 +46,6 @@ pub struct Bequest {
     heir: Member,
     /// [`State::filed`] when they were collected.
     filed: u64,
-    will: Will,
 }
 
 impl Open {
@@ -162,15 +161,14 @@ impl Database {
         let (bequest, all) = {
             let state = &mut *keeping.state.lock();
             keeping.file_arrivals(state);
-            // One that is released here has been prepared everywhere, so the heir keeps what it needs.
-            let released = state.open.iter().filter(|(_, open)| open.released);
-            let will =
-                released.map(|(&id, it)| (id, [&it.predecessors[..], &[self.me()]].concat()));
+            // Only one that is released here is sure to be prepared at the heir, which then keeps what
+            // it needs. The others are opened again.
+            state.open.retain(|_, open| open.released);
+            keeping.publish(state);
             let bequest = Bequest {
                 keeping: keeping.clone(),
                 heir: keeping.choose_heir(state)?,
                 filed: state.filed,
-                will: will.collect(),
             };
             (bequest, state.before_images.copy_all())
         };
@@ -184,13 +182,16 @@ impl Database {
 impl Bequest {
     /// Has the heir speak for this member, which must be unable to make another commit durable.
     pub async fn seal(self) {
-        let Self { keeping, heir, filed, mut will } = self;
-        {
+        let Self { keeping, heir, filed } = self;
+        let will: Will = {
             let state = &mut *keeping.state.lock();
             keeping.file_arrivals(state);
-            // What a snapshot that was given up meanwhile needed may not have been counted.
-            will.retain(|(id, _)| state.filed == filed && state.open.contains_key(id));
-        }
+            state.is_leaving = true;
+            // If nothing has been filed meanwhile, those that have been opened since need nothing.
+            let complete = state.open.iter().filter(|(_, it)| it.released && state.filed == filed);
+            let me = [keeping.membership.me()];
+            complete.map(|(&id, it)| (id, [&it.predecessors[..], &me].concat())).collect()
+        };
         if !will.is_empty() {
             keeping.runtime.probe("snapshot: before-images were bequeathed");
             keeping.ask(heir, Request::SpeakFor(will)).await;
