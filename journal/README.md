@@ -124,6 +124,8 @@ Entries stay as they were written, and many use words that the code has since gi
 - [105. DataFusion for reports?](105-datafusion.md)
 - [106. Long queries: planned twice, and run on several threads](106-long-queries.md)
 - [107. Spilling](107-spilling.md)
+- [250. What large work still cost the payments](250-large-work-beside-payments.md)
+- [251. Reading tables that nobody writes](251-reading-quiet-tables.md)
 - [108. Splitting the executor](108-splitting-the-executor.md)
 
 ## Speed
