@@ -186,5 +186,6 @@ Entries stay as they were written, and many use words that the code has since gi
 - [200. A draft insists on its snapshot](200-a-draft-that-insists.md)
 - [201. Work that can wait stops before the space that a write needs](201-space-that-nobody-is-waiting-for.md)
 - [202. A repair that missed a run, admissions that flapped, and losses by chance](202-rare-seeds.md)
+- [203. What the next 20,000 seeds found](203-a-tombstone-that-was-a-row.md)
 - [260. Temporary tables, domains and generated columns](260-temporary-tables-and-domains.md)
 - [261. What other people's SQL found](261-what-others-sql-found.md)

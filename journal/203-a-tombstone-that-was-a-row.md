@@ -1,0 +1,32 @@
+# What the next 20,000 seeds found
+
+Seeds 400000..420160 at da4ae87, of both `every_promise_is_kept` and `batches_have_a_serial_order`, which had never been swept. 18 runs failed.
+
+**Wrong data, with no fault** (413334, 416438): an index had two entries more than its table had rows. Printing the keys that differed, and what leaf and runs held for them, showed a tombstone
+in a leaf that no flush had ever copied. A scan does not look for tombstones in such a leaf, so it took that for an entry. A look-up did not, which is why the first version of the test passed.
+
+It came from a fix. A commit that lists a patch must leave tombstones for the rows of that patch which it deletes ([177](177-retrieving-a-backlog.md)), and it left them for *every* delete in that tree. But only the patch's
+range has been flushed. A small `DELETE` and a large `INSERT` in one transaction were enough, and a table's own rows could come back in the same way. Now it leaves one only in a leaf that has been copied (2765dc4).
+The tests of large work missed it, probably as their tables have few leaves, which any patch covers. It was the comparison of indexes by `check`, under load, that saw it.
+
+**53100 in 14 seeds,** all of the batches. Their patches are a few kilobytes, each takes an extent for every tree, and most belong to runs that are then abandoned. Sweeps deleted them one at a time, and
+three clients made them faster. In a forced shape with room for fifty extents:
+
+| | seeds that failed |
+|---|---|
+| A patch that was never offered for listing is freed when it is dropped, and a statement keeps only its latest load | 3 of 240 |
+| A patch first leaves the slack of [201](201-space-that-nobody-is-waiting-for.md). If that is refused, the transaction runs again, and changes smaller than an extent go through the leaves | **0 of 800** |
+
+Doing without patches altogether would have been simpler, but the next resort of a large change is to write its whole table anew. The cost: a load that can no longer be run again is refused up to 1 GiB sooner.
+
+**A report that never ended** (408793). It sent its first rows, lost its snapshot, and ran again, for 40 s. Each time that its first answers were confirmed, it forgot its conflicts, and so never gave up. On a snapshot it now remembers them.
+
+**A file that took 90 s to fill** (400144). Each of its steps waited for seconds at the control node, behind the runs of eight members. Changes that can wait now queue among themselves first, so that any other, the growth of
+the pages' file included, is behind one of them at most.
+
+The last two were diagnosed from their logs, and have no directed tests.
+
+```sh
+cargo test -p conclave-compaction --test layered far_from_its_patch
+CONCLAVE_SEEDS=0..800 cargo test --profile sweep -p conclave-instance --test simulation patches_never_fill
+```
