@@ -26,4 +26,16 @@ Their frames were free but kept their memory, and a standby counted only frames 
 takes the memory of any free frame. It also borrows 128 pages at a time instead of 48, which at 3 ms a round trip should bring 140,000 pages in
 under 10 s. Both follow from the logs and the code; neither was measured alone.
 
+## Measured
+
+`HISTORY=3000000 scripts/stalls.py target/release/conclave 5 6 1500 20000 15000`, one run each on a shared machine. The books verified against
+the acknowledgements. The load fell from 50-80 to about 45 between the two, so not all of the gain is this change's.
+
+| longest wait, ms | no fault | hub killed | the next | both rejoin | restarts in turn | hub paused | all killed |
+|---|---|---|---|---|---|---|---|
+| before | 59 | 450 | 404 | 38 | 108 | 3,652 | 2,982 |
+| b204186 | 34 | 293 | 191 | 72 | 64 | 1,726 | 2,114 |
+
+There, too, no checkpoint ended from the first kill to the pause, as members kept leaving less than 15 s apart. Only the target bounds the redo then.
+
 Repeat: `cargo test -p conclave-pages a_checkpoint_ends_in_its_time`.
