@@ -17,7 +17,7 @@ use crate::{Database, Transaction};
 /// Reads and writes that take about a millisecond under latches.
 const LARGE_ENTRIES: usize = 2048;
 /// How much longer the rest after a large commit is than the commit.
-const REST_PER_WORK: u32 = 2;
+const REST_PER_WORK: u32 = 3;
 
 const BUSY_COMMITS_PER_SECOND: f64 = 500.0;
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);

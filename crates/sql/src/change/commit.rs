@@ -5,6 +5,7 @@
 //! holds every table that it has read, those stand still, and its place is the commit itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_transaction::{Transaction, TreeId};
 
@@ -61,10 +62,17 @@ impl Changer<'_, '_> {
     async fn catch_up_and_hold(&mut self, held: &[TreeId], read: &[TreeId]) -> Flow<()> {
         let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
         loop {
-            for _ in 0..ROUNDS_MAX {
+            let (mut shortest, mut in_vain) = (Duration::MAX, 0);
+            for round in 1..=ROUNDS_MAX {
                 let began = runtime.now();
                 self.catch_up().await?;
-                if runtime.now() - began <= settings.last_round {
+                let took = runtime.now() - began;
+                tracing::debug!(round, ?took, "a draft has caught up");
+                in_vain += usize::from(took > shortest / 8 * 7);
+                shortest = shortest.min(took);
+                // Between machines a round has a cost that no further one would lower.
+                if took <= settings.last_round || (in_vain >= 2 && took <= 4 * settings.last_round)
+                {
                     break;
                 }
             }

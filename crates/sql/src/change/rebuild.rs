@@ -10,11 +10,13 @@ use conclave_transaction::{
     AccessSet, Changed, Commit, Error, FreshTree, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId,
 };
 use conclave_value::Value;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Changer;
 use super::load::Loader;
 use super::watch::decode_all;
 use super::write::check_row;
+use crate::Engine;
 use crate::catalog::{Path, Table};
 use crate::execute::{Concern, Filler, Frame, Rebuild, TableReader};
 use crate::stop::{Flow, Stop};
@@ -23,6 +25,7 @@ use crate::stop::{Flow, Stop};
 const DEFERRED_MAX: usize = 1 << 16;
 /// Their leaves must all be in the cache at once.
 const ENTRIES_PER_COMMIT: usize = 128;
+const COMMITS_AT_ONCE: usize = 32;
 
 /// A key and a value, or no value for an entry that goes.
 pub(super) type Entry = (Vec<u8>, Option<Vec<u8>>);
@@ -201,25 +204,19 @@ impl Changer<'_, '_> {
         (path, tree): (Path, &FreshTree),
         entries: &[Entry],
     ) -> Flow<Vec<Entry>> {
-        let (database, mut refused, mut commits) =
-            (self.executor.engine.database(), Vec::new(), Vec::new());
-        for some in entries.chunks(ENTRIES_PER_COMMIT) {
-            self.executor.engine.runtime().probe(match path {
-                Path::Primary => "sql: a table that is being written anew caught up",
-                Path::Index(_) => "sql: an index that is being built caught up",
-            });
-            let mut transaction = database.begin();
-            transaction.expect_writes();
-            loop {
-                match write_some(&mut transaction, (path, tree.id()), some).await {
-                    Err(Error::Conflict) => transaction.restart().await?,
-                    outcome => {
-                        let (taken, commit) = outcome?;
-                        refused.extend(taken);
-                        commits.extend(commit);
-                        break;
-                    }
-                }
+        let (engine, mut refused, mut commits) = (self.executor.engine, Vec::new(), Vec::new());
+        let database = engine.database();
+        let cache_pages = database.forest().pages().statistics().cache_capacity as usize;
+        let at_once = (cache_pages / 16 / ENTRIES_PER_COMMIT).clamp(1, COMMITS_AT_ONCE);
+        // Most leaves have to be fetched, so many commits are under way. But keys are given up first.
+        let (going, coming) = entries.split_at(entries.partition_point(|it| it.1.is_none()));
+        for part in [going, coming] {
+            let write = |some| commit_some(engine, (path, tree.id()), some);
+            let writes = Vec::from_iter(part.chunks(ENTRIES_PER_COMMIT).map(write));
+            let mut writes = stream::iter(writes).buffer_unordered(at_once);
+            while let Some((taken, commit)) = writes.try_next().await? {
+                refused.extend(taken);
+                commits.extend(commit);
             }
         }
         for commit in commits {
@@ -245,6 +242,25 @@ fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u
     }
     entries.sort_unstable();
     Ok(entries)
+}
+
+async fn commit_some(
+    engine: &Engine,
+    (path, tree): (Path, TreeId),
+    entries: &[Entry],
+) -> Result<(Vec<Entry>, Option<Commit>), Error> {
+    engine.runtime().probe(match path {
+        Path::Primary => "sql: a table that is being written anew caught up",
+        Path::Index(_) => "sql: an index that is being built caught up",
+    });
+    let mut transaction = engine.database().begin();
+    transaction.expect_writes();
+    loop {
+        match write_some(&mut transaction, (path, tree), entries).await {
+            Err(Error::Conflict) => transaction.restart().await?,
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn write_some(

@@ -8,10 +8,16 @@ use std::sync::Arc;
 use conclave_runtime::Bug;
 use conclave_tree::{Fetch, TreeId};
 use conclave_types::{KeyBuffer, KeyRange};
+use futures::future::try_join_all;
 
 use super::Applied;
 use crate::snapshot::Snapshot;
 use crate::{Database, Error, RESERVED, Result, Rows, Transaction};
+
+/// A round races the writers, and between machines each look-up takes several round trips.
+const LOOK_UPS_AT_ONCE: usize = 8;
+const KEYS_PER_LOOK_UP: usize = 1024;
+const BEFORE_BYTES_MAX: usize = 1 << 20;
 
 /// The time between two snapshots.
 #[derive(Clone)]
@@ -56,10 +62,25 @@ impl Changes {
     }
 
     pub async fn next(&mut self) -> Result<Option<Changed>> {
-        let Some(Changed { keys, before, .. }) = self.next_keys().await? else { return Ok(None) };
+        let Some(Changed { mut keys, mut before, .. }) = self.next_keys().await? else {
+            return Ok(None);
+        };
+        while keys.len() < KEYS_PER_LOOK_UP * LOOK_UPS_AT_ONCE
+            && before.memory_bytes() < BEFORE_BYTES_MAX
+            && let Some(more) = self.next_keys().await?
+        {
+            keys.extend(more.keys);
+            before.append(more.before);
+        }
         let (Round { database, from, to }, tree) = (&self.round, self.tree);
         let sought = Vec::from_iter(keys.iter().map(|key| &key[..]));
-        let after = to.look_up_all(database, (tree, Fetch::Borrow), &sought).await?;
+        let look_up = |keys| to.look_up_all(database, (tree, Fetch::Borrow), keys);
+        let mut after = Rows::default();
+        for found in
+            try_join_all(Vec::from_iter(sought.chunks(KEYS_PER_LOOK_UP).map(look_up))).await?
+        {
+            after.append(found);
+        }
         let after = to.with_overflows(database, tree, &after, after.len()).await?;
         let before = from.with_overflows(database, tree, &before, before.len()).await?;
         Ok(Some(Changed { keys, before, after }))
@@ -80,9 +101,10 @@ impl Transaction {
         trees.sort_unstable();
         trees.dedup();
         trees.retain(|&tree| !self.attempt.attached.iter().any(|fresh| fresh.id() == tree));
-        for tree in trees {
-            self.require_coverage(&round.from, tree)?;
-            if !self.reads_stand(&round, tree).await?
+        trees.iter().try_for_each(|&tree| self.require_coverage(&round.from, tree))?;
+        for wave in trees.chunks(LOOK_UPS_AT_ONCE) {
+            let checks = Vec::from_iter(wave.iter().map(|&tree| self.reads_stand(&round, tree)));
+            if try_join_all(checks).await?.contains(&false)
                 && !self.database.0.runtime.planted(Bug::DraftIgnoresChanges)
             {
                 return Err(self.declare_stale());

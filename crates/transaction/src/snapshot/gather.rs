@@ -3,9 +3,11 @@
 //! Each costs a copy of a leaf and a question to every member. One after another, a few hundred a
 //! second would be all, and a table can grow faster than that.
 
-use conclave_tree::{Fetch, Generation, Side, TreeId};
+use conclave_pages::Mode;
+use conclave_tree::{Fetch, Generation, Side, TreeId, Want};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 
 use super::Snapshot;
 use crate::cold::Entry;
@@ -15,6 +17,7 @@ use crate::scan::next_batch;
 use crate::{Database, Intent, KEY_LENGTH_MAX, KeyBuffer, Result, Transaction};
 
 const READS_AT_ONCE: usize = 128;
+const LANES_AT_ONCE: usize = 256;
 
 /// Fewer keys than this are looked up one after another, since neighbours often share a leaf.
 const KEYS_PER_LANE_MIN: usize = 4;
@@ -85,11 +88,24 @@ impl Database {
             // Over runs, one leaf often has the range of them all.
             self.copy_from_next_leaf(source, &mut rest, &mut copied).await?;
         }
-        let lanes = rest.chunks(rest.len().div_ceil(READS_AT_ONCE).max(KEYS_PER_LANE_MIN));
-        let copies =
-            try_join_all(Vec::from_iter(lanes.map(|keys| self.copy_in_turn(source, keys))));
-        copies.await?.into_iter().for_each(|more| copied.append(more));
+        let copies = self.lanes(source.0, rest).into_iter().map(|it| self.copy_in_turn(source, it));
+        let mut copies = stream::iter(Vec::from_iter(copies)).buffered(LANES_AT_ONCE);
+        while let Some(more) = copies.next().await {
+            copied.append(more?);
+        }
         Ok(copied)
+    }
+
+    /// One for each leaf that the keys are likely to lie in, since a lane's leaves are copied in turn.
+    fn lanes<'k, 'a>(&self, tree: TreeId, keys: &'k [&'a [u8]]) -> Vec<&'k [&'a [u8]]> {
+        let guess = |key: &&[u8]| self.0.forest.guess(Want::new(tree, key, Side::At, Mode::Shared));
+        let (guesses, mut rest) = (Vec::from_iter(keys.iter().map(guess)), keys);
+        let blind_size = keys.len().div_ceil(LANES_AT_ONCE).max(KEYS_PER_LANE_MIN);
+        let lanes_of = |same: &[Option<_>]| {
+            let keys = rest.split_off(..same.len()).expect("each key has a guess");
+            keys.chunks(if same[0].is_some() { keys.len() } else { blind_size })
+        };
+        guesses.chunk_by(PartialEq::eq).flat_map(lanes_of).collect()
     }
 
     async fn copy_in_turn<'a>(&self, source: Source, mut keys: &[&'a [u8]]) -> Result<Copied<'a>> {
