@@ -15,9 +15,10 @@ So each pair of instances now also has a table to itself (fe50f7f). The test, it
 | | rounds that caught it |
 |---|---|
 | before | 1 of 3 here, and 0 of 4 in journal 91 |
-| with private tables | 5 of 6 |
+| with private tables | 5 of 6, and later 15 of 18 |
 
-In the sixth the cut came in the middle of a change of schema. The victim then lacks the catalog and can answer nothing, so the bug does no harm.
+In three of those four misses the survivors' own rows stalled too, which is the mark of a cut in the middle of a change of schema. The victim then lacks
+the catalog and can answer nothing, so the bug does no harm. The fourth was not examined. At that rate the test's six rounds all miss once in about 50,000 runs.
 
 ## What was claimed, and not judged
 
@@ -58,7 +59,8 @@ journal 151 missed, and `DraftIgnoresChanges`, `HoldsAdmitReaders`, `PatchOverUn
 
 **A write could commit after its advisory lock had gone to another session.** A lock counts as free once its holder's instance is evicted, since that "can commit nothing
 more". But the hub can, with what was forwarded to it. This was found by reading, and shown at the first try by a script. The audit's first clients
-missed it in 12 kills, and so did the next. With writes kept waiting on the hub behind a row lock, it showed once in 12.
+missed it in 12 kills, and so did the next. With writes kept waiting on the hub behind a row lock, it showed once in 12. Since 0f93052 a session that has a lock sends nothing
+to the hub; the script then passed three times, and the audit through 36 such kills.
 
 ## Wrong guesses
 
