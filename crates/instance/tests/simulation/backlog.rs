@@ -16,7 +16,7 @@ const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS backlog (id bigint PRIMARY KEY,
     INSERT INTO backlog_ends VALUES (1, 0, 0) ON CONFLICT DO NOTHING";
 
 pub async fn consume(run: Run) {
-    let mut client = Client::new(&run, None, &[]);
+    let mut client = Client::new(&run, None, &[]).patient();
     client.insist(&[Statement::new(SCHEMA, &[])]).await;
     let take = [
         "DELETE FROM backlog WHERE id = (SELECT id FROM backlog ORDER BY id LIMIT 1) RETURNING id",
