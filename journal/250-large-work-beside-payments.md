@@ -17,12 +17,12 @@ machine that others kept at a load of 50 to 100, so only the large differences m
 | new foreign key | **29.6**, 44 ms | 3.4, 23 ms, none |
 | new column with a volatile default | 3.3, with the table held throughout | 5.4, 30 ms, none |
 
-The two uploads from eight clients still missed 1% there. For separate machines, see docs/performance.md.
+The two uploads from eight clients still missed 1% there.
 
 ## What was changed
 
 **Large commits take turns.** A batch with random keys latches most of a delta, and a profile of the hub showed 30% of its time spent spinning on latches.
-Now one commit of over 2,048 reads and writes runs at a time. If small commits are flowing, the next waits twice as long as the last kept its latches. It gets its
+Now one commit of over 2,048 reads and writes runs at a time. If small commits are flowing, the next waits three times as long as the last kept its latches (twice, in the table above). It gets its
 spare pages first: before, it did all its work once only to find that it lacked them. We first took turns only beside small commits. Alone, eight batches then
 starved each other for up to 8 s, and one ended in 08007.
 
@@ -49,6 +49,32 @@ in it could run again for ever, since the check before the sleep reset its count
 **A report that began while another instance was leaving** got 40001. The leaver listed the open snapshots before it sent its before-images, and spoke for no later one. It now lists them
 when it can commit no more, and opens none after that. A test that begins reports all through a restart failed in half of its seeds before, and in none of 100 since. We take this to be the 40001
 that was once seen after a rejoin, but have no log of that.
+
+## At 40,000 a second
+
+**Between machines it failed** (54d5a5b; eight instances 1.5 to 3 ms apart, 5 million transfers to begin with). An index took 59 s, and payments waited 2.7 s at its end. A unique index had not caught up after 120 s.
+One `COPY` of a million rows kept the rule (125 ms); eight at once cost up to 243 ms, and batches 289 ms, with p99 over 50 ms for seconds.
+
+Loopback had hidden serial round trips in catching up. Each 2,048 changed keys took up to 16 copies of leaves one after another, and each 128 entries a commit that fetched its leaves first. By that count a round
+gets through 25,000 to 45,000 rows a second, so the rounds stopped shrinking at over a second. Now there is one lane for each leaf, eight look-ups and 32 commits are under way at once, and a
+foreign key looks each parent up once in a round. For what that did between machines, see docs/performance.md.
+
+On one machine at 96328ff, three instances, 2 million transfers to begin with, one run each at a load of 15 to 30:
+
+| | seconds | over 50 ms | longest wait |
+|---|---|---|---|
+| index; unique index | 7.5; 7.3 | 0.1% | 76; 68 ms |
+| `COPY` of 400,000 | 9.5 | 0.03% | 76 ms |
+| eight of 50,000 at once | 6.6 | **1.2%** | 115 ms |
+| eight clients, 5,000 to a `COPY` | 17.0 | 0.1% | 62 ms |
+| purge of 600,000 into an archive; from a table that is referred to | 10.8; 11.7 | 0.2% | 93; 112 ms |
+| insert and purge of 100,000 accounts | 0.7 | **1.05%** | 76 ms |
+| check; new column; with a volatile default | 5.1; 0.1; 15.8 | 0.7% at most | 53; 18; 114 ms |
+| summary; `CREATE TABLE AS`; five reports | 0.3 to 7.3 | 0.5% at most | 97 ms at most |
+| foreign key | 32 | **2.9%** | **688 ms** |
+| the same, once it looked parents up once in a round | 11.8 | **2.8%** | **324 ms** |
+
+The foreign key still misses. Its rounds look up every changed account and every new parent in the hottest table, and the members are asked about those a thousand at a time, in turn.
 
 ## Uploads against PostgreSQL: missed
 

@@ -29,8 +29,11 @@ A join of a million rows through the primary key, in ms, three runs:
 | every 50th | 130 to 145 | 247 to 306 | 41 to 54 | 56 to 59 |
 | every 1,000th | 18 to 22 | 58 to 73 | 12 to 14 | 17 to 22 |
 
-TPC-H at scale 1, with caches of 1 GiB, loaded through one instance and queried through another, just before 34d7d2f: the geometric mean was 1.19 times PostgreSQL's time, and the worst query 2.89 times
-(medians of two runs; all answers agree). That still misses the mean. The old code was not run on that machine, and the new not on a quiet one.
+TPC-H at scale 1, loaded through one instance and queried through another, with caches of 3 GiB, a little after 34d7d2f and at a load of 35 to 55: **the geometric mean is 0.82 of PostgreSQL's time, and the worst
+query takes 1.88 times as long** (medians of three runs, alternating; all answers agree). All 17 reports on 4 million transfers, with caches of 1 GiB, at 96328ff: 0.29 and 2.02, in one run.
+
+TPC-H with caches of 1 GiB, just before 34d7d2f and at a load of 70 to 100: the geometric mean was 1.19 times PostgreSQL's time, and the worst query 2.89 times
+(medians of two runs; all answers agree). That misses the mean. The old code was not run on that machine, and the new not on a quiet one.
 
 ## Wrong guesses
 

@@ -38,6 +38,7 @@ impl Changer<'_, '_> {
         let fetch =
             |mut changes: Changes| runtime.spawn_owned(async { (changes.next().await, changes) });
         let (mut fetching, mut deferred) = (fetch(round.changes(table.tree)), Vec::new());
+        let mut parents = None;
         loop {
             let fetched = self.executor.await_workers(fetching).await?;
             let (changed, rest) = fetched.map_err(|_| Error::Unavailable)?;
@@ -60,9 +61,11 @@ impl Changer<'_, '_> {
                         .all(|row| check_row(table, row, context).is_ok())
                 }
                 Concern::Parent { key, parent, is_new } => {
-                    let mut parents = Parents::new(self.executor, key, parent, *is_new);
+                    // The same parents come up all through a round, and are looked up once.
+                    let new = || Parents::new(self.executor, key, parent, *is_new);
+                    let parents = parents.get_or_insert_with(new);
                     decode_all(table, after)?.iter().try_for_each(|row| parents.add(row))?;
-                    parents.find_missing(self.executor).await?.is_none()
+                    !parents.is_full() || parents.find_missing(self.executor).await?.is_none()
                 }
                 Concern::Trees(rebuild, trees) => {
                     self.follow((table, rebuild, trees), &changed, &mut deferred).await?
@@ -72,6 +75,9 @@ impl Changer<'_, '_> {
                 return Ok(false);
             }
             self.executor.check_interrupts()?;
+        }
+        if let Some(mut parents) = parents {
+            return Ok(parents.find_missing(self.executor).await?.is_none());
         }
         match concern {
             Concern::Trees(rebuild, trees) => {

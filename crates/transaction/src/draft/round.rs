@@ -62,6 +62,17 @@ impl Changes {
     }
 
     pub async fn next(&mut self) -> Result<Option<Changed>> {
+        let Some(Changed { keys, before, after }) = self.next_stored().await? else {
+            return Ok(None);
+        };
+        let (Round { database, from, to }, tree) = (&self.round, self.tree);
+        let after = to.with_overflows(database, tree, &after, after.len()).await?;
+        let before = from.with_overflows(database, tree, &before, before.len()).await?;
+        Ok(Some(Changed { keys, before, after }))
+    }
+
+    /// Long values are their headers.
+    async fn next_stored(&mut self) -> Result<Option<Changed>> {
         let Some(Changed { mut keys, mut before, .. }) = self.next_keys().await? else {
             return Ok(None);
         };
@@ -72,7 +83,7 @@ impl Changes {
             keys.extend(more.keys);
             before.append(more.before);
         }
-        let (Round { database, from, to }, tree) = (&self.round, self.tree);
+        let (Round { database, to, .. }, tree) = (&self.round, self.tree);
         let sought = Vec::from_iter(keys.iter().map(|key| &key[..]));
         let look_up = |keys| to.look_up_all(database, (tree, Fetch::Borrow), keys);
         let mut after = Rows::default();
@@ -81,8 +92,6 @@ impl Changes {
         {
             after.append(found);
         }
-        let after = to.with_overflows(database, tree, &after, after.len()).await?;
-        let before = from.with_overflows(database, tree, &before, before.len()).await?;
         Ok(Some(Changed { keys, before, after }))
     }
 }
@@ -124,7 +133,12 @@ impl Transaction {
             let Some(span) = spans.reduce(|a, b| a.joined_with(&b)) else { return Ok(true) };
             changes.rest = span;
         }
-        while let Some(Changed { keys, before, .. }) = changes.next_keys().await? {
+        loop {
+            let changed = match reads.relies_on_rows {
+                true => changes.next_stored().await?,
+                false => changes.next_keys().await?,
+            };
+            let Some(Changed { keys, before, after }) = changed else { return Ok(true) };
             if keys.iter().any(|key| reads.contains(key)) {
                 return Ok(false);
             }
@@ -135,19 +149,9 @@ impl Transaction {
                     return Ok(false);
                 }
             }
-            if reads.relies_on_rows {
-                let existed = Vec::from_iter(before.iter().map(|(key, _)| key));
-                if round
-                    .to
-                    .look_up_all(&self.database, (tree, Fetch::Borrow), &existed)
-                    .await?
-                    .len()
-                    < existed.len()
-                {
-                    return Ok(false);
-                }
+            if reads.relies_on_rows && before.iter().any(|(key, _)| after.find(key).is_none()) {
+                return Ok(false);
             }
         }
-        Ok(true)
     }
 }
