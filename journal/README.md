@@ -142,6 +142,10 @@ Entries stay as they were written, and many use words that the code has since gi
 - [129. One scorecard](129-the-scorecard.md)
 - [130. The standby, hedged writes and remote sessions, each on and off](130-three-mechanisms-on-and-off.md)
 - [131. Stalls with no fault](131-stalls-with-no-fault.md)
+- [220. Waking fewer threads](220-waking-fewer-threads.md)
+- [221. Why the full mix cost more](221-why-the-full-mix-cost-more.md)
+- [222. The ceiling of one machine](222-the-ceiling-of-one-machine.md)
+- [223. The whole scorecard](223-the-whole-scorecard.md)
 
 ## Testing and review
 
