@@ -48,6 +48,8 @@ struct Memory {
     state: Arc<State>,
     /// The newest record whose fence is complete. It lags `state` while writes drain.
     fenced: Option<FenceRecord>,
+    /// It lags because a flush failed, and whoever sent the record may never try again.
+    has_failed_fence: bool,
     beats: BTreeMap<NodeId, Beat>,
     /// When the write of the superblock that is under way began.
     storing_since: Option<Instant>,
@@ -71,6 +73,7 @@ impl ControlLane {
     ) -> Self {
         let memory = Memory {
             fenced: state.record.clone(),
+            has_failed_fence: false,
             state: Arc::new(state),
             beats: BTreeMap::new(),
             storing_since: None,
@@ -271,18 +274,25 @@ impl ControlLane {
         if !matches!(installed, Ok(()) | Err(Error::Superseded { .. })) {
             return installed;
         }
+        self.finish_fence().await?;
+        installed
+    }
+
+    async fn finish_fence(&self) -> Result<(), Error> {
         // Read before the drain: whoever this record drops has been shut out by now.
         let held = self.memory.lock().state.record.clone().expect("a record was installed");
         self.gate.drain_revoked().await;
-        self.flush_for_fence().await?;
+        let flushed = self.flush_for_fence().await;
         let mut memory = self.memory.lock();
+        memory.has_failed_fence = flushed.is_err();
+        flushed?;
         if memory.fenced.as_ref().is_none_or(|fenced| fenced.epoch < held.epoch) {
             let disk = memory.state.label.disk;
             tracing::info!(epoch = %held.epoch, members = held.members.len(), "fenced");
             self.runtime.observe(|| Event::Fenced { disk, record: held.clone() });
             memory.fenced = Some(held);
         }
-        installed
+        Ok(())
     }
 
     /// Whoever tidies up after the fenced takes what it reads for durable (invariant 8).
@@ -308,6 +318,11 @@ impl ControlLane {
             Ok((rule(&mut state.register, fenced, ballot, bytes), state.register.clone()))
         };
         let (granted, register) = self.change(boot, cast).await?;
+        // A ballot that is refused for a record must be able to learn it, which needs its fence complete.
+        if !granted && self.memory.lock().has_failed_fence {
+            self.runtime.probe("disk: a ballot finished a fence");
+            self.finish_fence().await?;
+        }
         Ok(Vote { header: self.header(), granted, register })
     }
 
