@@ -173,13 +173,6 @@ impl Executor<'_> {
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
         let (started, deadline) = (runtime.now(), self.lock_deadline());
         let mut catalog = engine.current_catalog().await?;
-        // Of two holders that wait for each other, the one with the greater token gives way.
-        // Nobody waits for a hold on a tree that its table has since left behind.
-        let may_deadlock = catalog.holds().any(|&own| {
-            self.is_mine(own)
-                && own.token > hold.token
-                && catalog.tables().any(|table| table.tree == own.tree)
-        });
         while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
@@ -190,7 +183,7 @@ impl Executor<'_> {
                 break;
             }
             let waited = runtime.now().duration_since(started);
-            if may_deadlock && waited > engine.settings().deadlock_timeout {
+            if waited > engine.settings().deadlock_timeout && self.gives_way_to(hold, &catalog) {
                 return Err(Stop::Lost(error!(DEADLOCK_DETECTED, "deadlock detected")));
             }
             if waited > engine.settings().hold_wait_limit
@@ -202,6 +195,14 @@ impl Executor<'_> {
             catalog = engine.catalogs().poll(engine).await?;
         }
         Err(Stop::Conflict)
+    }
+
+    /// Of holders that wait for each other, the one with the greatest token gives way. A hold on a tree
+    /// that its table has left behind does not count, so whoever still waits for one gives way instead.
+    fn gives_way_to(&self, hold: Hold, catalog: &Catalog) -> bool {
+        let is_current = |tree| catalog.tables().any(|table| table.tree == tree);
+        let mut own = catalog.holds().filter(|&&own| self.is_mine(own));
+        own.any(|own| (own.token > hold.token && is_current(own.tree)) || !is_current(hold.tree))
     }
 
     /// Forwarded work that waited at its origin would then run there, and all of it at once.
