@@ -26,7 +26,19 @@ the pages' file included, is behind one of them at most.
 
 The last two were diagnosed from their logs, and have no directed tests.
 
+## The sweep after that: 3 failed
+
+Seeds 500000..520304 at 877c312, of both tests. No answer was wrong. Each of the three was replayed on that commit with only its fix, and passed.
+
+**A cluster that never started again** (516049, 517977). All devices failed for a while, just as an epoch was being fenced, and every member resigned. One vote disk had stored the record, but the flush of its
+fence ([169](169-readable-but-not-durable.md)) had failed, so it still showed the epoch before. It refused ballots for the record that it had, and a cold start needs every vote disk that answers. Nobody who knew the record was
+left to send it again. A refused ballot now finishes such a fence, and so learns the record. Showing the record without the flush would have let a newcomer trust what is not durable.
+
+**A deadlock that nobody broke** (500826). Of two holders, the one with the greater token gives way, unless its holds are all on trees that have been replaced, "as nobody waits for those". But a draft
+with an older catalog did. Such a waiter now gives way itself (7fc24b8). This one has no directed test.
+
 ```sh
+cargo test -p conclave-disk --test simulated refused_for_a_record
 cargo test -p conclave-compaction --test layered far_from_its_patch
 CONCLAVE_SEEDS=0..800 cargo test --profile sweep -p conclave-instance --test simulation patches_never_fill
 ```

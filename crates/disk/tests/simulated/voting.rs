@@ -1,7 +1,9 @@
 //! Ballots, stamps and heartbeat slots.
 
+use conclave_disk::Priority::Background;
 use conclave_disk::{Ballot, Slot, Stamp};
-use conclave_simulator::simulate;
+use conclave_runtime::Durability::Volatile;
+use conclave_simulator::{DeviceFailure, simulate};
 
 use super::*;
 
@@ -82,4 +84,24 @@ fn a_slot_shows_its_age_and_that_its_writer_has_hung_up() {
         let Slot { age, connected, .. } = rig.control.survey().await.unwrap().slots[0];
         assert!(!connected && age >= SECOND);
     });
+}
+
+/// The device fails at any moment of a fence, whose sender then dies.
+#[test]
+fn a_ballot_that_is_refused_for_a_record_can_learn_it() {
+    simulate(0..200, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        rig.client(ONE, boot).write(0, block(1), Volatile, Background).await.unwrap();
+        let fail = async {
+            world.sleep(world.random_duration(SECOND / 100_000..SECOND / 200)).await;
+            rig.drive.fail(DeviceFailure::Writes);
+        };
+        let _ = tokio::join!(biased; rig.fence(2, &[TWO]), fail);
+        rig.drive.repair();
+        world.sleep(SECOND).await;
+        let boot = rig.header().await.boot;
+        let vote = rig.control.prepare(boot, ballot(2, 1), Bytes::new()).await.unwrap();
+        assert!(vote.granted || vote.header.epoch == Some(Epoch(2)), "{vote:?}");
+    })
+    .assert_reached(&["disk: a ballot finished a fence"]);
 }
