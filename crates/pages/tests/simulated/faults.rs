@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_pages::testing::PATIENCE;
 use conclave_pages::{Event, Observation};
 use conclave_runtime::Bug;
 use conclave_simulator::{Mayhem, World, catch_bug, simulate};
@@ -76,6 +77,38 @@ async fn storm(world: World) {
     rig.heal_and_verify().await;
 }
 
+/// A write that has begun keeps its pages from moving until every wait for them has run out of
+/// patience. Then it ends, or some node dies first.
+async fn held_writes(world: World) {
+    const HOLD: Duration = Duration::from_millis(1600);
+    let rig = Rig::varied(&world).await;
+    let (began, mut writers) = tokio::sync::mpsc::channel(1);
+    world.observe(move |_, observation: &Observation| {
+        if let Event::Writing { owner, is_in_flight: true, .. } = observation.event {
+            let _ = began.try_send(owner.node.0);
+        }
+    });
+    for is_fatal in [false, false, true, true] {
+        world.until(PATIENCE, || rig.cluster.life(1).is_some()).await;
+        let life = rig.life(1);
+        rig.set_storm(true);
+        let _ = writers.try_recv();
+        life.runtime.clone().spawn(async move { drop(life.layers.checkpoint().await) });
+        let writer = rig.cluster.node(world.within(PATIENCE, writers.recv()).await.unwrap());
+        rig.cluster.disks().iter().for_each(|disk| world.cut(&writer, disk));
+        rig.set_storm(false);
+        world.sleep(HOLD).await;
+        if is_fatal {
+            world.choose(&rig.cluster.nodes()).restart();
+        } else {
+            assert_eq!(rig.unavailable(), 0, "a request starved");
+        }
+        world.repair_network();
+        world.sleep(3 * SECOND).await;
+    }
+    rig.heal_and_verify().await;
+}
+
 async fn power_cuts(world: World) {
     let rig = Rig::varied(&world).await;
     for _ in 0..4 {
@@ -122,6 +155,15 @@ fn pages_in_transit_survive_deaths_and_joins() {
         "pages: a request was repeated",
         "pages: a checkpoint is writing a batch",
     ]);
+}
+
+#[test]
+fn pages_outlast_a_write_that_is_held_up() {
+    simulate(0..16, held_writes).assert_reached(&[
+        "pages: a recall waited for a write",
+        "pages: a wave outlasted its patience",
+    ]);
+    catch_bug(Bug::ShipWhileWriting, 0..16, held_writes);
 }
 
 #[test]

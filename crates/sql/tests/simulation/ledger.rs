@@ -157,9 +157,6 @@ fn the_books_verify_while_the_schema_changes() {
             world.sleep(Duration::from_millis(400)).await;
             connection.run(change).await;
         }
-        // The simulator may itself hold every page for as long as all of the above takes.
-        let holds = world.probe_count("pages: dawdle with coalesced pages") as u32;
-        world.sleep(holds * Duration::from_millis(1600)).await;
         verify_books(&world, &cluster, &record).await;
     });
     coverage.assert_reached(&[
