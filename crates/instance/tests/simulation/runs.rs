@@ -91,9 +91,8 @@ fn every_fault_strikes_at_every_step() {
         let mut shape = Shape::draw(&world);
         shape.layout.instances = shape.layout.instances.clamp(2, 3);
         (shape.accounts, shape.banks, shape.shelves, shape.players) = (12, 2, 0, 0);
-        // Small extents, and no backup that pins them, so that no step is put off for its padding.
-        shape.backs_up = false;
         let settings = &mut shape.settings;
+        // Small extents, so that no step is put off for its padding.
         (settings.storage.extent_size, settings.transaction.runs.run_bytes) = (64 << 10, 32 << 10);
         (settings.compaction.slice_bytes, settings.compaction.delta_bytes) = (4 << 10, 2 << 10);
         let strike = async |faults: &Faults| {
