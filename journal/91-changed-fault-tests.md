@@ -100,3 +100,25 @@ new check of the audit that took an earlier drain's 57P01 for a new one (4824e57
 run at once, its own fault showed the bug in none of four, cutting off the hub in one of four, and cutting off a hub that has all the pages in two of four. The last was proposed in its place, and an
 independent review **rejected** it: that only makes the bug easier to see, and nobody has shown whether the victim served no stale read or the audit overlooked one. So the test stands, and may fail.
 Next: see in a missed round whether the victim answered any read after its eviction.
+
+## The third check: changes since cc5c818
+
+By an independent review, which wrote none of them, from reading every hunk that removes or alters a line of an older test, a checker or the testbed.
+None hides a wrong answer. Two had lost a fault, and one older excuse had outlived its cause.
+
+| change | what was lost |
+|---|---|
+| `every_fault_strikes_at_every_step` took no backups, and its consumer has no timeout (f4fa996) | Backups at every step. The consumer's patience is sound, as it only brings a step about. *Restored:* with backups, its 45 seeds pass, as do the two that had failed and 90 more that take backups. |
+| the simulator's sleep in a coalesced write went with coalescing (8ba66d5, 022321d) | Nothing aimed any more at a write that keeps its pages until every wait for them runs out. Moved to all checkpoints, the sleep had failed two tests that never had it, and was dropped. *Restored in part* by `pages_outlast_a_write_that_is_held_up` (400 seeds pass). It holds the writer's redo too, and the layers above meet this only through slow disks. |
+| sql: `the_books_verify_while_the_schema_changes` still allowed for that sleep | Nothing. The excuse is *removed*. |
+
+| as strict as before | why |
+|---|---|
+| the audit's new clients, and its second trap for stale reads (fe50f7f) | The old trap, the fault and the six rounds stay, which [settles](210-the-third-audit.md) what was open above. Longer patience, the excused errors and the omissions from the stalls apply only to new kinds of request. |
+| the audit restores by number | `backup.rs` still restores without one. |
+| the audit's `slow-links-of-all` allows 08007 | It is new, and the documents allow that of any fault. It bounds no stall. |
+| the scenarios on separate machines (5de19bd) | On one machine the faults, timing, floors and oracles are the same. Apart, a late judge or a fault that does not show fails the run. There, scenario 1 always kills an ordinary instance, and scenario 2 looks for strays by reads that compare the copies, not on the devices. |
+| `a_late_write_for_a_dead_owner_is_caught` and the unit tests of coalescing and spreading are gone | So is the code. Ambushes and one demanded probe moved to a checkpoint's batch. |
+| `a_wide_writer_gets_past_…`, and the slow hub | They excuse less. The bound that remains is ten times the patience, as before. |
+| `a_tree_with_runs_answers_as_a_map_does` (ee170ea), `a_late_trim_…` (f9795b8) | One adds rival flushes at the end and the other adds seeds. No probe or assertion was dropped. |
+| the clearing day starts its operator (191730c); helpers with parameters in `snapshots.rs` and `batches.rs` | More faults, or the same values. |
