@@ -62,6 +62,21 @@ more". But the hub can, with what was forwarded to it. This was found by reading
 missed it in 12 kills, and so did the next. With writes kept waiting on the hub behind a row lock, it showed once in 12. Since 0f93052 a session that has a lock sends nothing
 to the hub; the script then passed three times, and the audit through 36 such kills.
 
+**It did not find** the ghost rows that the simulator did (fixed in 2765dc4): those need a small delete and a large load in one transaction, and no job here has both.
+
+## The runs
+
+Each had 13 rounds on four instances and six disks, with 1.5 million old payments (about 95 MiB), and 118 faults of 87 kinds. Rounds that spread their work have 64 MiB of
+cache in all; those on the hub have 512 MiB each. Three to five rounds ran at once, on a 32-core machine at a load of 40 to 100.
+
+| commit | requests judged | committed | result | over a bound |
+|---|---|---|---|---|
+| dd473ac | 4,073,867 | 3,488,788 | all 23 claims held, though advisory locks were not yet fixed | drains, to 0.74 s |
+| f4fa996 | 4,280,485 | 3,645,556 | all held, and the slow planted bugs were caught | drains, to 0.39 s |
+| 6081f5c | 5,021,145 | 4,330,835 | all held | drains, to 0.43 s; four interactive transactions took 14 s while both mirrors were paused |
+
+The record times a whole transaction, so it does not show whether one statement of those four waited over 10 s. At 6081f5c all 46 fuzz targets passed a million inputs each.
+
 ## Wrong guesses
 
 - That slow links on all instances should count as an operator's command, which leaves no outcome unknown. One change got 08007 after 9 s, as the documents allow
