@@ -27,4 +27,4 @@ one a rival of its neighbours, and forced a merge where a move would do.
 | before (cc5c818) | 100 million | 7 minutes | 0.7 million |
 | with 1 and 2 (3267f37) | 800 million | 514 s | 4.7 million |
 
-The one client machine was then the limit, so the bench can now load and verify in shares (`--share`).
+The one client machine seemed to be the limit then, so the bench can now load and verify in shares (`--share`). For loading that was a wrong guess ([193](193-eight-hundred-million.md)).

@@ -187,6 +187,8 @@ Entries stay as they were written, and many use words that the code has since gi
 - [183. What 9,000 seeds found once there were runs](183-a-sweep-with-runs.md)
 - [190. Two instances that followed the wrong hub](190-two-hubs.md)
 - [192. Files are loaded among old rows, and beside each other](192-loading-among-old-rows.md)
+- [193. 800 million transfers on separate machines](193-eight-hundred-million.md)
+- [194. The figures of earlier versions](194-figures-of-earlier-versions.md)
 - [200. A draft insists on its snapshot](200-a-draft-that-insists.md)
 - [201. Work that can wait stops before the space that a write needs](201-space-that-nobody-is-waiting-for.md)
 - [202. A repair that missed a run, admissions that flapped, and losses by chance](202-rare-seeds.md)
