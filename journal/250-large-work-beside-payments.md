@@ -57,7 +57,9 @@ One `COPY` of a million rows kept the rule (125 ms); eight at once cost up to 24
 
 Loopback had hidden serial round trips in catching up. Each 2,048 changed keys took up to 16 copies of leaves one after another, and each 128 entries a commit that fetched its leaves first. By that count a round
 gets through 25,000 to 45,000 rows a second, so the rounds stopped shrinking at over a second. Now there is one lane for each leaf, eight look-ups and 32 commits are under way at once, and a
-foreign key looks each parent up once in a round. For what that did between machines, see docs/performance.md.
+foreign key looks each parent up once in a round. Between machines (877c312, 4 million transfers growing to 20, statements of 400,000 rows, one run) an index then took 17 s and a unique one 10,
+and no payment waited over 248 ms in any of 25 jobs. Over the whole run p99 was 39 ms. But in six jobs more than 1% waited over 50 ms: both indexes, both uploads from eight clients, an update and a purge of parents.
+A new foreign key and a `NOT EXISTS` report did not end within their 60 s. The books were not verified.
 
 On one machine at 96328ff, three instances, 2 million transfers to begin with, one run each at a load of 15 to 30:
 
