@@ -37,7 +37,20 @@ left to send it again. A refused ballot now finishes such a fence, and so learns
 **A deadlock that nobody broke** (500826). Of two holders, the one with the greater token gives way, unless its holds are all on trees that have been replaced, "as nobody waits for those". But a draft
 with an older catalog did. Such a waiter now gives way itself (7fc24b8). This one has no directed test.
 
+## And the last: 3 failed again
+
+Seeds 600000..620160 at 6081f5c, of both tests. **So no sweep of 20,000 has been clean,** and none followed this fix.
+
+**Wrong data** (606908): a new index had 57 entries for 231 rows. A bulk load lists its runs, and then trims the tree's one leaf so that it defers to them. Between the two, a flush copied that leaf, found it empty and
+left it. The trim was refused, as any is after a later copy, and the load ignored that: its 174 rows were never seen. A table's own rows could have gone the same way. The flush was apparently one of the test's rivals, which take any tree
+with a manifest; the server's own choose trees that have grown. But any flush is meant to be harmless. The load now fails, with an error that invites a retry. The seed passed on that commit with only this fix.
+
+**Open: 54000 for a small `UPDATE`** (607105), with a cache of 136 pages. An edit of a manifest was refused for the same reason a millisecond earlier, so something else had the cache. What it was is not known.
+
+**Open: changing the disks took over 90 s** (617563). It never stopped, but made only three moves a second, beside ten changes of files.
+
 ```sh
+cargo test -p conclave-compaction --test layered a_load_that_a_flush_meets
 cargo test -p conclave-disk --test simulated refused_for_a_record
 cargo test -p conclave-compaction --test layered far_from_its_patch
 CONCLAVE_SEEDS=0..800 cargo test --profile sweep -p conclave-instance --test simulation patches_never_fill

@@ -508,3 +508,29 @@ fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_a_patch() {
     let failure = catch_bug(Bug::RetrievalTrimsAnyTombstone, 0..100, test);
     assert!(failure.contains("a deleted row is back"), "{failure}");
 }
+
+/// A flush comes as soon as the fresh tree has a manifest, before its leaf defers to the runs.
+#[test]
+fn a_load_that_a_flush_meets_is_whole_or_fails() {
+    simulate(0..16, |world| async move {
+        let (_cluster, nodes, _) = start(&world, Settings::off()).await;
+        let (database, mut load) = (&nodes[0].database, nodes[0].database.bulk_load());
+        let count = database.forest().pages().statistics().cache_capacity as u32 * 4;
+        for number in 0..count {
+            load.push(&number.to_be_bytes(), &[7; 1000]).await.unwrap();
+        }
+        let flush = async {
+            loop {
+                for tree in database.known_manifests().into_keys() {
+                    let _ = nodes[0].compactor.flush(tree).await;
+                }
+                world.sleep(Duration::from_micros(50)).await;
+            }
+        };
+        let loaded = tokio::select! { biased; loaded = load.finish() => loaded, () = flush => unreachable!() };
+        let Ok(tree) = loaded else { return };
+        let mut cursor = Cursor::prefix(tree.id(), &[], Direction::Forward, Intent::Read);
+        assert!(!database.scan_still(&mut cursor).await.unwrap().is_empty(), "its rows are lost");
+    })
+    .assert_reached(&["tree: a trim came after a later copy"]);
+}

@@ -229,14 +229,18 @@ impl Database {
         Ok(())
     }
 
-    /// Makes the runs the rows of a fresh and empty tree. Nobody else reads it, so no order matters.
+    /// Makes the runs the rows of a fresh and empty tree. Nobody else reads it.
     pub(crate) async fn list_first_runs(&self, tree: TreeId, patch: &Patch) -> Result<()> {
         let first = Generation::NONE.next();
         if !self.publish_first(tree, patch).await? {
             return Err(Error::Unavailable);
         }
-        let (step, _) =
+        let (step, is_trimmed) =
             self.0.forest.trim((tree, &[]), first, |_| |_: Key, _: &[u8]| false).await?;
+        // A flush has copied the leaf meanwhile, and may never trim it. The runs would stay unseen.
+        if !is_trimmed {
+            return Err(Error::Unavailable);
+        }
         assert!(step.next.is_none(), "an empty tree has one leaf");
         self.unless_blocked(self.0.pages.durable(step.logged_at)).await?;
         self.read_manifest(tree).await.map(drop)
