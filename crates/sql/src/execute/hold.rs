@@ -22,6 +22,9 @@ use crate::stop::{Flow, Stop, error, fail};
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const WAIT_ON_HUB: Duration = Duration::from_secs(1);
 
+/// A transaction that has replaced a tree removes its hold on it within this time of its commit.
+const REMOVAL: Duration = Duration::from_secs(2);
+
 /// The holds that one transaction has asked for. They are removed when this is dropped.
 pub(super) struct Holds {
     engine: Engine,
@@ -173,6 +176,7 @@ impl Executor<'_> {
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
         let (started, deadline) = (runtime.now(), self.lock_deadline());
         let mut catalog = engine.current_catalog().await?;
+        let mut replaced_at = None;
         while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
@@ -183,7 +187,11 @@ impl Executor<'_> {
                 break;
             }
             let waited = runtime.now().duration_since(started);
-            if waited > engine.settings().deadlock_timeout && self.gives_way_to(hold, &catalog) {
+            let is_left_behind = !is_current(&catalog, hold.tree)
+                && waited - *replaced_at.get_or_insert(waited) > REMOVAL;
+            if waited > engine.settings().deadlock_timeout
+                && self.gives_way_to(hold, is_left_behind, &catalog)
+            {
                 return Err(Stop::Lost(error!(DEADLOCK_DETECTED, "deadlock detected")));
             }
             if waited > engine.settings().hold_wait_limit
@@ -199,10 +207,9 @@ impl Executor<'_> {
 
     /// Of holders that wait for each other, the one with the greatest token gives way. A hold on a tree
     /// that its table has left behind does not count, so whoever still waits for one gives way instead.
-    fn gives_way_to(&self, hold: Hold, catalog: &Catalog) -> bool {
-        let is_current = |tree| catalog.tables().any(|table| table.tree == tree);
+    fn gives_way_to(&self, hold: Hold, is_left_behind: bool, catalog: &Catalog) -> bool {
         let mut own = catalog.holds().filter(|&&own| self.is_mine(own));
-        own.any(|own| (own.token > hold.token && is_current(own.tree)) || !is_current(hold.tree))
+        own.any(|own| (own.token > hold.token && is_current(catalog, own.tree)) || is_left_behind)
     }
 
     /// Forwarded work that waited at its origin would then run there, and all of it at once.
@@ -296,6 +303,10 @@ impl Executor<'_> {
             self.work.tape.holds = None;
         }
     }
+}
+
+fn is_current(catalog: &Catalog, tree: TreeId) -> bool {
+    catalog.tables().any(|table| table.tree == tree)
 }
 
 fn poll_pause(waited: Duration) -> Duration {
