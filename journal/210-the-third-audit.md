@@ -88,3 +88,10 @@ make audit FLAGS="--history 1500000 --at-once 3"
 target/sweep/conclave-audit faults isolate-one --bug NoMembershipCheckOnReads
 target/sweep/conclave-audit faults pause-one,isolate-one --back-office --bug HoldsAdmitReaders
 ```
+
+## On separate machines
+
+`conclave-audit observe --back-office --history 4000000 --duration 4m` at 6081f5c, once: eight instances with caches of 32 MiB, 24 disks, TLS, about 2,500 payments a second.
+The faults came from outside: loss of power to one instance, one disk, all instances, all disks, and everything; a split of four against four; two instances cut off from all; and a pause of 8 s.
+The judge found nothing wrong in 1,568,527 commits. It cannot tell from outside which side of a split served, and no backup, scrub or operator's command was made. The longest time without a payment was 15 s,
+of which the power was off for about 7.
