@@ -14,6 +14,8 @@ use crate::{Severity, User};
 /// Of parameters with a dot in their names, which are the application's own.
 const CUSTOM_BYTES_MAX: usize = 64 << 10;
 
+const SEARCH_PATH: &str = "search_path";
+
 #[derive(Clone, Copy)]
 enum Kind {
     /// It cannot be set.
@@ -224,9 +226,34 @@ impl Configuration {
 
     /// The same, with the session's temporary schema in the search path.
     pub fn with_temporary_schema(&self, schema: Option<&str>) -> Self {
-        let text = self.shown.get("search_path").map_or(PUBLIC, String::as_str);
+        let text = self.shown.get(SEARCH_PATH).map_or(PUBLIC, String::as_str);
         let (path, temporary_schema) = (parse_search_path(text, schema), schema.map(Arc::from));
         Self { path, temporary_schema, ..self.clone() }
+    }
+
+    /// The same, with a routine's own search path. Forwarded work knows its `temporary` schema only
+    /// from its catalog.
+    pub fn with_search_path(&self, text: &str, temporary: Option<&str>) -> Self {
+        let mut changed = Self { path: parse_search_path(text, temporary), ..self.clone() };
+        changed.shown.insert(SEARCH_PATH.to_owned(), text.to_owned());
+        changed
+    }
+
+    /// The same, with the search path that `other` has.
+    pub fn with_search_path_of(&self, other: &Self) -> Self {
+        let mut changed = Self { path: other.path.clone(), ..self.clone() };
+        changed.shown.remove(SEARCH_PATH);
+        changed
+            .shown
+            .extend(other.shown.get(SEARCH_PATH).map(|it| (SEARCH_PATH.into(), it.clone())));
+        match self.temporary_schema == other.temporary_schema {
+            true => changed,
+            false => changed.with_temporary_schema(self.temporary_schema.as_deref()),
+        }
+    }
+
+    pub fn has_search_path_of(&self, other: &Self) -> bool {
+        self.shown.get(SEARCH_PATH) == other.shown.get(SEARCH_PATH)
     }
 
     pub fn application(&self) -> &str {

@@ -30,6 +30,9 @@
 //! 6. **A statement does not see its own changes.** They are worked out before any is made, or else
 //!    it reads as of a savepoint at its start. Its stable functions read likewise; its volatile ones
 //!    see all that has been done so far.
+//!    **What it names once it evaluates once.** Two runs of a query may differ, so one that is read
+//!    in several places is spooled (`plan::Spooled`), unless it `is_repeatable`. A routine's search
+//!    path holds for all that runs inside it.
 //! 7. **Forwarded work runs at most once.** The origin runs it itself only after a reply that says
 //!    that nothing happened, or after the layer below has proved as much.
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and

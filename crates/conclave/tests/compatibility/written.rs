@@ -61,6 +61,21 @@ fn visibility() {
 }
 
 #[test]
+fn evaluated_once() {
+    compare(include_str!("cases/evaluated_once.sql"));
+}
+
+#[test]
+fn search_paths() {
+    compare(include_str!("cases/search_paths.sql"));
+}
+
+#[test]
+fn trigger_moments() {
+    compare(include_str!("cases/trigger_moments.sql"));
+}
+
+#[test]
 fn corners() {
     compare(include_str!("cases/corners.sql"));
 }

@@ -202,6 +202,8 @@ impl Binder<'_> {
         result: Type,
     ) -> Expression {
         self.uses.has_effects |= !task.is_reproducible();
+        self.uses.has_calls |=
+            !matches!(task, Task::Builtin(Builtin::Random | Builtin::RandomUuid));
         let expression = Expression::task(task, operands, result);
         self.volatile_count += usize::from(expression.is_volatile());
         expression
@@ -288,6 +290,7 @@ impl Binder<'_> {
         let arguments = complete.collect::<Result<_>>()?;
         self.need(Object::Routine(routine.clone()), Privilege::Execute);
         self.uses.routines.push(routine.id);
+        self.uses.has_calls = true;
         Ok(Call { routine: routine.id, arguments })
     }
 

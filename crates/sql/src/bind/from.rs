@@ -13,8 +13,9 @@ use conclave_value::{Result, Type, Value};
 use super::Binder;
 use super::call::Called;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
+use super::spool::Sharing;
 use crate::catalog::{Object, Table, View};
-use crate::plan::{Expression, JoinShape, ListSource, Node, Operation, Query, Scan};
+use crate::plan::{Expression, JoinShape, ListSource, Node, Operation, Query, Scan, Slot};
 use crate::stop::{error, fail, unsupported};
 use crate::system::{self, Definition, SystemRelation};
 
@@ -24,12 +25,16 @@ const QUERY_DEPTH: usize = 4;
 const JOINED_MAX: usize = 32;
 
 impl Binder<'_> {
-    /// Runs `bind` with the tables of a `WITH` clause in sight.
+    /// Runs `bind` with the tables of a `WITH` clause in sight. Returns also the
+    /// [`Spooled::is_current`] of those that depend on an outer query's row.
+    ///
+    /// [`Spooled::is_current`]: crate::plan::Spooled::is_current
     pub(super) fn with<T>(
         &mut self,
         with: Option<&ast::With>,
+        is_limited: bool,
         bind: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
+    ) -> Result<(T, Vec<Slot>)> {
         let (first, is_top) = (self.common_tables.len(), self.depth == 0);
         self.descend(QUERY_DEPTH, |binder| {
             for table in with.iter().flat_map(|with| &with.tables) {
@@ -41,8 +46,8 @@ impl Binder<'_> {
                     Statement::Query(query) => CommonSource::Query {
                         query: Rc::new((**query).clone()),
                         scope_count: binder.scopes.len(),
-                        is_used: false,
                         is_recursive: with.is_some_and(|with| with.recursive),
+                        sharing: Sharing::of(table, is_limited),
                     },
                     _ if with.is_some_and(|with| with.recursive) => {
                         unsupported!("changing rows in WITH RECURSIVE")
@@ -61,8 +66,11 @@ impl Binder<'_> {
                 });
             }
             let bound = bind(binder)?;
-            binder.common_tables.truncate(first);
-            Ok(bound)
+            let correlated = binder.common_tables.drain(first..).filter_map(|it| match it.source {
+                CommonSource::Spooled { source, .. } => source.is_current,
+                _ => None,
+            });
+            Ok((bound, correlated.collect()))
         })
     }
 
@@ -288,25 +296,29 @@ impl Binder<'_> {
                 self.common_tables[position].source = CommonSource::OutOfReach;
                 self.derived(Query { node: Node::Once, outputs: row }, names, &name)?
             }
-            CommonSource::Query { query, scope_count, is_used, is_recursive } => {
+            CommonSource::Query { query, scope_count, is_recursive, sharing } => {
                 let mut later = self.common_tables.split_off(position);
-                let (mut inner, volatile_count) =
-                    (self.scopes.split_off(scope_count), self.volatile_count);
-                let (query, names) = if is_recursive {
+                let mut inner = self.scopes.split_off(scope_count);
+                let (start, before) = (self.start(), self.relation_count);
+                let (mut query, names) = if is_recursive {
                     self.recursive_query(&query, &later)?
                 } else {
                     self.query(&query)?
                 };
-                let is_repeated =
-                    is_used || inner.iter().any(|scope| !scope.names.columns.is_empty());
-                if is_repeated && self.volatile_count > volatile_count {
-                    unsupported!("reading a volatile WITH query twice, or in a subquery,");
-                }
-                if let CommonSource::Query { is_used, .. } = &mut later[0].source {
-                    *is_used = true;
+                if self.must_spool(&query, sharing, start) {
+                    let source = self.spool(query, start, sharing.is_limited)?;
+                    query = self.read_spool(&source);
+                    let (names, relation_count) = (names.clone(), self.relation_count - before);
+                    later[0].source = CommonSource::Spooled { source, names, relation_count };
                 }
                 self.common_tables.append(&mut later);
                 self.scopes.append(&mut inner);
+                self.derived(query, names, &name)?
+            }
+            CommonSource::Spooled { source, names, relation_count } => {
+                // What walks a plan goes into it at each use.
+                (0..relation_count).try_for_each(|_| self.count_relation())?;
+                let query = self.read_spool(&source);
                 self.derived(query, names, &name)?
             }
         };
@@ -408,9 +420,22 @@ impl Binder<'_> {
     }
 
     fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
-        let (volatile_count, relation_count) = (self.volatile_count, self.relation_count);
-        let (left, left_names) = self.relation_of(&join.left, locking)?;
-        let (right, right_names, is_lateral) = self.beside(&left_names, &join.right, locking)?;
+        let (relation_count, mut correlated) = (self.relation_count, Vec::new());
+        let mut side = |binder: &mut Self, node, names: &mut Names, start| -> Result<Node> {
+            if join.kind != JoinKind::Full {
+                return Ok(node);
+            }
+            let (node, is_current) = binder.repeatable(node, names, start)?;
+            correlated.extend(is_current);
+            Ok(node)
+        };
+        let (start, (left, mut left_names)) =
+            (self.start(), self.relation_of(&join.left, locking)?);
+        let (left, start) = (side(self, left, &mut left_names, start)?, self.start());
+        let (right, mut right_names, is_lateral) =
+            self.beside(&left_names, &join.right, locking)?;
+        let (right, volatile_count) =
+            (side(self, right, &mut right_names, start)?, self.volatile_count);
         let mut names = left_names.clone();
         names.add(right_names.clone())?;
         let shared = match &join.condition {
@@ -451,10 +476,13 @@ impl Binder<'_> {
             {
                 // Each side is read twice, and so counts twice.
                 (relation_count..self.relation_count).try_for_each(|_| self.count_relation())?;
-                Ok(self.full_join(left, right, conditions, names, shared.len()))
+                let (node, names) = self.full_join(left, right, conditions, names, shared.len());
+                Ok((node.renewing(correlated.into_iter()), names))
             }
             JoinKind::Right | JoinKind::Full => {
-                unsupported!("a lateral RIGHT JOIN, or a lateral, locking or volatile FULL JOIN,")
+                unsupported!(
+                    "a lateral RIGHT or FULL JOIN, or a FULL JOIN that locks or whose condition is volatile,"
+                )
             }
         }
     }

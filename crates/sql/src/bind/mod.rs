@@ -9,6 +9,7 @@ mod query;
 mod recursion;
 mod scalar;
 mod scope;
+mod spool;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -216,7 +217,9 @@ impl<'a> Binder<'a> {
         let main = if let Body::Modify(modify) = &plan.body { Some(&**modify) } else { None };
         self.uses.rereads = self.preludes.iter().chain(main).any(|modify| {
             let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
-            uses.count() > 1 || !self.uses.routines.is_empty()
+            uses.count() > 1
+                || !self.uses.routines.is_empty()
+                || modify.table.has_enabled_triggers()
         });
         // Lists grow by doubling, and a query may be kept as it was bound too.
         plan.memory_bytes = 4 * (self.part_count + self.slot_count) * size_of::<Expression>();

@@ -23,10 +23,17 @@ type Source = (Node, Vec<Expression>);
 impl Binder<'_> {
     /// Returns also the columns of `RETURNING`.
     pub(super) fn modification(&mut self, statement: &Statement) -> Result<(Modify, Vec<Field>)> {
-        let (mut modify, fields) = match statement {
-            Statement::Insert(insert) => self.with(insert.with.as_ref(), |b| b.insert(insert))?,
-            Statement::Update(update) => self.with(update.with.as_ref(), |b| b.update(update))?,
-            Statement::Delete(delete) => self.with(delete.with.as_ref(), |b| b.delete(delete))?,
+        // There is no outer query, on whose row an entry of `WITH` could depend.
+        let ((mut modify, fields), _) = match statement {
+            Statement::Insert(insert) => {
+                self.with(insert.with.as_ref(), false, |b| b.insert(insert))?
+            }
+            Statement::Update(update) => {
+                self.with(update.with.as_ref(), false, |b| b.update(update))?
+            }
+            Statement::Delete(delete) => {
+                self.with(delete.with.as_ref(), false, |b| b.delete(delete))?
+            }
             _ => unsupported!("this statement in WITH"),
         };
         let values: Vec<_> = match &mut modify.action {

@@ -43,7 +43,7 @@ impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<(Query, Vec<String>)> {
         self.count_relation()?;
         let is_loop = take(&mut self.is_loop);
-        self.with(query.with.as_ref(), |binder| {
+        let bind = |binder: &mut Self| {
             let selection = match &query.body {
                 QueryBody::Select(select) => binder.select(select, query, is_loop)?,
                 _ if query.locking.is_some() => unsupported!("FOR UPDATE on this kind of query"),
@@ -57,7 +57,10 @@ impl Binder<'_> {
                 }
             };
             binder.arrange(selection, query)
-        })
+        };
+        let ((Query { node, outputs }, names), correlated) =
+            self.with(query.with.as_ref(), query.limit.is_some(), bind)?;
+        Ok((Query { node: node.renewing(correlated.into_iter()), outputs }, names))
     }
 
     fn select(

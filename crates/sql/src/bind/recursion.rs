@@ -24,6 +24,7 @@ impl Binder<'_> {
             matches!(
                 table.source,
                 CommonSource::Query { is_recursive: true, .. }
+                    | CommonSource::Spooled { .. }
                     | CommonSource::OutOfReach
                     | CommonSource::CurrentRow { .. }
             )

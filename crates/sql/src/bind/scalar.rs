@@ -362,15 +362,21 @@ impl Binder<'_> {
         let (first_slot, first_reference) = (self.slot_count, self.references.len());
         let (Query { node: logical, outputs }, fields) = self.logical(query)?;
         self.uses.has_subqueries = true;
-        let mut outside: Vec<Slot> = self.references[first_reference..].to_vec();
-        outside.retain(|&slot| slot < first_slot);
-        outside.sort_unstable();
-        outside.dedup();
+        let outside = self.outer_references(first_slot, first_reference);
         let node = self.optimize(logical.clone(), Some(&outputs), &outside)?;
         let logical = (logical, self.allocate(outputs.len().max(2)).start);
         let query = Bound { query: Query { node, outputs }, logical };
         let outside = outside.into_iter().map(|slot| Expression::slot(slot, Type::Void));
         Ok((query, outside.collect(), fields))
+    }
+
+    /// The slots of outer queries that have been read since a query began.
+    pub(super) fn outer_references(&self, first_slot: Slot, first_reference: usize) -> Vec<Slot> {
+        let mut outside: Vec<Slot> = self.references[first_reference..].to_vec();
+        outside.retain(|&slot| slot < first_slot);
+        outside.sort_unstable();
+        outside.dedup();
+        outside
     }
 
     fn exists(&mut self, query: &ast::Query) -> Result<Expression> {

@@ -1,14 +1,16 @@
 //! What names mean at each level of a statement.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use conclave_syntax::ast;
 use conclave_value::{DeclaredType, Result};
 
 use super::Binder;
+use super::spool::Sharing;
 use crate::Field;
 use crate::catalog::{Column, Table};
-use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, WindowCall};
+use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, Spooled, WindowCall};
 use crate::stop::{error, fail, unsupported};
 
 #[derive(Clone)]
@@ -68,12 +70,19 @@ pub(super) struct CommonTable {
 
 #[derive(Clone)]
 pub(super) enum CommonSource {
-    /// Bound afresh at each use, seeing only the scopes that it saw where it was written.
+    /// Bound where it is used, seeing only the scopes that it saw where it was written.
     Query {
         query: Rc<ast::Query>,
         scope_count: usize,
-        is_used: bool,
         is_recursive: bool,
+        sharing: Sharing,
+    },
+    /// The same, once it has been bound for all its uses.
+    Spooled {
+        source: Arc<Spooled>,
+        names: Vec<String>,
+        /// What it counts as, towards the limit on a statement's relations.
+        relation_count: usize,
     },
     Prelude {
         position: usize,

@@ -91,6 +91,8 @@ enum Subject {
     Routine(Arc<Routine>),
     /// A trigger's function is compiled for its table.
     Trigger(Arc<Table>, usize),
+    /// So is its `WHEN`.
+    Condition(Arc<Table>, usize),
 }
 
 /// A routine, with its latest programs: for a committed catalog, and for a private one.
@@ -145,6 +147,9 @@ impl Contents {
                         trigger.routine(),
                         Subject::Trigger(table.clone(), position),
                     );
+                    if let Some(id) = trigger.condition_routine() {
+                        self.compile_later(id, Subject::Condition(table.clone(), position));
+                    }
                 }
                 for (position, key) in table.foreign_keys.iter().enumerate() {
                     self.edit(&key.parent, |Named { referrers, .. }| {
@@ -186,9 +191,11 @@ impl Contents {
                 for name in table.index_keys() {
                     self.edit(&name, |named| drop(named.indexed.take_if(|it| is_this(it))));
                 }
-                for id in table.triggers.iter().map(Trigger::routine) {
+                let conditions = table.triggers.iter().filter_map(Trigger::condition_routine);
+                for id in table.triggers.iter().map(Trigger::routine).chain(conditions) {
                     let subject = self.routines.get(&id).map(|compiled| &compiled.subject);
-                    if matches!(subject, Some(Subject::Trigger(own, _)) if is_this(own)) {
+                    if matches!(subject, Some(Subject::Trigger(own, _) | Subject::Condition(own, _)) if is_this(own))
+                    {
                         self.routines.remove_mut(&id);
                     }
                 }
@@ -399,6 +406,7 @@ impl Catalog {
         match &self.whole().routines.get(&id)?.subject {
             Subject::Routine(routine) => Some(routine).inspect(|it| self.note_name(&it.name)),
             Subject::Trigger(table, at) => self.trigger_function(&table.triggers[*at].function),
+            Subject::Condition(..) => None,
         }
     }
 
@@ -409,13 +417,16 @@ impl Catalog {
         };
         self.note_name(match &compiled.subject {
             Subject::Routine(routine) => &routine.name,
-            Subject::Trigger(table, _) => &table.name,
+            Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.name,
         });
         let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
         Ok(kept.find(|program| program.basis.holds_in(self)).unwrap_or_else(|| {
             let program = match &compiled.subject {
                 Subject::Routine(routine) => Program::of_routine(self, routine),
                 Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
+                Subject::Condition(table, position) => {
+                    Program::of_condition(self, table, *position)
+                }
             };
             compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
             program
@@ -424,29 +435,41 @@ impl Catalog {
 
     /// Whether any of these routines, or any that they call, may change something.
     pub fn may_write(&self, routines: &[RoutineId]) -> bool {
-        self.may_reach(routines, |program| program.writes)
+        self.may_reach(routines, &|program, _| program.writes)
     }
 
     /// Whether a call of one of the routines may see how far a change of the table has come.
     pub fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
-        self.may_reach(routines, |program| {
+        self.may_reach(routines, &|program, catalog| {
             program.is_volatile()
                 && (program.may_use(table)
-                    || self.may_reach(&program.callees, |next| next.may_use(table)))
+                    || catalog.may_reach(&program.callees, &|next, _| next.may_use(table)))
         })
     }
 
-    fn may_reach(&self, routines: &[RoutineId], is_sought: impl Fn(&Program) -> bool) -> bool {
-        let (mut reached, mut next) = (routines.to_vec(), 0);
-        while let Some(&id) = reached.get(next) {
+    /// `is_sought` is also given the catalog, with the search path, under which the program runs.
+    fn may_reach(
+        &self,
+        routines: &[RoutineId],
+        is_sought: &dyn Fn(&Program, &Self) -> bool,
+    ) -> bool {
+        let mut reached = Vec::from_iter(routines.iter().map(|&id| (id, None::<Arc<Self>>)));
+        let mut next = 0;
+        while let Some((id, view)) = reached.get(next).cloned() {
             next += 1;
-            let Ok(program) = self.program(id) else { return true };
-            if is_sought(&program) {
+            let catalog = view.as_deref().unwrap_or(self);
+            let Ok(program) = catalog.program(id) else { return true };
+            let view = program.view_for_callees(catalog).map(Arc::new).or(view);
+            let catalog = view.as_deref().unwrap_or(self);
+            if is_sought(&program, catalog) {
                 return true;
             }
-            for callee in &program.callees {
-                if !reached.contains(callee) {
-                    reached.push(*callee);
+            for &callee in &program.callees {
+                let is_same = |(id, view): &(_, Option<Arc<Self>>)| {
+                    *id == callee && view.as_deref().unwrap_or(self).path == catalog.path
+                };
+                if !reached.iter().any(is_same) {
+                    reached.push((callee, view.clone()));
                 }
             }
         }

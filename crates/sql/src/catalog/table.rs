@@ -160,6 +160,11 @@ impl Trigger {
     pub fn routine(&self) -> RoutineId {
         RoutineId(1 << 63 | u64::from(self.oid))
     }
+
+    /// Names its `WHEN`, if it has one, as a routine that gives a truth.
+    pub fn condition_routine(&self) -> Option<RoutineId> {
+        self.condition.as_ref().map(|_| RoutineId(self.routine().0 + 1))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -211,6 +216,10 @@ pub(crate) fn encode_columns(columns: &[usize], row: &[Value], output: &mut Vec<
 }
 
 impl Table {
+    pub fn has_enabled_triggers(&self) -> bool {
+        self.triggers.iter().any(|trigger| trigger.is_enabled)
+    }
+
     /// Stands for a tree that is yet to be built.
     pub const NO_TREE: TreeId = TreeId::ROOT;
 

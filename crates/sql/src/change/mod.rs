@@ -18,6 +18,7 @@ use conclave_types::HashSet;
 pub(crate) use self::load::copy_format;
 use self::patch::Unchecked;
 use self::reference::Pending;
+use self::trigger::Firing;
 pub(crate) use self::write::check_row;
 use crate::execute::Executor;
 
@@ -28,6 +29,7 @@ pub(crate) struct Changer<'e, 'a> {
     pending: Pending,
     /// The columns that an update assigns to, if its table has triggers.
     assigned: Vec<usize>,
+    firing: Firing,
     unchecked: Vec<Unchecked>,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
@@ -41,6 +43,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             executor,
             pending: Pending::default(),
             assigned: Vec::new(),
+            firing: Firing::default(),
             unchecked: Vec::new(),
             upserted: None,
             is_batch: false,

@@ -1,7 +1,7 @@
 //! Inserts, updates and deletes.
 //!
 //! A statement must not see its own changes, so they are all worked out before any is made. Only
-//! if a volatile function may be watching is each made at once, as in PostgreSQL.
+//! if a function or a trigger could tell is each made at once, as in PostgreSQL.
 
 use conclave_transaction::{AccessSet, Intent};
 use conclave_types::HashSet;
@@ -9,10 +9,12 @@ use conclave_value::Value;
 
 use super::Changer;
 use super::write::check_row;
-use crate::catalog::{Path, encode_columns};
+use crate::catalog::{Path, Trigger, encode_columns};
 use crate::execute::{Concern, Cursor, Frame, Outcome, RowStore};
 use crate::memory::Charge;
-use crate::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan};
+use crate::plan::{
+    Action, Body, Expression, Modify, Node, OnConflict, Operation, Plan, Task, Uses,
+};
 use crate::stop::{Flow, fail, unsupported};
 
 /// How many rows' pages are fetched together.
@@ -41,6 +43,24 @@ impl Modify {
     fn name(&self) -> &'static str {
         let verb = self.outcome(0).verb;
         verb.strip_suffix(" 0").unwrap_or(verb)
+    }
+
+    /// Whether code runs as each row is changed that could affect how the next is worked out, or
+    /// could see that it has been.
+    fn is_interleaved(&self, uses: &Uses) -> bool {
+        let runs_at_once = |it: &Trigger| {
+            it.is_enabled && it.is_for_each_row && (it.is_before || it.condition.is_some())
+        };
+        let is_volatile_routine = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Routine { is_volatile: true, .. }));
+        let on_conflict = match &self.action {
+            Action::Insert { on_conflict: Some(clause), .. } => Some(clause),
+            _ => None,
+        };
+        let assigned = on_conflict.into_iter().flat_map(|it| it.assignments.iter().flatten());
+        let filter = on_conflict.into_iter().flat_map(|it| &it.filter);
+        let mut late = self.returning.iter().chain(filter).chain(assigned.map(|(_, value)| value));
+        (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
+            || (uses.routines.len() > 1 && late.any(|it| it.any(&is_volatile_routine)))
     }
 
     pub(super) fn before_image<'f>(&self, frame: &'f Frame) -> &'f [Value] {
@@ -86,6 +106,7 @@ impl Changer<'_, '_> {
     ) -> Flow<Outcome> {
         // A function or another part of a `WITH` may change a row after it was found.
         frame.verifies = frame.is_disturbed || !plan.preludes.is_empty();
+        self.firing.as_of = frame.as_of;
         for prelude in &plan.preludes {
             let mut returned = RowStore::default();
             self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
@@ -146,7 +167,9 @@ impl Changer<'_, '_> {
             Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
         );
         self.upserted = updates.then(HashSet::default);
-        if self.executor.catalog().may_watch(&plan.uses.routines, &modify.table) {
+        if modify.is_interleaved(&plan.uses)
+            || self.executor.catalog().may_watch(&plan.uses.routines, &modify.table)
+        {
             return self.apply_each(modify, frame, returned).await;
         }
         let condition =

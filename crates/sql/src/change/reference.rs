@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::ReferentialAction;
 use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, prefix_end};
-use conclave_value::{Value, key};
+use conclave_value::{Cast, Coercion, Type, Value, key};
 
 use super::Changer;
 use super::parents::Parents;
 use super::write::differ;
-use crate::catalog::{Catalog, ForeignKey, Path, Referrer, Table};
+use crate::catalog::{Catalog, Column, ForeignKey, Path, Referrer, Table};
 use crate::execute::{Concern, Duty, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
@@ -320,13 +320,24 @@ impl Changer<'_, '_> {
         if action == ReferentialAction::NoAction && self.has_parent(key, old, false).await? {
             return Ok(());
         }
+        let only_refuses =
+            matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        let is_deletion = action == ReferentialAction::Cascade && new.is_none();
+        let event = if is_deletion { "DELETE" } else { "UPDATE" };
+        let has_triggers = !child.triggers.is_empty() && !only_refuses;
+        if has_triggers {
+            self.assigned.clone_from(&key.columns);
+            // A cascade is a statement of its own, which sees all that came before it.
+            self.firing.as_of = Some(self.executor.work.transaction.savepoint());
+            Box::pin(self.fire_for_statement(child, event, true)).await?;
+        }
         let (mut reader, mut children) =
             (children_of(child, key, old), crate::execute::RowStore::default());
         while let Some(row) = reader.next(self.executor).await? {
             if pick(&key.columns, row) != old {
                 continue;
             }
-            if matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict) {
+            if only_refuses {
                 return Err(self.still_referenced(referrer, old)?.into());
             }
             children.push(row.iter().cloned(), self.executor.engine)?;
@@ -336,12 +347,6 @@ impl Changer<'_, '_> {
         } else {
             Some(vec![Value::Null; old.len()])
         };
-        let has_triggers = !child.triggers.is_empty() && children.len() > 0;
-        let event = if replacement.is_some() { "UPDATE" } else { "DELETE" };
-        if has_triggers {
-            self.assigned.clone_from(&key.columns);
-            Box::pin(self.fire_for_statement(child, event, true)).await?;
-        }
         for position in 0..children.len() {
             let row = children.get(position).expect("it is there");
             let changed = replacement
@@ -372,20 +377,24 @@ impl Changer<'_, '_> {
         columns: &[usize],
         values: &[Value],
     ) -> Flow<Vec<Value>> {
-        use conclave_value::{Cast, Coercion, Type};
         let mut row = row.to_vec();
         for (&column, value) in columns.iter().zip(values) {
-            let own = table.columns[column].declared;
-            let declared = self.executor.catalog().underlying(own);
-            for domain in self.executor.catalog().domains_of(own) {
-                domain.check(value, &self.executor.work.context)?;
-            }
-            let widest = if declared.base.is_integer() { Type::Int8 } else { declared.base };
-            let cast =
-                Cast::find(widest, declared, Coercion::Assignment).expect("the types are akin");
-            row[column] = cast.apply(value.clone(), &self.executor.work.context)?;
+            row[column] = self.fitted(&table.columns[column], value)?;
         }
         Ok(row)
+    }
+
+    /// A value of the column's type or of one akin to it, as an assignment to the column would leave it.
+    pub(super) fn fitted(&self, column: &Column, value: &Value) -> Flow<Value> {
+        let (catalog, context) = (self.executor.catalog(), &self.executor.work.context);
+        let declared = catalog.underlying(column.declared);
+        let widest = if declared.base.is_integer() { Type::Int8 } else { declared.base };
+        let cast = Cast::find(widest, declared, Coercion::Assignment).expect("the types are akin");
+        let value = cast.apply(value.clone(), context)?;
+        for domain in catalog.domains_of(column.declared) {
+            domain.check(&value, context)?;
+        }
+        Ok(value)
     }
 
     pub(super) fn still_referenced(

@@ -2,19 +2,29 @@
 //!
 //! A trigger's function is compiled for its table as a routine of `NEW`, `OLD` and `TG_OP`. Those
 //! that fire before a change are called at once, and the others after the statement's foreign keys
-//! have been checked.
+//! have been checked. The `WHEN` of either kind is tested as the row changes.
 
 use conclave_runtime::Bug;
+use conclave_transaction::Savepoint;
 use conclave_value::{Type, Value};
 
 use super::Changer;
-use crate::catalog::{Object, Table, Trigger};
+use crate::catalog::{Object, Oid, RoutineId, Table, Trigger};
 use crate::execute::{Duty, Frame, RowStore};
 use crate::plan::{Action, Expression, Modify, OnConflict};
 use crate::stop::{Flow, error};
 
 /// What a change of rows adds to the depth of calls, in the units of a plan's nesting.
 const NESTING: usize = 32;
+
+/// What one statement knows of its triggers.
+#[derive(Default)]
+pub(super) struct Firing {
+    /// The point as of which it reads, and so do the stable functions in a `WHEN`.
+    pub as_of: Option<Savepoint>,
+    /// The tables and events whose `BEFORE STATEMENT` triggers have fired.
+    begun: Vec<(Oid, &'static str)>,
+}
 
 fn event_of(old: Option<&[Value]>, new: Option<&[Value]>) -> &'static str {
     match (old, new) {
@@ -78,38 +88,62 @@ impl Changer<'_, '_> {
         table.triggers.iter().filter(fires).collect()
     }
 
-    async fn fire(&mut self, trigger: &Trigger, arguments: Vec<Value>) -> Flow<Value> {
+    async fn call(
+        &mut self,
+        routine: RoutineId,
+        arguments: Vec<Value>,
+        mut frame: Frame,
+    ) -> Flow<Value> {
         let arguments: Vec<_> =
             arguments.into_iter().map(|it| Expression::constant(it, Type::Void)).collect();
-        let (mut frame, mut rows) = (Frame::default(), RowStore::default());
-        // The change goes on afterwards, by the table's definition as it was.
-        (frame.nesting, frame.reads_tables) = (NESTING, trigger.is_before);
-        self.executor.trigger_depth += 1;
-        let call = (self.executor.caller)(
-            self.executor,
-            trigger.routine(),
-            &arguments,
-            &mut frame,
-            &mut rows,
-        );
-        let outcome = call.await;
-        self.executor.trigger_depth -= 1;
-        outcome?;
+        let mut rows = RowStore::default();
+        frame.nesting = NESTING;
+        (self.executor.caller)(self.executor, routine, &arguments, &mut frame, &mut rows).await?;
         Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
     }
 
+    async fn fire(&mut self, trigger: &Trigger, arguments: Vec<Value>) -> Flow<Value> {
+        // The change goes on afterwards, by the table's definition as it was.
+        let mut frame = Frame::default();
+        frame.reads_tables = trigger.is_before;
+        self.executor.trigger_depth += 1;
+        let outcome = self.call(trigger.routine(), arguments, frame).await;
+        self.executor.trigger_depth -= 1;
+        outcome
+    }
+
+    async fn is_wanted(&mut self, trigger: &Trigger, arguments: &[Value]) -> Flow<bool> {
+        let Some(condition) = trigger.condition_routine() else { return Ok(true) };
+        let mut frame = Frame::default();
+        (frame.reads_tables, frame.as_of) = (true, self.firing.as_of);
+        Ok(self.call(condition, arguments.to_vec(), frame).await?.is_true())
+    }
+
+    /// Each fires once, however many parts of the statement or cascades change the table: before the
+    /// first of them, or after the last.
     pub(crate) async fn fire_for_statement(
         &mut self,
         table: &Table,
-        event: &str,
+        event: &'static str,
         is_before: bool,
     ) -> Flow<()> {
+        if is_before && self.firing.begun.contains(&(table.oid, event)) {
+            return Ok(());
+        }
+        self.firing.begun.extend(is_before.then_some((table.oid, event)));
         for trigger in self.fired(table, event, is_before, false) {
             let values = vec![Value::Null, Value::Null, Value::text(event)];
-            match is_before {
-                true => drop(self.fire(trigger, values).await?),
-                false => self.pending.1.push_back(Duty { oid: trigger.oid, values }),
+            if !self.is_wanted(trigger, &values).await? {
+                continue;
+            } else if is_before {
+                self.fire(trigger, values).await?;
+                continue;
             }
+            let duties = &mut self.pending.1;
+            let earlier =
+                duties.iter().rposition(|it| it.oid == trigger.oid && it.values == values);
+            earlier.and_then(|position| duties.remove(position));
+            duties.push_back(Duty { oid: trigger.oid, values });
         }
         Ok(())
     }
@@ -122,13 +156,19 @@ impl Changer<'_, '_> {
         mut new: Option<&mut [Value]>,
     ) -> Flow<bool> {
         for trigger in self.fired(table, event_of(old, new.as_deref()), true, true) {
-            let returned = self.fire(trigger, arguments(table, old, new.as_deref())?).await?;
+            let arguments = arguments(table, old, new.as_deref())?;
+            if !self.is_wanted(trigger, &arguments).await? {
+                continue;
+            }
+            let returned = self.fire(trigger, arguments).await?;
             let Some(fields) = returned.items() else { return Ok(false) };
-            if let Some(new) = &mut new {
-                table
-                    .live_columns()
-                    .zip(fields)
-                    .for_each(|((at, _), value)| new[at] = value.clone());
+            let Some(new) = &mut new else { continue };
+            for ((at, column), value) in table.live_columns().zip(fields) {
+                // A cast to the row's type knows nothing of its fields' domains.
+                new[at] = match column.declared.domain() {
+                    Some(_) if !value.is_identical(&new[at]) => self.fitted(column, value)?,
+                    _ => value.clone(),
+                };
             }
         }
         new.map(|row| table.generate(row)).transpose()?;
@@ -146,16 +186,17 @@ impl Changer<'_, '_> {
         self.fire_before(&modify.table, old.as_deref(), new).await
     }
 
-    pub(super) fn note_after_row(
+    pub(super) async fn note_after_row(
         &mut self,
         table: &Table,
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Flow<()> {
         for trigger in self.fired(table, event_of(old, new), false, true) {
-            self.pending
-                .1
-                .push_back(Duty { oid: trigger.oid, values: arguments(table, old, new)? });
+            let values = arguments(table, old, new)?;
+            if self.is_wanted(trigger, &values).await? {
+                self.pending.1.push_back(Duty { oid: trigger.oid, values });
+            }
         }
         Ok(())
     }

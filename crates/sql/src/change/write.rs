@@ -137,7 +137,7 @@ impl Changer<'_, '_> {
         self.executor.work.key = key;
         self.pending.note(&self.executor.work.catalog, table, old, new);
         if !table.triggers.is_empty() {
-            self.note_after_row(table, old, new)?;
+            Box::pin(self.note_after_row(table, old, new)).await?;
         }
         Ok(())
     }

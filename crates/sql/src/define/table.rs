@@ -234,7 +234,33 @@ impl Definer<'_, '_> {
         restart_identity: bool,
         cascade: bool,
     ) -> Flow<()> {
-        let (mut names, mut next) = (names.to_vec(), 0);
+        // Every trigger finds all the tables as they were, or all of them empty.
+        let tables = self.tables_to_truncate(names, cascade).await?;
+        for table in &tables {
+            self.changer().fire_for_statement(table, "TRUNCATE", true).await?;
+        }
+        for table in &tables {
+            let table = self.catalog().table(&table.name)?.clone();
+            self.changer().refuse_if_pending(&table)?;
+            table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
+            self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
+            for sequence in self.sequences_of(&table.name, |_| restart_identity) {
+                self.executor.restart_sequence(&sequence, sequence.start.into()).await?;
+            }
+        }
+        let mut changer = self.changer();
+        for table in &tables {
+            changer.fire_for_statement(table, "TRUNCATE", false).await?;
+        }
+        changer.finish_statement().await
+    }
+
+    async fn tables_to_truncate(
+        &mut self,
+        names: &[String],
+        cascade: bool,
+    ) -> Flow<Vec<Arc<Table>>> {
+        let (mut names, mut next, mut tables) = (names.to_vec(), 0, Vec::new());
         while let Some(name) = names.get(next).cloned() {
             next += 1;
             if names[..next - 1].contains(&name) {
@@ -263,19 +289,10 @@ impl Definer<'_, '_> {
                 names.push(referrer.child.name.clone());
             }
             self.executor.await_access(&table).await?;
-            let mut changer = self.changer();
-            changer.refuse_if_pending(&table)?;
-            changer.fire_for_statement(&table, "TRUNCATE", true).await?;
-            table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
-            self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
-            let mut changer = self.changer();
-            changer.fire_for_statement(&table, "TRUNCATE", false).await?;
-            changer.finish_statement().await?;
-            for sequence in self.sequences_of(&name, |_| restart_identity) {
-                self.executor.restart_sequence(&sequence, sequence.start.into()).await?;
-            }
+            self.changer().refuse_if_pending(&table)?;
+            tables.push(table);
         }
-        Ok(())
+        Ok(tables)
     }
 
     /// The sequences that were made for some of a table's columns.

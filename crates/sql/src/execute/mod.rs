@@ -37,7 +37,7 @@ use self::analysis::Counts;
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::query::{Cursor, TableReader};
-use self::query::{Matches, Memo, Shared};
+use self::query::{Filling, Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
@@ -130,6 +130,8 @@ pub(crate) struct Frame {
     shared: Option<Arc<Shared>>,
     /// What joins have found for the subqueries that they are running, by the slots of the results.
     matches: Vec<(Slot, Box<Matches>)>,
+    /// The lazy spools that have been begun, by their addresses.
+    fillings: Vec<(usize, Box<Filling>)>,
     pub preludes: Vec<RowStore>,
     /// Of the statement that is running in it.
     pub nesting: usize,
@@ -323,6 +325,7 @@ impl<'a> Executor<'a> {
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.memos.clear();
+        frame.fillings.clear();
         frame.shared = None;
         frame.preludes.clear();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());

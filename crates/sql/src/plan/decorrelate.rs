@@ -13,9 +13,6 @@ use super::join::hash_key;
 use super::optimize::Planner;
 use super::*;
 
-/// With more rows, `NOT IN` had better be a join, which can spill, than a set.
-const SET_ROWS_MAX: f64 = 500_000.0;
-
 /// A subquery that a join could take over.
 struct Candidate<'e> {
     subquery: &'e Subquery,
@@ -185,7 +182,7 @@ impl Planner<'_> {
         if self.sizes.is_none() && (is_set_better || candidate.is_by_key()) {
             return None;
         }
-        let (right, mut conditions) = candidate.split(candidate.logical)?;
+        let (mut right, mut conditions) = candidate.split(candidate.logical)?;
         match candidate.subquery.kind {
             SubqueryKind::Exists => {}
             _ => conditions.extend(candidate.equalities(&candidate.subquery.query.outputs)?),
@@ -197,7 +194,9 @@ impl Planner<'_> {
         };
         conditions.iter().any(is_key).then_some(())?;
         if is_negated && !candidate.operands.is_empty() {
-            added.extend(self.rule_out_nulls(&candidate)?);
+            let (rows, value) = self.rows_of_not_in(&candidate)?;
+            added.extend(rule_out_nulls(&candidate.operands[0], &rows, &value));
+            (right, conditions) = (rows, candidate.equalities(&[value])?);
         }
         self.add_join(
             input,
@@ -208,33 +207,25 @@ impl Planner<'_> {
         Some(())
     }
 
-    /// What `x NOT IN (…)` says beyond that no row equals `x`: that none is null, and that `x` is
-    /// not null unless there is none.
-    fn rule_out_nulls(self, candidate: &Candidate) -> Option<[Expression; 2]> {
-        let ([operand], [output]) = (candidate.operands, &candidate.subquery.query.outputs[..])
-        else {
-            return None;
-        };
-        if !candidate.outer.is_empty()
-            || self.sizes?.estimate_subquery(candidate.subquery).rows < SET_ROWS_MAX
-        {
+    /// For a `NOT IN` that had better be a join: rows that can be read three times, and their value.
+    fn rows_of_not_in(self, candidate: &Candidate) -> Option<(Node, Expression)> {
+        let Candidate { subquery, logical, spare, .. } = *candidate;
+        let [output] = &subquery.query.outputs[..] else { return None };
+        let sizes = self.sizes.filter(|_| candidate.outer.is_empty())?;
+        if sizes.estimate_subquery(subquery).rows < sizes.set_rows_max() {
             return None;
         }
-        let is_null =
-            |value: &Expression| Expression::condition(Operation::IsNull, vec![value.clone()]);
-        let has_none = |conditions| {
-            let node = optimize(
-                candidate.logical.clone().filtered(conditions),
-                Some(Vec::new()),
-                &[],
-                false,
-            );
-            let (kind, query) = (SubqueryKind::Exists, Query { node, outputs: Vec::new() });
-            let subquery = Subquery::new(kind, query, false);
-            Expression::task(Task::Subquery(subquery), Vec::new(), Type::Bool).negated()
+        if logical.is_repeatable() && !output.has_task() {
+            return Some((logical.clone(), output.clone()));
+        }
+        let rows = Subquery {
+            logical: subquery.logical.clone(),
+            ..Subquery::new(SubqueryKind::Exists, subquery.query.clone(), false)
         };
-        let is_comparable = vec![is_null(operand).negated(), has_none(Vec::new())];
-        Some([has_none(vec![is_null(output)]), Expression::condition(Operation::Or, is_comparable)])
+        let source =
+            Arc::new(Spooled { rows, outer: Vec::new(), is_current: None, is_lazy: false });
+        let value = Expression::slot(spare, output.declared);
+        Some((Node::Spooled { source, slots: spare..spare + 1 }, value))
     }
 
     fn apply_all(self, expression: &mut Expression, input: &mut Node) {
@@ -292,6 +283,20 @@ impl Planner<'_> {
         self.add_join(input, right, keys, JoinKind::Apply(Box::new(apply)));
         Some(candidate.spare)
     }
+}
+
+/// What `x NOT IN (…)` says beyond that no row equals `x`: that none is null, and that `x` is
+/// not null unless there is none.
+fn rule_out_nulls(operand: &Expression, rows: &Node, value: &Expression) -> [Expression; 2] {
+    let is_null = |it: &Expression| Expression::condition(Operation::IsNull, vec![it.clone()]);
+    let has_none = |conditions| {
+        let node = optimize(rows.clone().filtered(conditions), Some(Vec::new()), &[], false);
+        let (kind, query) = (SubqueryKind::Exists, Query { node, outputs: Vec::new() });
+        let subquery = Subquery::new(kind, query, false);
+        Expression::task(Task::Subquery(subquery), Vec::new(), Type::Bool).negated()
+    };
+    let is_comparable = vec![is_null(operand).negated(), has_none(Vec::new())];
+    [has_none(vec![is_null(value)]), Expression::condition(Operation::Or, is_comparable)]
 }
 
 /// Whether an uncorrelated `IN` may give a scan its keys, or keeps it from locking other rows.

@@ -81,6 +81,9 @@ impl Sizes {
                     scan.row()
                         .map(|slot| (slot, (scan.table.clone(), scan.base, slot - scan.base))),
                 ),
+                Node::Spooled { source, slots } => {
+                    copies.extend(slots.clone().zip(&source.rows.query.outputs))
+                }
                 Node::Recursion(recursion) => written.extend(recursion.current.clone()),
                 Node::Project { assignments, .. } => {
                     copies.extend(assignments.iter().map(|(slot, value)| (*slot, value)))
@@ -114,6 +117,11 @@ impl Sizes {
         let is_fixed =
             !expression.reads(|slot| self.written.contains(&slot) || self.outer.contains(&slot));
         is_fixed.then(|| expression.evaluate(&self.slots.borrow(), &self.context).ok())?
+    }
+
+    /// With more rows, `NOT IN` had better be a join, which can spill, than a set.
+    pub(super) fn set_rows_max(&self) -> f64 {
+        10.0 * self.parallel_rows
     }
 
     pub(super) fn row_count(&self, table: &Table) -> f64 {
@@ -310,6 +318,10 @@ impl Sizes {
             }
             Node::Scan(_) => (1.0, cost::SEEK),
             Node::Values { rows, .. } => (rows.len() as f64, 0.0),
+            Node::Spooled { source, .. } => {
+                let rows = self.estimate_subquery(&source.rows).rows;
+                (rows, rows)
+            }
             Node::Series(series) => (self.series_length(series).unwrap_or(UNKNOWN_ROWS), 0.0),
             Node::Filter { conditions, .. } => {
                 (input * UNKNOWN_FRACTION.powi(conditions.len().min(3) as i32), 0.0)

@@ -64,7 +64,7 @@ fn explain_node(node: &Node, depth: usize, actuals: Option<&Actuals>, lines: &mu
         Node::Once => "Result",
         Node::Values { .. } => "Values Scan",
         Node::Series(_) | Node::Unnest(_) | Node::Routine { .. } => "Function Scan",
-        Node::Prelude { .. } => "CTE Scan",
+        Node::Prelude { .. } | Node::Spooled { .. } => "CTE Scan",
         Node::CopyIn(_) => "Copy",
         Node::Filter { .. } => "Filter",
         Node::Join(join) => &describe_join(join),
@@ -93,6 +93,9 @@ fn explain_node(node: &Node, depth: usize, actuals: Option<&Actuals>, lines: &mu
         0 => title,
         _ => format!("{}  ->  {title}", "      ".repeat(depth - 1)),
     });
+    if let Node::Spooled { source, .. } = node {
+        explain_node(&source.rows.query.node, depth + 1, actuals, lines);
+    }
     for input in node.inputs() {
         explain_node(input, depth + 1, actuals, lines);
     }

@@ -94,7 +94,9 @@ pub(crate) struct Uses {
     pub locks_rows: bool,
     /// Some task of it is not [`Task::is_reproducible`].
     pub has_effects: bool,
-    /// It changes a table that it, or a routine that it calls, may read afterwards.
+    /// It calls a function that may see what a trigger does, or do what a trigger sees.
+    pub has_calls: bool,
+    /// It changes a table that it, or a routine that it calls, may read afterwards; or its triggers may.
     pub rereads: bool,
     /// How deeply running it can recurse, in units of a few hundred bytes of stack.
     pub nesting: usize,
@@ -117,6 +119,7 @@ impl Uses {
         self.scans |= other.scans;
         self.locks_rows |= other.locks_rows;
         self.has_effects |= other.has_effects;
+        self.has_calls |= other.has_calls;
         self.has_subqueries |= other.has_subqueries;
     }
 }
@@ -229,6 +232,11 @@ impl Plan {
             Body::Block(..) | Body::CopyOut(..) | Body::Define(..) => false,
             Body::Declare { .. } | Body::Explain(_) | Body::Analyze(_) => false,
         }
+    }
+
+    pub fn modifications(&self) -> impl Iterator<Item = &Modify> {
+        let main = if let Body::Modify(modify) = &self.body { Some(&**modify) } else { None };
+        self.preludes.iter().chain(main)
     }
 
     /// Whether it may change something, apart from what its routines do.

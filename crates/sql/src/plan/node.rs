@@ -9,7 +9,7 @@ use conclave_value::copy::CopyOptions;
 use conclave_value::{Aggregate, DeclaredType};
 use serde::Serialize;
 
-use super::{Call, Expression, Slot};
+use super::{Call, Expression, Slot, Subquery};
 use crate::catalog::{Path, Table};
 
 #[derive(Clone, Default, Serialize)]
@@ -34,6 +34,11 @@ pub(crate) enum Node {
     /// The rows that one of the plan's preludes returned.
     Prelude {
         position: usize,
+        slots: Range<Slot>,
+    },
+    /// The rows of a query that is run once, however many nodes read it and however often.
+    Spooled {
+        source: Arc<Spooled>,
         slots: Range<Slot>,
     },
     CopyIn(Box<CopyIn>),
@@ -76,6 +81,20 @@ pub(crate) enum Node {
         slots: Vec<Slot>,
     },
     Adaptive(Box<Adaptive>),
+}
+
+/// Two runs of a query may differ: in how they break ties, in the rows that they find locked, and in
+/// what their functions do. So one that is read in several places keeps the rows of one run.
+#[derive(Serialize)]
+pub(crate) struct Spooled {
+    /// Its slots are its own: no reader writes them.
+    pub rows: Subquery,
+    /// The slots that it reads of an outer query's row.
+    pub outer: Vec<Expression>,
+    /// If there are any, a slot that is made null for each such row. It is then run anew.
+    pub is_current: Option<Slot>,
+    /// It goes only as far as its readers do, and so no worker can be one.
+    pub is_lazy: bool,
 }
 
 /// A query that is planned again, by cost, if it turns out long enough to need a snapshot.
@@ -511,6 +530,17 @@ impl Node {
         Self::Join(Box::new(Join { is_lateral, ..Join::new(self, right, conditions, kind) }))
     }
 
+    /// The same rows, for each run of which the spools that have these slots are filled anew.
+    pub fn renewing(self, spools: impl Iterator<Item = Slot>) -> Self {
+        let null = |slot| (slot, Expression::null(conclave_value::Type::Bool));
+        let assignments = Vec::from_iter(spools.map(null));
+        if assignments.is_empty() {
+            return self;
+        }
+        let shape = JoinShape { is_lateral: true, is_outer: false };
+        Self::Once.projected(assignments, false).joined(self, Vec::new(), shape)
+    }
+
     /// Whether it gives one row at most.
     pub fn is_single(&self) -> bool {
         match self {
@@ -524,7 +554,7 @@ impl Node {
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Once | Self::Scan(_) | Self::Values { .. } | Self::Series(_) => Vec::new(),
-            Self::Unnest(_) => Vec::new(),
+            Self::Unnest(_) | Self::Spooled { .. } => Vec::new(),
             Self::Routine { .. } | Self::Prelude { .. } | Self::CopyIn(_) => Vec::new(),
             Self::Filter { input, .. } | Self::Project { input, .. } => vec![input],
             Self::Distinct { input, .. } | Self::Limit { input, .. } => vec![input],
@@ -550,7 +580,7 @@ impl Node {
         match self {
             Self::Scan(scan) => scan.row().filter(|slot| scan.wanted[slot - scan.base]).collect(),
             Self::Values { slots, .. } | Self::Routine { slots, .. } => slots.clone().collect(),
-            Self::Prelude { slots, .. } => slots.clone().collect(),
+            Self::Prelude { slots, .. } | Self::Spooled { slots, .. } => slots.clone().collect(),
             Self::Matches { slots, .. } => slots.clone(),
             Self::Join(join) => [join.left.slots(), join.added_slots()].concat(),
             Self::CopyIn(copy) => copy.slots.clone().collect(),

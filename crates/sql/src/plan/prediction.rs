@@ -184,6 +184,13 @@ impl Walk<'_> {
         node.inputs().into_iter().for_each(|input| self.node(input, known));
         match node {
             Node::Scan(scan) => self.scan(scan, known),
+            Node::Spooled { source, slots } => {
+                self.query(&source.rows.query, known);
+                for (slot, value) in slots.clone().zip(&source.rows.query.outputs) {
+                    let resolved = resolve(value, known);
+                    learn(known, slot, resolved);
+                }
+            }
             Node::Routine { call, .. } => self.call(call.routine, &call.arguments, known),
             Node::Project { assignments, .. } => {
                 for (slot, value) in assignments {
@@ -289,7 +296,14 @@ impl Walk<'_> {
             && let Ok(program) = self.catalog.program(routine)
         {
             let mut own = arguments.iter().map(|argument| resolve(argument, known)).collect();
-            self.instructions(&program, 0..program.instructions.len(), &mut own);
+            let range = 0..program.instructions.len();
+            let Some(catalog) = &program.view_for_callees(self.catalog) else {
+                return self.instructions(&program, range, &mut own);
+            };
+            let (touches, guards) = (std::mem::take(&mut self.touches), self.guards.clone());
+            let mut inner = Walk { catalog, touches, guards, calls: self.calls };
+            inner.instructions(&program, range, &mut own);
+            (self.touches, self.calls) = (inner.touches, inner.calls);
         }
     }
 

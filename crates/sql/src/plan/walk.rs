@@ -33,6 +33,7 @@ impl Node {
             Self::Once | Self::Prelude { .. } | Self::CopyIn(_) | Self::Matches { .. } => {
                 Vec::new()
             }
+            Self::Spooled { source, .. } => source.outer.iter().collect(),
             Self::Append(_) | Self::Recursion(_) => Vec::new(),
             Self::SetOperation { .. } | Self::Adaptive(_) => Vec::new(),
             Self::Scan(scan) => {
@@ -102,6 +103,10 @@ impl Node {
         while let Some(node) = pending.pop() {
             visit(node);
             pending.extend(node.inputs());
+            if let Self::Spooled { source, .. } = node {
+                let logical = source.rows.logical.iter().map(|(node, _)| node);
+                pending.extend(logical.filter(|node| seen.insert(address(node))));
+            }
             for expression in node.expressions() {
                 expression.visit(&mut |part| {
                     let logical = part.as_subquery().and_then(|subquery| subquery.logical.as_ref());
@@ -154,8 +159,21 @@ impl Node {
         let is_limited = self.any(&|node| matches!(node, Self::Limit { .. }));
         !self.any(&|node| match node {
             Self::Routine { .. } => true,
+            Self::Spooled { source, .. } => !source.rows.is_steady,
             Self::Scan(scan) if scan.wait != LockWait::Wait || (scan.queues && is_limited) => true,
             _ => !node.expressions().into_iter().all(Expression::is_steady),
+        })
+    }
+
+    /// Whether two runs of it surely give the same rows, in some order, and do nothing else.
+    pub fn is_repeatable(&self) -> bool {
+        !self.any(&|node| match node {
+            _ if node.expressions().into_iter().any(Expression::has_task) => true,
+            Self::Scan(scan) => scan.queues,
+            Self::Once | Self::Values { .. } | Self::Series(_) | Self::Unnest(_) => false,
+            Self::Prelude { .. } | Self::Spooled { .. } => false,
+            Self::Filter { .. } | Self::Project { .. } | Self::Join(_) | Self::Append(_) => false,
+            _ => true,
         })
     }
 
@@ -163,6 +181,7 @@ impl Node {
     pub fn is_portable(&self) -> bool {
         !self.any(&|node| match node {
             Self::Routine { .. } | Self::Prelude { .. } | Self::CopyIn(_) => true,
+            Self::Spooled { source, .. } => source.is_lazy,
             Self::Unnest(unnest) if node.expressions().len() < unnest.lists.len() => true,
             Self::Scan(scan) if scan.intent != conclave_transaction::Intent::Read => true,
             _ => !node.expressions().into_iter().all(Expression::is_portable),

@@ -99,6 +99,7 @@ impl Compiler<'_> {
             program.callees.extend(&plan.uses.routines);
             program.tables.extend(plan.uses.tables.iter().map(|table| table.tree));
             program.writes |= plan.writes();
+            program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
         }
         program.uses.push((!uses.is_empty()).then(|| Box::new(uses)));
         program.instructions.push(instruction);

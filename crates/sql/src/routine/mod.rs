@@ -8,6 +8,7 @@
 mod compile;
 mod control;
 mod dispatch;
+mod path;
 mod run;
 mod trigger;
 mod variables;
@@ -55,7 +56,7 @@ pub(crate) struct Program {
     pub callees: Vec<RoutineId>,
     /// The tables that it reads or changes itself, by the trees of their rows.
     tables: Vec<TreeId>,
-    /// It has an `EXECUTE`, and so may use any.
+    /// It has an `EXECUTE` or fires triggers, and so may use any.
     is_dynamic: bool,
 }
 
@@ -161,7 +162,24 @@ impl Source {
 
     /// The body of a `DO` statement.
     pub fn anonymous(block: &ast::Block) -> Self {
-        let routine = Routine {
+        let routine = Routine::anonymous();
+        Self { routine: Arc::new(routine), body: Ok(Body::Procedural(block.clone())) }
+    }
+
+    /// Fails if the body has a mistake that does not depend on the catalog.
+    pub fn validate(self, catalog: &Catalog) -> Result<()> {
+        match self.routine.returns {
+            // It can be compiled only for a table.
+            Some(Type::Trigger) => self.body.map(drop),
+            _ => compile::compile(&self.routine.own_view(catalog), Arc::new(self)).1,
+        }
+    }
+}
+
+impl Routine {
+    /// One that is not in the catalog.
+    fn anonymous() -> Self {
+        Self {
             oid: crate::catalog::NEW_OID,
             id: RoutineId::default(),
             name: "inline_code_block".to_owned(),
@@ -178,21 +196,9 @@ impl Source {
             security_definer: false,
             search_path: None,
             grants: Grants::default(),
-        };
-        Self { routine: Arc::new(routine), body: Ok(Body::Procedural(block.clone())) }
-    }
-
-    /// Fails if the body has a mistake that does not depend on the catalog.
-    pub fn validate(self, catalog: &Catalog) -> Result<()> {
-        match self.routine.returns {
-            // It can be compiled only for a table.
-            Some(Type::Trigger) => self.body.map(drop),
-            _ => compile::compile(&self.routine.own_view(catalog), Arc::new(self)).1,
         }
     }
-}
 
-impl Routine {
     /// The catalog, with the search path by which this finds names.
     fn own_view(&self, catalog: &Catalog) -> Catalog {
         let own = |text| parse_search_path(text, catalog.temporary_schema());
@@ -203,6 +209,13 @@ impl Routine {
 impl Program {
     pub fn may_use(&self, table: &Table) -> bool {
         self.is_dynamic || self.tables.contains(&table.tree)
+    }
+
+    /// The catalog by which its callees find names, if that is not its caller's.
+    pub fn view_for_callees(&self, catalog: &Catalog) -> Option<Catalog> {
+        let routine = &self.source.routine;
+        let has_own = routine.search_path.is_some() && !self.callees.is_empty();
+        has_own.then(|| routine.own_view(catalog)).filter(|own| own.path != catalog.path)
     }
 
     pub fn is_volatile(&self) -> bool {

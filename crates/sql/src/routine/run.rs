@@ -8,6 +8,7 @@ use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::BoxFuture;
 
+use super::path::CallersPath;
 use super::{
     Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
     compile, dispatch,
@@ -126,8 +127,10 @@ pub(crate) fn call<'s>(
         // What a procedure reads reaches its client only through its outputs.
         executor.queues &=
             !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
+        let path = routine.search_path.as_ref().map(|it| CallersPath::replace(executor.work, it));
         let result =
             Interpreter::new(executor).interpret(program, caller.nesting, &mut frame, rows).await;
+        path.inspect(|path| path.restore(executor.work));
         (executor.open_statements, executor.queues, executor.as_of) = before;
         executor.role = executor.role.take().or(role);
         result
@@ -301,11 +304,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         let (mut result, mut fields, routine) =
             (RowStore::default(), Vec::new(), &program.source.routine);
         for statement in conclave_syntax::parse(text)? {
-            let plan = crate::bind::bind(
-                &routine.own_view(self.executor.catalog()),
-                &statement.tree,
-                &types,
-            )?;
+            let plan = crate::bind::bind(self.executor.catalog(), &statement.tree, &types)?;
             if plan.writes() && !routine.volatile {
                 fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
             }

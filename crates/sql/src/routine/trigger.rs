@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, Expr, ExprKind, Step, unqualified};
 use conclave_value::{Result, Type, Value};
 
@@ -14,25 +13,49 @@ impl Program {
     pub fn of_trigger(catalog: &Catalog, table: &Arc<Table>, position: usize) -> Arc<Self> {
         let trigger = &table.triggers[position];
         let function = catalog.trigger_function(&trigger.function).expect("it cannot be dropped");
-        let row = Object::Table(table.clone()).own_type().expect("a table has a type");
-        let parameter = |(name, base): (&str, _)| Parameter {
-            name: Some(name.to_owned()),
-            base,
-            is_input: true,
-            is_output: false,
-            is_variadic: false,
-            is_column: false,
-            default: None,
-        };
-        let parameters = [("new", row), ("old", row), ("tg_op", Type::Text)].map(parameter).into();
+        let (row, parameters) = parameters(table);
         let routine =
             Routine { parameters, returns: Some(row), strict: false, ..Routine::clone(function) };
         let body = surrounded(table, trigger, &routine.body).map(Body::Procedural);
         Self::of_source(catalog, &Arc::new(Source { routine: Arc::new(routine), body }))
     }
+
+    /// A trigger's `WHEN`, which takes the same arguments. It is part of the statement that changes the
+    /// row, so it has neither the rights nor the search path of the trigger's function.
+    pub fn of_condition(catalog: &Catalog, table: &Arc<Table>, position: usize) -> Arc<Self> {
+        let text = table.triggers[position].condition.as_deref().unwrap_or_default();
+        let routine = Routine {
+            parameters: parameters(table).1,
+            returns: Some(Type::Bool),
+            is_procedure: false,
+            volatile: false,
+            ..Routine::anonymous()
+        };
+        let body = conclave_syntax::parse_expression(text).map(|condition| {
+            let (declarations, handlers) = Default::default();
+            let body = vec![Step::Return(Some(condition))];
+            Body::Procedural(ast::Block { label: None, declarations, body, handlers })
+        });
+        Self::of_source(catalog, &Arc::new(Source { routine: Arc::new(routine), body }))
+    }
 }
 
-/// The body, inside a block that declares the other special variables and tests the condition.
+/// Returns also the type of the table's rows.
+fn parameters(table: &Arc<Table>) -> (Type, Vec<Parameter>) {
+    let row = Object::Table(table.clone()).own_type().expect("a table has a type");
+    let parameter = |(name, base): (&str, _)| Parameter {
+        name: Some(name.to_owned()),
+        base,
+        is_input: true,
+        is_output: false,
+        is_variadic: false,
+        is_column: false,
+        default: None,
+    };
+    (row, [("new", row), ("old", row), ("tg_op", Type::Text)].map(parameter).into())
+}
+
+/// The body, inside a block that declares the other special variables.
 fn surrounded(table: &Table, trigger: &Trigger, body: &str) -> Result<ast::Block> {
     let expr = |kind| Expr { kind, position: 0 };
     let constant = |(name, value, base): (&str, Value, Type)| ast::Declaration {
@@ -62,17 +85,6 @@ fn surrounded(table: &Table, trigger: &Trigger, body: &str) -> Result<ast::Block
     let lower = body.to_lowercase();
     let declarations =
         declarations.into_iter().filter(|it| lower.contains(it.0)).map(constant).collect();
-    let mut steps = vec![Step::Block(Box::new(conclave_syntax::parse_block(body)?))];
-    if let Some(condition) = &trigger.condition {
-        let unchanged =
-            Step::Return(Some(conclave_syntax::parse_expression("coalesce(new, old)")?));
-        // It is tested inside the trigger, but must not see that.
-        let condition = conclave_syntax::rewrite(condition, |referent, name| {
-            (referent == Referent::Function && unqualified(name) == "pg_trigger_depth")
-                .then(|| "_pg_outer_trigger_depth".to_owned())
-        })?;
-        let branches = vec![(conclave_syntax::parse_expression(&condition)?, steps)];
-        steps = vec![Step::If { branches, otherwise: vec![unchanged] }];
-    }
+    let steps = vec![Step::Block(Box::new(conclave_syntax::parse_block(body)?))];
     Ok(ast::Block { label: None, declarations, body: steps, handlers: Vec::new() })
 }

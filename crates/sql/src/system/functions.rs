@@ -61,7 +61,6 @@ static FUNCTIONS: &[SystemFunction] = {
         };
         "pg_backend_pid"() -> Int4 => |it, _| it.identity()?.pid().0;
         "pg_trigger_depth"() -> Int4 => |it, _| it.trigger_depth;
-        "_pg_outer_trigger_depth"() -> Int4 => |it, _| it.trigger_depth.saturating_sub(1);
         "inet_client_addr"() -> Inet => |it, _| it.identity()?.activity.client_host()
             .and_then(|host| Value::from_text(Inet, &host, &it.work.context).ok());
         "pg_is_in_recovery"() -> Bool => |_, _| false;

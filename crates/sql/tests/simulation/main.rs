@@ -16,6 +16,7 @@ mod remote_sessions;
 mod replays;
 mod reports;
 mod schema;
+mod spools;
 mod transactions;
 
 use conclave_routing::Router;

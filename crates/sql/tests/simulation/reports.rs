@@ -55,7 +55,7 @@ const QUERIES: &[&str] = &[
 ];
 
 /// The first instance has plenty of memory, and the second so little that everything spills.
-async fn start(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+pub async fn start(world: &World) -> (Cluster<Engine>, Connection, Connection) {
     let open = async |runtime, database: conclave_transaction::Database| {
         let settings = match database.me().node.0 {
             1 => Settings::default(),

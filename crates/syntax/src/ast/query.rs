@@ -44,6 +44,10 @@ pub struct CommonTable {
     pub columns: Vec<String>,
     /// A query, an insert, an update or a delete.
     pub statement: Statement,
+    /// Whether it says `MATERIALIZED` or `NOT MATERIALIZED`, if it says either.
+    pub materialized: Option<bool>,
+    /// How often the statement names it, after its own definition.
+    pub mentions: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

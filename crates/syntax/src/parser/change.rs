@@ -13,12 +13,19 @@ impl Parser<'_> {
         self.nested(|parser| {
             let with = parser.with_clause()?;
             parser.refuse(&["merge"])?;
-            Ok(match parser.symbol() {
+            let mut statement = match parser.symbol() {
                 "insert" => Statement::Insert(parser.insert(with)?),
                 "update" => Statement::Update(parser.update(with)?),
                 "delete" => Statement::Delete(parser.delete(with)?),
                 _ => Statement::Query(Box::new(parser.query_after(with)?)),
-            })
+            };
+            match &mut statement {
+                Statement::Insert(insert) => parser.count_mentions(&mut insert.with),
+                Statement::Update(update) => parser.count_mentions(&mut update.with),
+                Statement::Delete(delete) => parser.count_mentions(&mut delete.with),
+                _ => {}
+            }
+            Ok(statement)
         })
     }
 

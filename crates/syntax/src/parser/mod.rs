@@ -38,6 +38,8 @@ pub(crate) struct Parser<'a> {
     references: Option<BTreeMap<usize, Reference>>,
     /// The entries of `WITH` that are in sight, which hide relations.
     common_tables: Vec<String>,
+    /// The entries of `WITH` whose statements have not ended, and how often each has been named.
+    mentions: Vec<(String, usize)>,
     /// The table that `SELECT INTO` names, until the statement ends.
     selected_into: Option<String>,
 }
@@ -104,6 +106,7 @@ impl<'a> Parser<'a> {
             enclosing: Vec::new(),
             references: None,
             common_tables: Vec::new(),
+            mentions: Vec::new(),
             selected_into: None,
         };
         let tree = parse(&mut parser)?;

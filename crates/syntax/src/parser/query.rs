@@ -9,6 +9,9 @@ use crate::ast::*;
 use crate::keywords::needs_as;
 use crate::lexer::{Kind, Token};
 
+/// Of those that are in sight at once. Each name is looked for among them.
+const COMMON_TABLES_MAX: usize = 1024;
+
 impl Parser<'_> {
     pub(super) fn query(&mut self) -> Result<Query> {
         let (outside, with) = (self.common_tables.len(), self.with_clause()?);
@@ -64,19 +67,35 @@ impl Parser<'_> {
     fn common_table(&mut self, is_recursive: bool) -> Result<CommonTable> {
         let (name, columns) = (self.name()?, self.optional_name_list()?);
         self.expect("as")?;
-        _ = self.eat("materialized") || self.eat("not materialized");
+        let materialized = match self.eat("materialized") {
+            true => Some(true),
+            false => self.eat("not materialized").then_some(false),
+        };
         let outside = self.common_tables.len();
         self.common_tables.extend(is_recursive.then(|| name.clone()));
         let statement = self.parenthesized(Self::row_statement)?;
         self.common_tables.truncate(outside);
         self.common_tables.extend(self.references.is_some().then(|| name.clone()));
         self.refuse(&["cycle"])?;
-        Ok(CommonTable { name, columns, statement })
+        if self.mentions.len() == COMMON_TABLES_MAX {
+            let message = format!("a statement can have at most {COMMON_TABLES_MAX} WITH queries");
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
+        self.mentions.push((name.clone(), 0));
+        Ok(CommonTable { name, columns, statement, materialized, mentions: 0 })
+    }
+
+    /// At the end of the statement that the clause belongs to.
+    pub(super) fn count_mentions(&mut self, with: &mut Option<With>) {
+        for table in with.iter_mut().flat_map(|with| &mut with.tables).rev() {
+            (_, table.mentions) = self.mentions.pop().expect("each entry has pushed one");
+        }
     }
 
     pub(super) fn query_after(&mut self, with: Option<With>) -> Result<Query> {
         self.nested(|parser| {
             let mut query = parser.set_operations("union except")?;
+            let has_with = with.is_some();
             parser.set_clause(&mut query.with, with, "WITH")?;
             let order_by = parser.list_after("order by", Self::order_item)?;
             if !order_by.is_empty() && !query.order_by.is_empty() {
@@ -84,6 +103,9 @@ impl Parser<'_> {
             }
             query.order_by.extend(order_by);
             while parser.final_clause(&mut query)? {}
+            if has_with {
+                parser.count_mentions(&mut query.with);
+            }
             Ok(query)
         })
     }
@@ -371,6 +393,11 @@ impl Parser<'_> {
 
     fn read_relation(&mut self) -> Result<(Option<String>, String)> {
         let (start, (schema, name)) = (self.next, self.qualified_name()?);
+        if schema.is_none()
+            && let Some((_, count)) = self.mentions.iter_mut().rfind(|(own, _)| *own == name)
+        {
+            *count += 1;
+        }
         match &schema {
             None if self.common_tables.contains(&name) => {}
             None => self.note(Referent::Relation, start, &name),

@@ -51,6 +51,9 @@ impl Cursor {
                 Ok(executor.try_tick() && rows.try_next(frame))
             }
             (Self::Scan(state), Node::Scan(scan)) => state.try_next(scan, executor, frame),
+            (Self::Spooled(state), Node::Spooled { slots, .. }) => {
+                Ok(executor.try_tick() && state.try_next(slots, frame))
+            }
             (Self::Hash(state), Node::Join(join)) => state.try_next((node, join), executor, frame),
             (Self::Hashed(table), Node::Aggregate(grouping)) => {
                 Ok(executor.try_tick() && table.give(grouping, &executor.work.context, frame)?)

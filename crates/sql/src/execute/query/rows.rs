@@ -19,6 +19,7 @@ use super::parallel::Gather;
 use super::recursion::{RecursionState, next_of_recursion};
 use super::scan::{ScanState, next_of_scan};
 use super::sort::{Sorted, next_sorted};
+use super::spooled::{SpoolState, next_spooled};
 use super::window::{WindowState, next_of_window};
 use crate::execute::{Executor, Frame, MostlyReady, RowStore};
 use crate::plan::{Call, Expression, Limit, Method, Node, Series, Slot};
@@ -37,6 +38,7 @@ pub(crate) enum Cursor {
     Series(Box<[Value; 3]>),
     Unnest(Box<(Vec<Value>, usize)>),
     Stored(Box<(RowStore, usize)>),
+    Spooled(Box<SpoolState>),
     Copy(Box<CopyState>),
     Loop(Box<LoopState>),
     Hash(Box<HashState>),
@@ -152,6 +154,9 @@ fn next_of_other<'s>(
             let row = frame.preludes[*position].get(cursor.step()).map(<[Value]>::to_vec);
             Ok(row.map(|row| frame.restore(slots.clone(), &row)).is_some())
         }),
+        Node::Spooled { source, slots } => {
+            Box::pin(next_spooled(executor, (source, slots), cursor, frame))
+        }
         Node::CopyIn(copy) => Box::pin(next_of_copy(executor, copy, cursor, frame)),
         Node::Filter { input, conditions } => Box::pin(async move {
             while cursor.next(input, executor, frame).await? {

@@ -13,7 +13,7 @@ use crate::Engine;
 use crate::execute::{Executor, Frame};
 use crate::memory::Charge;
 use crate::plan::{Expression, Node, Subquery, SubqueryKind};
-use crate::spill::{KeyTable, Record, hash, take_value};
+use crate::spill::{KeyTable, Reader, Record, hash, take_value};
 use crate::stop::{Flow, fail};
 
 /// A subquery's result.
@@ -27,6 +27,8 @@ pub(crate) enum Memo {
 #[derive(Default)]
 pub(crate) struct Shared {
     memos: Mutex<HashMap<usize, Arc<OnceCell<Memo>>>>,
+    /// Each is at its start, and is copied for each use.
+    pub(super) spools: Mutex<HashMap<usize, Arc<OnceCell<Reader>>>>,
     /// They may have subqueries of their own, whose addresses must not be reused.
     pub(super) plans: Mutex<HashMap<usize, Arc<Node>>>,
 }

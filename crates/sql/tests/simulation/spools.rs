@@ -1,0 +1,80 @@
+//! What a statement names once is evaluated once, whatever workers, spills and other clients do.
+
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+use futures::future::join;
+
+use crate::pair;
+use crate::reports::start;
+
+#[test]
+fn all_mentions_see_the_same_ties_broken_the_same_way() {
+    simulate(0..3, |world| async move {
+        let (_cluster, _, mut tight) = start(&world).await;
+        tight.run("BEGIN READ ONLY").await;
+        for (query, expected) in [
+            (
+                "WITH x AS (SELECT k, row_number() OVER (ORDER BY n) AS line FROM a)
+                 SELECT count(*) FROM x JOIN x y USING (k, line)",
+                "1500",
+            ),
+            (
+                "WITH x AS (SELECT k FROM a ORDER BY n LIMIT 700)
+                 SELECT count(*) FROM x WHERE k NOT IN (SELECT k FROM x)",
+                "0",
+            ),
+            (
+                "SELECT count(*), count(DISTINCT x.k)
+                 FROM (SELECT k, row_number() OVER (ORDER BY n) AS line FROM b) y
+                 FULL JOIN (SELECT k, row_number() OVER (ORDER BY n) AS line FROM a) x USING (line)",
+                "1500|1500",
+            ),
+            ("SELECT count(*) FROM a WHERE k NOT IN (SELECT k FROM a ORDER BY n LIMIT 1400)", "100"),
+            ("SELECT count(*) FROM a WHERE k NOT IN (SELECT v FROM a ORDER BY k LIMIT 1400)", "0"),
+        ] {
+            assert_eq!(tight.run(query).await, expected, "{query}");
+        }
+        assert!(world.probe_count("sql: started a worker") > 0);
+        let explain =
+            "EXPLAIN ANALYZE SELECT FROM a WHERE k NOT IN (SELECT k FROM a ORDER BY n LIMIT 1400)";
+        assert!(tight.run(explain).await.contains("CTE Scan"));
+    });
+}
+
+#[test]
+fn rows_that_are_read_twice_spill() {
+    simulate(0..1, |world| async move {
+        let (_cluster, _, mut tight) = start(&world).await;
+        for value in ["k", "random()"] {
+            let spills = world.probe_count("sql: an operator spilled");
+            let query = format!(
+                "WITH x AS (SELECT repeat(t, 20) AS t, {value} AS r FROM a)
+                 SELECT (SELECT sum(r) FROM x) = (SELECT sum(r) FROM x), (SELECT sum(length(t)) FROM x)"
+            );
+            assert_eq!(tight.run(&query).await, "t|960000");
+            assert!(world.probe_count("sql: an operator spilled") > spills);
+        }
+    });
+}
+
+#[test]
+fn a_job_that_is_let_go_meanwhile_is_not_deleted_in_place_of_the_one_taken() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut holder, mut taker) = pair(&world).await;
+        holder.run("CREATE TABLE queue (id int PRIMARY KEY); CREATE TABLE taken (id int)").await;
+        holder.run("INSERT INTO queue VALUES (1), (2), (3)").await;
+        holder.run("BEGIN; SELECT FROM queue WHERE id = 1 FOR UPDATE").await;
+        let let_go = async {
+            world.sleep(Duration::from_millis(100)).await;
+            holder.run("ROLLBACK").await;
+        };
+        let take = taker.run(
+            "WITH next AS (SELECT id FROM queue ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED),
+                 copied AS (INSERT INTO taken SELECT id FROM next RETURNING pg_sleep(1)::text)
+             DELETE FROM queue WHERE id IN (SELECT id FROM next)",
+        );
+        join(let_go, take).await;
+        assert_eq!(taker.run("TABLE taken; TABLE queue").await, "2 1 3");
+    });
+}
