@@ -13,6 +13,9 @@ use crate::departure::{Departure, Stop};
 use crate::monitor::{self, Vitals};
 use crate::{Deployment, Settings, Stack, admin};
 
+/// What the SQL port derives a key from the cluster's for.
+const SALTS: &str = "the salts of SCRAM";
+
 /// How far the present incarnation has come.
 #[derive(Clone)]
 pub(crate) enum Phase {
@@ -49,6 +52,7 @@ impl Instance {
             listen: own.sql.to_string(),
             administrator: deployment.config.user.clone(),
             password: deployment.password.clone(),
+            salt_key: deployment.credentials.derive(SALTS),
             tls: deployment.server_tls()?,
             settings: settings.wire.clone(),
         };
@@ -71,7 +75,8 @@ impl Instance {
 
     /// Uses the password, keys and certificates of `deployment` for all later connections.
     pub fn take_up_secrets(&self, deployment: &Deployment) -> Result<()> {
-        self.sql.set_secrets(&deployment.password, deployment.server_tls()?);
+        let salt_key = deployment.credentials.derive(SALTS);
+        self.sql.set_secrets(&deployment.password, salt_key, deployment.server_tls()?);
         self.cluster.credentials.replace(&deployment.credentials);
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! batch:   number:u64 acknowledged:u64 entry*
-//! entry:   kind:u8 length:u32 [call:u32, unless it is a plain message] payload
+//! entry:   kind:u8 length:u32 [call:u32, if it is a request or a reply] payload
 //! ```
 //!
 //! `acknowledged` counts the batches that the sender has had from the other end. A batch with no
@@ -25,15 +25,24 @@ pub(crate) enum Kind {
     Message,
     Request(CallNumber),
     Reply(CallNumber),
+    /// The start of the payload of the next entry that is no part.
+    Part,
 }
 
-/// Appends an entry, whose payload `fill` appends, to a batch that may not have been begun.
-pub(crate) fn append(batch: &mut Vec<u8>, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)) {
+/// Appends an entry, whose payload `fill` appends, to a batch that may not have been begun. If the
+/// payload is too long for one entry, this returns it, and leaves the batch as it was.
+pub(crate) fn append(
+    batch: &mut Vec<u8>,
+    kind: Kind,
+    fill: impl FnOnce(&mut Vec<u8>),
+) -> Option<Vec<u8>> {
+    let before = batch.len();
     batch.resize(batch.len().max(PREFIX_BYTES), 0);
     let (tag, call) = match kind {
         Kind::Message => (0, None),
         Kind::Request(call) => (1, Some(call)),
         Kind::Reply(call) => (2, Some(call)),
+        Kind::Part => (3, None),
     };
     batch.put_u8(tag);
     let length_at = batch.len();
@@ -44,8 +53,14 @@ pub(crate) fn append(batch: &mut Vec<u8>, kind: Kind, fill: impl FnOnce(&mut Vec
     let start = batch.len();
     fill(batch);
     let length = batch.len() - start;
-    assert!(length <= MESSAGE_BYTES_MAX, "a message of {length} bytes is too long for the mesh");
+    if length > MESSAGE_BYTES_MAX {
+        let payload = batch.split_off(start);
+        batch.truncate(before);
+        batch.shrink_to_fit();
+        return Some(payload);
+    }
     (&mut batch[length_at..]).put_u32_le(length as u32);
+    None
 }
 
 /// Fills in the prefix, which makes the batch a whole frame.
@@ -96,6 +111,7 @@ fn next_entry<'a>(rest: &mut &'a [u8]) -> Option<(Kind, &'a [u8])> {
         0 => Kind::Message,
         1 => Kind::Request(rest.try_get_u32_le().ok()?),
         2 => Kind::Reply(rest.try_get_u32_le().ok()?),
+        3 => Kind::Part,
         _ => return None,
     };
     Some((kind, rest.split_off(..length)?))
@@ -126,7 +142,7 @@ mod tests {
     #[test]
     fn fuzz_batches() {
         let mut sound = Vec::new();
-        for kind in [Kind::Message, Kind::Request(1), Kind::Reply(2)] {
+        for kind in [Kind::Message, Kind::Request(1), Kind::Part, Kind::Reply(2)] {
             append(&mut sound, kind, |buffer| buffer.extend(b"abc"));
         }
         conclave_simulator::fuzz("mesh batches", &[&sound[FRAME_LENGTH_BYTES..]], |input| {

@@ -44,6 +44,8 @@ pub(crate) struct Inbox {
     /// layer may make calls before it serves them.
     lacks_handler: bool,
     bytes_since_nudge: usize,
+    /// What has come so far of a long message.
+    parts: Vec<u8>,
 }
 
 /// The peer broke the protocol, or nothing more can be kept for a missing handler. The connection is
@@ -91,18 +93,14 @@ fn deliver(mesh: &Mesh, link: &Arc<Link>, inbox: &mut Inbox, batch: &Batch) {
     let dispatcher = Dispatcher { mesh, link, handlers: handlers.get(&link.channel) };
     dispatcher.drain(inbox);
     for (kind, payload) in batch.entries() {
-        let may_pass = match kind {
-            Kind::Reply(_) => inbox.kept.is_empty() || inbox.lacks_handler,
-            _ => inbox.kept.is_empty() && !link.is_full(),
-        };
-        if !(may_pass && dispatcher.dispatch(kind, &batch.body, payload)) {
-            inbox.lacks_handler |= may_pass;
-            mesh.0.runtime.probe(match inbox.lacks_handler {
-                true => "mesh: a message waits for its handler",
-                false => "mesh: a message waits for room to answer it",
-            });
-            inbox.kept_bytes += payload.len() + size_of::<(Kind, Bytes)>();
-            inbox.kept.push_back((kind, Bytes::copy_from_slice(payload)));
+        if kind != Kind::Part && inbox.parts.is_empty() {
+            dispatcher.offer(inbox, kind, &batch.body, payload);
+            continue;
+        }
+        inbox.parts.extend_from_slice(payload);
+        if kind != Kind::Part {
+            let whole = Bytes::from(std::mem::take(&mut inbox.parts));
+            dispatcher.offer(inbox, kind, &whole, &whole);
         }
     }
 }
@@ -128,6 +126,23 @@ struct Dispatcher<'a> {
 }
 
 impl Dispatcher<'_> {
+    /// Hands over what has just arrived, or else keeps it. `payload` is a part of `whole`.
+    fn offer(&self, inbox: &mut Inbox, kind: Kind, whole: &Bytes, payload: &[u8]) {
+        let may_pass = match kind {
+            Kind::Reply(_) => inbox.kept.is_empty() || inbox.lacks_handler,
+            _ => inbox.kept.is_empty() && !self.link.is_full(),
+        };
+        if !(may_pass && self.dispatch(kind, whole, payload)) {
+            inbox.lacks_handler |= may_pass;
+            self.mesh.0.runtime.probe(match inbox.lacks_handler {
+                true => "mesh: a message waits for its handler",
+                false => "mesh: a message waits for room to answer it",
+            });
+            inbox.kept_bytes += payload.len() + size_of::<(Kind, Bytes)>();
+            inbox.kept.push_back((kind, Bytes::copy_from_slice(payload)));
+        }
+    }
+
     fn drain(&self, inbox: &mut Inbox) {
         inbox.lacks_handler = false;
         // Keeping more would only move the queue, and the link must go on being read.

@@ -20,6 +20,8 @@
 //!    it is the causes of sending that do: what arrives on a full link is held back from its
 //!    handlers, which would answer it, and new work waits for [`Mesh::uncongested`]. A link is read
 //!    however full it is, and only so much is held back, so two ends cannot wait for each other.
+//! 6. No length is refused. The parts of a long message follow each other on their link, and a
+//!    handler sees only the whole. It is for the layers above to bound what they hold in memory.
 
 mod batch;
 mod connection;
@@ -44,7 +46,7 @@ use link::{Congestion, Link};
 pub use roster::Peer;
 use roster::Roster;
 
-/// The longest message, request or reply. Sending a longer one is a bug, and stops the process.
+/// The longest message, request or reply that travels in one batch. A longer one goes in parts.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
 
 /// A stream of messages with its own order, connections and handlers.

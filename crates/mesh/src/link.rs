@@ -90,7 +90,24 @@ struct Outbox {
     idle_writer: Option<Waker>,
 }
 
+/// Of a message that is too long for one batch.
+const PART_BYTES: usize = 1 << 20;
+
 impl Outbox {
+    /// See [`batch::append`].
+    fn append(
+        &mut self,
+        kind: Kind,
+        fill: impl FnOnce(&mut Vec<u8>),
+        settings: &Settings,
+    ) -> Option<Vec<u8>> {
+        if self.open.len() >= settings.batch_bytes {
+            self.full_bytes += self.open.len();
+            self.full.push_back(mem::take(&mut self.open));
+        }
+        batch::append(&mut self.open, kind, fill)
+    }
+
     fn bytes(&self) -> usize {
         self.full_bytes + self.open.len()
     }
@@ -126,11 +143,13 @@ impl Link {
             if outbox.is_closed {
                 return;
             }
-            if outbox.open.len() >= self.settings.batch_bytes {
-                outbox.full_bytes += outbox.open.len();
-                outbox.full.push_back(mem::take(&mut outbox.open));
+            if let Some(long) = outbox.append(kind, fill, &self.settings) {
+                let mut parts = long.chunks(PART_BYTES).peekable();
+                while let Some(part) = parts.next() {
+                    let kind = if parts.peek().is_some() { Kind::Part } else { kind };
+                    outbox.append(kind, |buffer| buffer.extend_from_slice(part), &self.settings);
+                }
             }
-            batch::append(&mut outbox.open, kind, fill);
             self.review_fullness(outbox);
         });
     }

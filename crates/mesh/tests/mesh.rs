@@ -329,3 +329,19 @@ fn real_threads_keep_the_order() {
     })
     .unwrap();
 }
+
+#[test]
+fn a_message_of_any_length_arrives_whole_and_in_its_turn() {
+    simulate(0..2, |world| async move {
+        let cluster = Cluster::new(&world, 2, &Settings::default());
+        let counts = expect_in_order(&cluster.meshes[1]);
+        let (mesh, to) = (&cluster.meshes[0], member(1, 1));
+        let long = conclave_mesh::MESSAGE_BYTES_MAX as u64;
+        for (number, padding) in [(0, 1), (1, long), (2, 1)] {
+            mesh.send(to, Channel::Pages, |buffer| buffer.extend(numbered(number, padding)));
+        }
+        let request = numbered(3, long + 12345);
+        assert!(mesh.call(to, Channel::Pages, &request).await.unwrap() == request);
+        assert_eq!(counts[0].load(Relaxed), 4);
+    });
+}

@@ -23,6 +23,7 @@
 //!    `conclave_transaction`. (`forward::replies`)
 //! 3. **No answer rests on placement.** The hub takes page locks like any instance, so instances
 //!    that disagree about it only move some pages.
+//! 4. **A request on which a hub has panicked is run nowhere else.** (`forward::blame`)
 
 mod forward;
 mod placement;

@@ -126,6 +126,7 @@ impl Router {
 
     /// Has `hub` run `request` in the transaction's place, and returns its handler's reply.
     /// `Conflict` means that the hub died and the request surely had no effect: route it again.
+    /// `Fatal` means the same, but that it died of this request.
     pub async fn forward(
         &self,
         transaction: &mut Transaction,

@@ -109,6 +109,8 @@ bugs! {
     AdvisoryLocksAreLocal,
     /// A session goes on after an eviction has cost it an advisory lock.
     SessionsOutliveTheirLocks,
+    /// Writing a row that has the text `panic` stops the process. The other instances must survive it.
+    PanicOnRequest,
 
     // Large work.
     /// A draft commits although what it read has changed.

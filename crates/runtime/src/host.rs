@@ -39,6 +39,8 @@ pub trait Host: Send + Sync {
         work();
     }
 
+    fn set_last_words(&self, _words: LastWords) {}
+
     fn hurry(&self) {}
 
     fn stay_alert(&self, _threads: usize) {}
@@ -55,6 +57,9 @@ pub trait Host: Send + Sync {
 
     fn observe(&self, _event: &dyn Any) {}
 }
+
+/// See [`crate::Runtime::set_last_words`].
+pub type LastWords = Box<dyn Fn() -> Option<BoxFuture<'static, ()>> + Send>;
 
 /// The source of a [`Listener`]'s connections.
 pub trait Acceptor: Send + Sync {

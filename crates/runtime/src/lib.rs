@@ -230,6 +230,13 @@ impl Runtime {
         Bug::CAN_BE_PLANTED && self.host.planted(bug)
     }
 
+    /// Has `words` called on a thread that panics, in place of any that were set before. It must take
+    /// no lock. The task that it may return runs on the other threads, if there are any, and the
+    /// process ends with it, or after two seconds.
+    pub fn set_last_words(&self, words: host::LastWords) {
+        self.host.set_last_words(words);
+    }
+
     /// Shows an event to the simulator's checkers for its type. On the real machine `event` is
     /// never called.
     pub fn observe<E: Any>(&self, event: impl FnOnce() -> E) {

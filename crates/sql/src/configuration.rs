@@ -7,7 +7,7 @@ use std::time::Duration;
 use conclave_value::{Context, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{PUBLIC, SearchPath, parse_search_path};
+use crate::catalog::{Catalog, NEW_OID, PUBLIC, RoleId, SearchPath, parse_search_path};
 use crate::stop::{error, fail, unsupported};
 use crate::{Severity, User};
 
@@ -121,7 +121,7 @@ pub(crate) struct Configuration {
     pub path: SearchPath,
     temporary_schema: Option<Arc<str>>,
     /// Whose grants apply. Absent for the administrator.
-    pub role: Option<Arc<str>>,
+    pub role: Option<RoleId>,
     pub is_read_only: bool,
     /// What a transaction counts as having asked for, until it asks.
     pub default_isolation: Isolation,
@@ -182,15 +182,25 @@ impl Configuration {
         let mut configuration = Self::default();
         configuration.shown.insert("session_authorization".to_owned(), user.name.to_string());
         if !user.is_administrator {
-            configuration.role = Some(user.name.clone());
+            // No role has this identifier: see `Session::identify_role`.
+            configuration.role = Some(RoleId { name: user.name.clone(), oid: Some(NEW_OID) });
         }
         configuration
+    }
+
+    /// Ties a role that has been chosen by its name to the one that has that name now.
+    pub fn find_role(&mut self, catalog: &Catalog) -> Result<()> {
+        if let Some(RoleId { name, oid: oid @ None }) = &mut self.role {
+            let missing = || error!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
+            *oid = Some(catalog.role(name).ok_or_else(missing)?.oid);
+        }
+        Ok(())
     }
 
     /// For forwarded work, which looks at nothing else.
     pub fn borrowed(
         (zone, interval_style): (TimeZone, IntervalStyle),
-        role: Option<Arc<str>>,
+        role: Option<RoleId>,
         is_read_only: bool,
         default_isolation: Isolation,
         path: SearchPath,
@@ -375,11 +385,12 @@ impl Configuration {
                 Some(value.to_owned())
             }
             _ if value == "none" || value == &*user.name => {
-                self.role = (!user.is_administrator).then(|| user.name.clone());
+                // A role's session is never anyone else.
+                self.role.take_if(|_| user.is_administrator);
                 Some(value.to_owned())
             }
             _ if user.is_administrator => {
-                self.role = Some(value.into());
+                self.role = Some(RoleId { name: value.into(), oid: None });
                 Some(value.to_owned())
             }
             _ => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{value}\""),

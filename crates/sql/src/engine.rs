@@ -97,6 +97,8 @@ impl Default for Settings {
 /// What a role must show to log in, and how often it may.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Login {
+    /// For [`crate::Session::identify_role`].
+    pub oid: u32,
     /// For SCRAM, in PostgreSQL's notation.
     pub verifier: String,
     /// To each instance.
@@ -202,8 +204,13 @@ impl Engine {
         let catalog = self.serving(self.current_catalog()).await?;
         Ok(catalog.role(role).filter(|role| role.can_log_in).and_then(|role| {
             let connection_limit = role.connection_limit.filter(|_| !role.is_superuser);
-            Some(Login { verifier: role.verifier.clone()?, connection_limit })
+            Some(Login { oid: role.oid, verifier: role.verifier.clone()?, connection_limit })
         }))
+    }
+
+    /// The identifier of the role that has this name now, for a session that needs no password.
+    pub async fn role_oid(&self, role: &str) -> Result<Option<u32>, SqlError> {
+        Ok(self.serving(self.current_catalog()).await?.role(role).map(|role| role.oid))
     }
 
     /// Checks every row against its table, and every index against its table. Returns what is wrong.

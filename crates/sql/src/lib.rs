@@ -38,6 +38,11 @@
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and
 //!    every loop yields its thread and notices cancellation. No request outlives its incarnation: it
 //!    ends with 57P03, or with 08007 if it may have committed.
+//! 9. **Code has no rights until it is given a principal** (`execute::authority`), and a session knows
+//!    its role by an identifier that no later role has. Nothing is predicted, forwarded or queued for
+//!    before the rights to it have been checked.
+//! 10. **Nothing is stored that lacks its column's type or range,** whatever the binder has let through
+//!     (`Table::encode_value`).
 
 mod activity;
 mod answers;

@@ -117,6 +117,9 @@ impl From<Error> for Stop {
             Error::NoSpace => Self::Lost(error!(DISK_FULL, "{error}").with_hint(
                 "Add disks, or make room with TRUNCATE, DROP TABLE, or DELETE of all rows or of a few at a time.",
             )),
+            Error::Fatal => Self::Lost(error!(INTERNAL_ERROR, "{error}").with_hint(
+                "Nothing was changed. Do not send it again: it would stop another instance.",
+            )),
             Error::Corrupt(_) => Self::Lost(error!(DATA_CORRUPTED, "{error}")),
             Error::KeyTooLong(_) => Self::Error(error!(PROGRAM_LIMIT_EXCEEDED, "{error}")),
             Error::DuplicateKey(_) => Self::Error(error!(UNIQUE_VIOLATION, "{error}")),

@@ -5,6 +5,9 @@ use crate::KEY_LENGTH_MAX;
 /// Every error but [`Error::Unknown`] means that the transaction had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
+    /// The instance that ran it for another has stopped because of it. It had no effect.
+    #[error("the transaction met a bug, which stopped the instance that ran it")]
+    Fatal,
     /// Call `restart` and run again.
     #[error("what the transaction read has changed")]
     Conflict,

@@ -68,6 +68,12 @@ impl Credentials {
         *self.current.lock() = keys;
     }
 
+    /// A secret that every process of the cluster has, and that tells nothing of the cluster's own.
+    pub fn derive(&self, purpose: &str) -> Secret {
+        let derived = hmac::sign(&self.keys().secrets[0], format!("key for {purpose}").as_bytes());
+        derived.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
     pub(crate) fn keys(&self) -> Arc<Keys> {
         self.current.lock().clone()
     }

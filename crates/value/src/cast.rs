@@ -264,7 +264,8 @@ fn convert_rare(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::Time(microseconds), Type::Interval) => {
             Value::Interval(crate::Interval { microseconds, ..Default::default() })
         }
-        (Value::Labeled(it), Type::Oid | Type::Int4 | Type::Int8) => Value::Int(it.number),
+        (Value::Labeled(it), Type::Int4) => Value::Int((it.number as i32).into()),
+        (Value::Labeled(it), Type::Oid | Type::Int8) => Value::Int(it.number),
         (Value::Jsonb(text), _)
             if matches!(to.category(), Category::Number | Category::Boolean) =>
         {

@@ -26,6 +26,10 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// The table whose values the detail shows. Its name may be another's too.
+    pub table_oid: Option<u32>,
+    /// A routine has chosen its state and its texts.
+    pub is_raised: bool,
 }
 
 /// A zero byte parts a schema from a name, and would end a message on the wire.
@@ -46,6 +50,8 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            table_oid: None,
+            is_raised: false,
         }))
     }
 

@@ -16,6 +16,7 @@
 mod aggregate;
 mod array;
 mod cast;
+mod conform;
 pub mod copy;
 mod error;
 mod format;

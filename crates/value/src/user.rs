@@ -57,6 +57,16 @@ impl UserType {
         }))
     }
 
+    /// The row types of built-in functions all have the identifier of `record`, so only their fields
+    /// tell them apart.
+    fn identity(&self) -> (u32, impl Iterator<Item = (&Text, Type)>) {
+        let fields = match &self.shape {
+            Shape::Row(fields) if self.oid == Type::Record.oid() => &fields[..],
+            _ => &[],
+        };
+        (self.oid, fields.iter().map(|(name, declared)| (name, declared.base)))
+    }
+
     pub fn array_oid(&self) -> u32 {
         self.oid.wrapping_add(1)
     }
@@ -109,7 +119,7 @@ pub(crate) fn enum_value(target: Type, text: &str) -> Result<Value> {
 
 impl PartialEq for UserType {
     fn eq(&self, other: &Self) -> bool {
-        self.oid == other.oid
+        self.cmp(other).is_eq()
     }
 }
 
@@ -117,7 +127,8 @@ impl Eq for UserType {}
 
 impl Ord for UserType {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.oid.cmp(&other.oid)
+        let ((oid, fields), (other_oid, other_fields)) = (self.identity(), other.identity());
+        oid.cmp(&other_oid).then_with(|| fields.cmp(other_fields))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 use conclave_runtime::{Runtime, Stream};
-use conclave_sql::{Client, Session, TransactionStatus, User};
+use conclave_sql::{Client, Login, Session, TransactionStatus, User};
 use conclave_value::{SqlError, SqlState, client_text};
 
 use crate::decode::{Body, violation};
@@ -13,6 +13,8 @@ use crate::socket::{End, Socket};
 
 /// Until the client is known, its messages are kept small.
 const MESSAGE_BYTES_MAX: usize = 10_000;
+/// The names of users and databases are cut, like all others.
+const NAME_BYTES_MAX: usize = 63;
 
 // What the first message has in place of a protocol version when it is a request of its own.
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -104,7 +106,7 @@ async fn start_session(
         options
             .extract_if(.., |(name, _)| name == wanted)
             .last()
-            .map(|(_, value)| value)
+            .map(|(_, value)| value[..value.floor_char_boundary(NAME_BYTES_MAX)].to_owned())
             .filter(|value| !value.is_empty())
     };
     let name = take("user").ok_or_else(|| {
@@ -116,13 +118,15 @@ async fn start_session(
     let database = take("database").unwrap_or_else(|| name.clone());
 
     let is_administrator = name == registration.shared.administrator;
-    let (verifier, limit) = find_verifier(&registration.shared, &name, is_administrator).await?;
+    let (verifier, login) = find_verifier(&registration.shared, &name, is_administrator).await?;
     authenticate(socket, &registration.shared, peer, &name, verifier).await?;
     let mut session =
         Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
+    login.iter().for_each(|login| session.identify_role(login.oid));
+    let limit = login.and_then(|login| login.connection_limit);
     let (process, secret) = registration.admit(&socket.runtime, &name, limit, &mut session)?;
 
-    tracing::info!(target: "audit", user = name, peer, pid = process, "logged in");
+    registration.shared.audit.logged_in(socket.runtime.now(), &name, peer, process);
     (socket.is_trusted, socket.user) = (is_administrator, Some((name, process)));
     session.report_parameters(socket);
     encode::message(b'K', &mut socket.output, |output| {
@@ -169,21 +173,20 @@ pub(crate) fn not_serving() -> SqlError {
 }
 
 /// Refuses even the administrator while there is no engine, so that drivers try their next host.
-/// Returns also the user's limit on connections.
+/// Returns also what the catalog says of a role.
 async fn find_verifier(
     shared: &Shared,
     user: &str,
     is_administrator: bool,
-) -> Result<(Verifier, Option<u32>), SqlError> {
+) -> Result<(Verifier, Option<Login>), SqlError> {
     let (engine, welcome) = shared.standing();
     let engine = engine.filter(|_| welcome == Welcome::All).ok_or_else(not_serving)?;
     if is_administrator {
         return Ok((shared.secrets().verifier.clone(), None));
     }
     let login = engine.login(user).await?;
-    let known =
-        login.and_then(|login| Some((Verifier::parse(&login.verifier)?, login.connection_limit)));
-    Ok(known.unwrap_or_else(|| (shared.secrets().verifier.decoy(user), None)))
+    let known = login.and_then(|login| Some((Verifier::parse(&login.verifier)?, Some(login))));
+    Ok(known.unwrap_or_else(|| (Verifier::decoy(user, &shared.secrets().salt_key), None)))
 }
 
 async fn authenticate(
@@ -207,7 +210,7 @@ async fn authenticate(
 
     let proof = ask(socket, SASL_CHALLENGE, &exchange.challenge).await?;
     let refusal = || {
-        tracing::info!(target: "audit", user, peer, "wrong password");
+        shared.audit.wrong_password(socket.runtime.now(), user, peer);
         SqlError::new(
             SqlState::INVALID_PASSWORD,
             format!("password authentication failed for user \"{user}\""),

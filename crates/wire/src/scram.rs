@@ -41,13 +41,20 @@ fn random_bytes(runtime: &Runtime) -> Vec<u8> {
     (0..SALT_BYTES / 8).flat_map(|_| runtime.random().to_le_bytes()).collect()
 }
 
+/// The same each time and on every instance, as a role's is, so that it does not tell who exists.
+/// Anyone is shown it, so it must not depend on any password.
+fn salt_of(user: &str, salt_key: &Key) -> Vec<u8> {
+    sign(salt_key, user.as_bytes())[..SALT_BYTES].to_vec()
+}
+
 pub(crate) fn nonce(runtime: &Runtime) -> String {
     BASE64.encode(random_bytes(runtime))
 }
 
 impl Verifier {
-    pub fn new(password: &str, runtime: &Runtime) -> Self {
-        Self::salted(password, random_bytes(runtime))
+    /// For the administrator, whose verifier each instance makes for itself.
+    pub fn new(user: &str, password: &str, salt_key: &Key) -> Self {
+        Self::salted(password, salt_of(user, salt_key))
     }
 
     fn salted(password: &str, salt: Vec<u8>) -> Self {
@@ -82,12 +89,9 @@ impl Verifier {
         })
     }
 
-    /// One that no password matches, for a user who does not exist. Its salt is the same each
-    /// time, as a real one's is, so that the exchange does not tell who exists.
-    pub fn decoy(&self, user: &str) -> Self {
-        let salt = sign(&self.server_key, format!("decoy salt for {user}").as_bytes())
-            [..SALT_BYTES]
-            .to_vec();
+    /// One that no password matches, for a user who does not exist.
+    pub fn decoy(user: &str, salt_key: &Key) -> Self {
+        let salt = salt_of(user, salt_key);
         Self {
             iterations: ITERATIONS,
             salt,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Scope};
 use conclave_sql::{Canceller, Engine, Session};
-use conclave_transport::Lobby;
+use conclave_transport::{Lobby, Secret};
 use conclave_value::{SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -43,6 +43,8 @@ pub struct Config {
     /// The user who may do anything. All others are roles in the catalog.
     pub administrator: String,
     pub password: String,
+    /// Gives the salts that no role has. It must be secret, and the same on all instances.
+    pub salt_key: Secret,
     /// If given, clients must use TLS.
     pub tls: Option<Tls>,
     pub settings: Settings,
@@ -65,6 +67,7 @@ pub(crate) struct Shared {
     /// For all who have yet to log in.
     pub strangers: Throttle,
     pub guesses: crate::guesses::Guesses,
+    pub audit: crate::audit::Audit,
     gate: Gate,
     state: Mutex<State>,
     errors: Mutex<BTreeMap<Failure, u64>>,
@@ -73,6 +76,7 @@ pub(crate) struct Shared {
 pub(crate) struct Secrets {
     /// Of the administrator's password.
     pub verifier: Verifier,
+    pub salt_key: Secret,
     pub tls: Option<Tls>,
 }
 
@@ -130,7 +134,8 @@ pub(crate) type CancelKey = (u32, u32);
 impl Server {
     /// Starts without an engine.
     pub fn start(runtime: &Runtime, config: Config) -> io::Result<Self> {
-        let Config { listen, administrator, password, tls, settings } = config;
+        let Config { listen, administrator, password, salt_key, tls, settings } = config;
+        let verifier = Verifier::new(&administrator, &password, &salt_key);
         assert!(settings.message_bytes_max <= settings.large_messages_bytes_max);
         let scope = runtime.scope();
         let runtime = scope.runtime().clone();
@@ -142,9 +147,8 @@ impl Server {
             strangers: Throttle::new(&runtime, &gate, Duration::ZERO),
             gate,
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
-            secrets: Mutex::new(
-                Secrets { verifier: Verifier::new(&password, &runtime), tls }.into(),
-            ),
+            secrets: Mutex::new(Secrets { verifier, salt_key, tls }.into()),
+            audit: Default::default(),
             guesses: Default::default(),
             state: Mutex::default(),
             errors: Mutex::default(),
@@ -160,9 +164,9 @@ impl Server {
     }
 
     /// Later logins get this password and certificate. Those who are logged in stay so.
-    pub fn set_secrets(&self, password: &str, tls: Option<Tls>) {
-        let verifier = Verifier::new(password, &self.scope.runtime());
-        *self.shared.secrets.lock() = Secrets { verifier, tls }.into();
+    pub fn set_secrets(&self, password: &str, salt_key: Secret, tls: Option<Tls>) {
+        let verifier = Verifier::new(&self.shared.administrator, password, &salt_key);
+        *self.shared.secrets.lock() = Secrets { verifier, salt_key, tls }.into();
     }
 
     /// Gives all connections a new incarnation's engine, or takes an evicted one away.

@@ -295,7 +295,7 @@ impl Client for Socket {
             if error.state == SqlState::INSUFFICIENT_PRIVILEGE
                 && let Some((user, pid)) = &self.user
             {
-                tracing::info!(target: "audit", user, pid, what = error.message, "denied");
+                self.shared.audit.denied(self.runtime.now(), user, *pid, error);
             }
         }
         encode::response(&response, &mut self.output);

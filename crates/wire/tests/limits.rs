@@ -40,6 +40,7 @@ async fn start(world: &World) -> (Server, Runtime) {
         listen: ADDRESS.into(),
         administrator: "root".into(),
         password: "secret".into(),
+        salt_key: [7; 32],
         tls: None,
         settings,
     };

@@ -6,6 +6,7 @@
 
 mod clients;
 mod expressions;
+mod hostile;
 mod oracle;
 mod peer;
 mod protocol;

@@ -5,6 +5,7 @@
 //! the transaction committed. Only if that part of the log is gone, or no verdict comes in time, is
 //! the outcome unknown.
 
+mod blame;
 pub(crate) mod inbox;
 mod pressure;
 pub(crate) mod replies;
@@ -104,6 +105,8 @@ struct Unanswered {
     logged_after: Lsn,
     sent_at: Instant,
     being_looked_up: bool,
+    /// The hub has said that it dies of this request.
+    is_fatal: bool,
     /// Dropped if the outcome is unknown.
     outcome: oneshot::Sender<Result<Bytes>>,
 }
@@ -121,6 +124,7 @@ impl Forwarder {
             inbox: Inbox::new(runtime),
             pressure: Gauge::default(),
         });
+        forwarder.exchange_blame();
         runtime.spawn(forwarder.clone().watch_hubs());
         forwarder
     }
@@ -145,7 +149,9 @@ impl Forwarder {
             state.last_number += 1;
             let number = state.last_number;
             let logged_after = state.log_reached.get(&hub).copied().unwrap_or_default();
-            let entry = Unanswered { hub, logged_after, sent_at, being_looked_up: false, outcome };
+            let (being_looked_up, is_fatal) = (false, false);
+            let entry =
+                Unanswered { hub, logged_after, sent_at, being_looked_up, is_fatal, outcome };
             state.unanswered.insert(number, entry);
             if state.unanswered.len() > BACKLOG {
                 self.pressure.note(Pressure::Overload, sent_at);
@@ -195,7 +201,7 @@ impl Forwarder {
         self.inbox.start(
             move |forwarded: Forwarded| {
                 let (id, stopwatch) = (forwarded.id, forwarded.stopwatch.clone());
-                stopwatch.time(handler(forwarded)).map(move |reply| (id, reply))
+                id.answer_for(stopwatch.time(handler(forwarded))).map(move |reply| (id, reply))
             },
             move |(id, reply)| {
                 if let Some(reply) = reply {
@@ -315,7 +321,11 @@ impl Forwarder {
         }
         for entry in orphans.into_values() {
             self.runtime.probe("forward: the dead hub's log showed no effect");
-            let _ = entry.outcome.send(Err(Error::Conflict));
+            let _ = entry.outcome.send(Err(if entry.is_fatal {
+                Error::Fatal
+            } else {
+                Error::Conflict
+            }));
         }
     }
 }

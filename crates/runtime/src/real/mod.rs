@@ -4,6 +4,7 @@
 
 mod alert;
 mod device;
+mod last_words;
 mod pool;
 mod threads;
 mod trail;
@@ -27,7 +28,7 @@ use tokio::sync::oneshot;
 
 use self::pool::Pool;
 use self::trail::Trail;
-use crate::host::{Acceptor, Host};
+use crate::host::{Acceptor, Host, LastWords};
 use crate::network::Socket;
 use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream, ThreadUsage};
 
@@ -91,6 +92,7 @@ fn trap_from_environment() -> Option<PathBuf> {
 /// A dedicated thread runs until the last clone of its lease is dropped.
 type ThreadLease = Option<Arc<oneshot::Sender<()>>>;
 
+#[derive(Clone)]
 struct RealHost {
     handle: Handle,
     /// Without it, there is one thread, and tokio runs the tasks.
@@ -181,6 +183,13 @@ impl Host for RealHost {
         match &self.pool {
             Some(pool) => pool.step_aside(work),
             None => work(),
+        }
+    }
+
+    fn set_last_words(&self, words: LastWords) {
+        // Without a pool there is no other thread to say them.
+        if self.pool.is_some() {
+            last_words::set(self.clone(), words);
         }
     }
 

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Pid, Report};
+use crate::catalog::Rights;
 use crate::execute::Executor;
 use crate::stop::{Flow, error, fail};
 use crate::{Engine, Severity};
@@ -140,7 +141,12 @@ pub(crate) async fn send_signal(
     pid: Pid,
     signal: Signal,
 ) -> Flow<bool> {
-    let question = Question::Signal { pid, signal, sender: executor.role.clone() };
+    let sender = match executor.rights() {
+        Rights::None => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to signal a session"),
+        Rights::Of(role) => Some(role.name.as_str().into()),
+        Rights::All => None,
+    };
+    let question = Question::Signal { pid, signal, sender };
     for answer in ask_all(executor, &question).await? {
         match answer {
             Answer::Signalled => return Ok(true),

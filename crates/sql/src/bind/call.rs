@@ -155,17 +155,24 @@ impl Binder<'_> {
         };
         Ok(Called::Value(match BUILTINS.iter().find(fits) {
             Some(&(_, parameters, result, builtin)) => {
-                if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue)
-                    && types[0] == Type::Unknown
-                    && let Some(Value::Text(name)) = arguments[0].as_constant()
-                {
-                    self.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
-                }
+                let builtin = self.note_sequence(builtin, &arguments);
                 let arguments = self.convert_all(arguments, parameters)?;
                 self.task(Task::Builtin(builtin), arguments, result)
             }
             None => return self.built_in(name, built_in?, arguments),
         }))
+    }
+
+    /// Notes the sequence that the call names, if any, and returns the function to call.
+    fn note_sequence(&mut self, builtin: Builtin, arguments: &[Expression]) -> Builtin {
+        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue)
+            && arguments[0].base() == Type::Unknown
+            && let Some(Value::Text(name)) = arguments[0].as_constant()
+        {
+            self.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
+        }
+        let is_stored = builtin == Builtin::NextValue && self.is_in_view;
+        if is_stored { Builtin::StoredNextValue } else { builtin }
     }
 
     fn built_in(

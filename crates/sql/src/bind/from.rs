@@ -255,7 +255,9 @@ impl Binder<'_> {
         let Some(Statement::Query(query)) = parsed.first().map(|statement| &statement.tree) else {
             fail!(DATA_CORRUPTED, "the text of view \"{}\" is not a query", view.name);
         };
+        let outer = replace(&mut self.view_owner, view.grants.owner().map(str::to_owned));
         let (mut query, names) = self.isolated(|binder| binder.query(query))?;
+        self.view_owner = outer;
         let mut available = names.into_iter().zip(take(&mut query.outputs));
         for column in &view.columns {
             let Some((_, output)) = available.find(|(name, _)| *name == column.source) else {

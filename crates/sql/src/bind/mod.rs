@@ -22,7 +22,7 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 pub(crate) use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
 use crate::Field;
-use crate::catalog::{Catalog, Column, Object, RoutineId, Table, View, schema_name};
+use crate::catalog::{Catalog, Column, Object, RoutineId, Table, View};
 use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize, prune};
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
@@ -52,6 +52,8 @@ pub(crate) struct Binder<'a> {
     uses: Uses,
     /// Within a view or other stored text, which may read what its user may not.
     is_in_view: bool,
+    /// That of the innermost view, unless it is the administrator.
+    view_owner: Option<String>,
     /// The literals of stored text whose meaning could depend on the time or the time zone.
     moments: Vec<Expression>,
     /// The sequences that stored text names.
@@ -180,6 +182,7 @@ impl<'a> Binder<'a> {
             preludes: Vec::new(),
             uses: Uses::default(),
             is_in_view: false,
+            view_owner: None,
             moments: Vec::new(),
             sequences: Vec::new(),
             is_loop: false,
@@ -406,13 +409,19 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
+    /// Stored text reads with its owner's rights, but calls routines with its user's.
     fn need(&mut self, object: Object, privilege: Privilege) {
         if !self.is_in_view {
-            let schema =
-                Some(schema_name(object.name())).filter(|schema| *schema != crate::catalog::PUBLIC);
-            let schema = schema.and_then(|schema| self.catalog.schema(schema)).cloned();
-            self.uses.needs.extend(schema.map(|it| (Object::Schema(it), Privilege::Usage)));
+            self.uses.needs.extend(self.catalog.usage_for(object.name()));
+        }
+        if !self.is_in_view || privilege == Privilege::Execute {
             self.uses.needs.push((object, privilege));
+        } else if !self
+            .catalog
+            .rights_of_owner(self.view_owner.as_deref())
+            .cover(&object, privilege)
+        {
+            self.uses.forbidden.get_or_insert(object);
         }
     }
 }

@@ -101,7 +101,7 @@ impl Binder<'_> {
                 self.stored_expression(text, column.declared.base)?
             }
             Some(ColumnDefault::Serial { sequence }) => {
-                self.task(Task::Builtin(Builtin::NextValue), name_of(sequence), Type::Int8)
+                self.task(Task::Builtin(Builtin::StoredNextValue), name_of(sequence), Type::Int8)
             }
             Some(ColumnDefault::Identity { sequence, .. }) => {
                 self.task(Task::Identity, name_of(sequence), Type::Int8)
@@ -251,6 +251,9 @@ impl Binder<'_> {
         [old, new]: [Slot; 2],
     ) -> Result<OnConflict> {
         let arbiters = arbiters(table, &clause.target)?;
+        if clause.target != ast::ConflictTarget::Any {
+            self.need(Object::Table(table.clone()), Privilege::Select);
+        }
         let ConflictAction::Update { assignments, filter } = &clause.action else {
             return Ok(OnConflict { arbiters, assignments: None, filter: None });
         };

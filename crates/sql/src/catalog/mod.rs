@@ -9,6 +9,7 @@ mod loader;
 mod lookups;
 mod names;
 mod objects;
+mod rights;
 mod store;
 mod table;
 
@@ -27,6 +28,7 @@ pub(crate) use loader::Loader;
 pub(crate) use lookups::Change;
 pub(crate) use names::*;
 pub(crate) use objects::*;
+pub(crate) use rights::{Need, Rights, RoleId, permission_denied};
 pub(crate) use store::{read_hold, read_version, write_change};
 pub(crate) use table::*;
 

@@ -277,6 +277,8 @@ pub(crate) struct Grants(BTreeMap<String, u16>);
 
 impl Grants {
     pub const EVERYONE: &str = "public";
+    /// Marks the role with whose rights a view, or a `SECURITY DEFINER` routine, runs.
+    const OWNER: u16 = 1 << 15;
 
     fn bit(privilege: Privilege) -> u16 {
         match privilege {
@@ -306,6 +308,19 @@ impl Grants {
         self.0.iter().map(move |(role, bits)| {
             (&**role, privileges.iter().map(move |it| bits & Self::bit(*it) != 0))
         })
+    }
+
+    /// Absent for the administrator.
+    pub fn owner(&self) -> Option<&str> {
+        self.0.iter().find(|(_, bits)| **bits & Self::OWNER != 0).map(|(role, _)| &**role)
+    }
+
+    /// The last owner keeps nothing.
+    pub fn set_owner(&mut self, role: Option<&str>) {
+        self.0.retain(|_, bits| *bits & Self::OWNER == 0);
+        if let Some(role) = role {
+            *self.0.entry(role.to_owned()).or_default() |= Self::OWNER;
+        }
     }
 
     pub fn mention(&self, role: &str) -> bool {

@@ -19,7 +19,7 @@ use conclave_types::codec;
 use super::{Catalog, Contents, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion};
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 const OLDEST_FORMAT: u8 = 5;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;

@@ -82,6 +82,18 @@ pub(crate) enum ColumnDefault {
 }
 
 impl Column {
+    /// Fails unless the value has the column's type, and is in its range.
+    #[inline]
+    pub fn admit(&self, value: &Value) -> Result<()> {
+        let Self { name, declared, .. } = self;
+        value.conform_to(*declared).map_err(|state| {
+            SqlError::new(
+                state,
+                format!("a value for column \"{name}\" is not one of type {declared}"),
+            )
+        })
+    }
+
     pub fn formula(&self) -> Option<&Formula> {
         if let Some(ColumnDefault::Generated(formula)) = &self.default {
             Some(formula)
@@ -440,11 +452,19 @@ impl Table {
         }
     }
 
-    pub fn encode_value(&self, values: &[Value], output: &mut Vec<u8>) {
+    #[inline]
+    pub fn check_types(&self, row: &[Value]) -> Result<()> {
+        self.live_columns().try_for_each(|(position, column)| column.admit(&row[position]))
+    }
+
+    /// Every row that is stored passes through here, so this checks its key's types too (invariant 10).
+    pub fn encode_value(&self, values: &[Value], output: &mut Vec<u8>) -> Result<()> {
+        self.check_types(values)?;
         output.clear();
         for &column in &self.stored {
             row::encode(&values[column], output);
         }
+        Ok(())
     }
 
     /// Fills in at least those values of the row that are `wanted`.
@@ -516,11 +536,17 @@ impl Table {
         format!("({})=({})", names.join(", "), values.join(", "))
     }
 
-    /// Names this table and one of its constraints in the fields of an error.
-    pub fn blame(&self, constraint: &str, mut error: SqlError) -> SqlError {
+    /// Names this table in the fields of an error.
+    pub fn named_in(&self, mut error: SqlError) -> SqlError {
         error.table = Some(unqualified(&self.name).to_owned());
-        error.constraint = Some(constraint.to_owned());
+        error.table_oid = Some(self.oid);
         error
+    }
+
+    /// The same, with one of its constraints.
+    pub fn blame(&self, constraint: &str, mut error: SqlError) -> SqlError {
+        error.constraint = Some(constraint.to_owned());
+        self.named_in(error)
     }
 
     pub fn duplicate_key(&self, path: Path, mut key: &[u8], context: &Context) -> SqlError {

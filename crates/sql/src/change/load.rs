@@ -74,7 +74,7 @@ impl Loader {
             let explain = |error| explain(table, path, error, &work.context);
             let Path::Index(position) = path else {
                 check_key_length(table, path, row_key)?;
-                new.inspect(|row| table.encode_value(row, buffer));
+                new.map(|row| table.encode_value(row, buffer)).transpose()?;
                 let pieces = old.map_or(0, |_| work.transaction.pieces_of(tree, row_key));
                 load.replace(row_key, pieces, new.map(|_| &buffer[..])).await.map_err(explain)?;
                 continue;

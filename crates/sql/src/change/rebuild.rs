@@ -235,7 +235,7 @@ fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u
         entries.extend(match table.index(path) {
             Some(index) => index.encode(row, &row_key, &mut other)?.map(|it| (other, it.to_vec())),
             None => {
-                table.encode_value(row, &mut other);
+                table.encode_value(row, &mut other)?;
                 Some((row_key, other))
             }
         });

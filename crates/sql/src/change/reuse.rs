@@ -102,10 +102,10 @@ impl<'a> Recipe<'a> {
 
 /// The names of the sequences that the role may draw from, if it needs grants at all.
 fn usable_sequences<'e>(executor: &'e Executor) -> Option<Vec<&'e str>> {
-    let role = executor.role.as_ref()?;
+    let rights = Some(executor.rights()).filter(|rights| rights.are_limited())?;
     let usable = executor.catalog().sequences().filter(|sequence| {
-        sequence.grants.allow(role, Privilege::Usage)
-            || sequence.grants.allow(role, Privilege::Update)
+        rights.allow(&sequence.grants, Privilege::Usage)
+            || rights.allow(&sequence.grants, Privilege::Update)
     });
     Some(usable.map(|sequence| &*sequence.name).collect())
 }

@@ -10,11 +10,22 @@ use super::Changer;
 use crate::catalog::{Index, Path, Table};
 use crate::stop::{Flow, error, fail};
 
-/// Checks `NOT NULL` and `CHECK`.
+/// An error quotes as much of each value as PostgreSQL's does.
+fn quoted(value: &Value, context: &Context) -> String {
+    const BYTES_MAX: usize = 64;
+    match value.to_text(context) {
+        text if text.len() <= BYTES_MAX => text,
+        text => format!("{}...", &text[..text.floor_char_boundary(BYTES_MAX)]),
+    }
+}
+
+/// Checks the types, `NOT NULL` and `CHECK`.
 pub(crate) fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> {
+    table.check_types(row)?;
     let name = &table.name;
     let describe = |error: SqlError| {
-        let values: Vec<_> = table.live_columns().map(|(at, _)| row[at].to_text(context)).collect();
+        let values: Vec<_> =
+            table.live_columns().map(|(at, _)| quoted(&row[at], context)).collect();
         error.with_detail(format!("Failing row contains ({}).", values.join(", ")))
     };
     if let Some((column, _)) =
@@ -25,8 +36,8 @@ pub(crate) fn check_row(table: &Table, row: &[Value], context: &Context) -> Resu
             NOT_NULL_VIOLATION,
             "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
         );
-        (error.table, error.column) = (Some(name.clone()), Some(column.clone()));
-        return Err(describe(error));
+        error.column = Some(column.clone());
+        return Err(describe(table.named_in(error)));
     }
     for check in &table.checks {
         if check.condition.bound.evaluate(row, context)?.as_bool() == Some(false) {
@@ -98,12 +109,18 @@ impl Changer<'_, '_> {
             is_noted,
             "invariant 4: a table that may be read outside the transaction is written"
         );
+        if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
+            assert!(new.is_none_or(|row| !row.contains(&Value::text("panic"))), "as requested");
+        }
         new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
         let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
         let mut key = take(&mut self.executor.work.key);
         if let Some(row) = old {
             table.encode_key(row, &mut key);
-            self.executor.work.transaction.defer_place(table.tree, &key);
+            match self.executor.may_keep_rows(table) {
+                true => self.executor.work.transaction.defer_place(table.tree, &key),
+                false => self.executor.work.transaction.defer_place_to_commit(table.tree, &key),
+            }
             if !stays {
                 self.executor.work.transaction.delete(table.tree, &key)?;
             }
@@ -126,7 +143,7 @@ impl Changer<'_, '_> {
                         .into());
                 }
             }
-            table.encode_value(row, &mut self.executor.work.value);
+            table.encode_value(row, &mut self.executor.work.value)?;
             self.executor.work.transaction.put(table.tree, &key, &self.executor.work.value)?;
             for (position, index) in table.indexes.iter().enumerate() {
                 if !stays || old.is_some_and(|old| moves(index, old, row)) {

@@ -170,6 +170,7 @@ impl Definer<'_, '_> {
             let filler = Filler { column: width - 1, value: default, slot_count, calls_routines };
             return self.changer().rebuild(old, new, &[Path::Primary], Some(filler)).await;
         };
+        column.admit(&missing)?;
         column.missing = missing;
         if column.not_null && column.missing.is_null() {
             self.changer().put_verified(old, new).await

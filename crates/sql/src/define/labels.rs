@@ -73,8 +73,8 @@ impl Definer<'_, '_> {
         self.executor.work.change_catalog(ObjectKey::Comment(oid, column), comment).await
     }
 
-    /// Administrators own everything. A role that is named gets all privileges instead, and one that
-    /// does not exist, as in most dumps, gets nothing.
+    /// A role that is named gets all privileges, and one that does not exist, as in most dumps, gets
+    /// nothing. Only views and routines remember their owner, since they run with its rights.
     pub(super) async fn set_owner(
         &mut self,
         kind: ObjectKind,
@@ -86,6 +86,15 @@ impl Definer<'_, '_> {
             (ObjectKind::Table | ObjectKind::View, Ok(_)) => ObjectKind::Table,
             _ => self.address(kind, name).map(|_| kind)?,
         };
+        let found = match kind {
+            ObjectKind::Table => self.catalog().relation(&name.name).cloned(),
+            _ => find_object(self.catalog(), kind, name),
+        };
+        if let Ok(mut object @ (Object::View(_) | Object::Routine(_))) = found {
+            let role = self.catalog().role(owner).map(|_| owner);
+            object.grants_mut().expect("it can be granted").set_owner(role);
+            self.executor.work.put_object(object).await?;
+        }
         if !is_role
             || matches!(
                 kind,

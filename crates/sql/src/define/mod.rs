@@ -86,6 +86,7 @@ impl Definer<'_, '_> {
     /// Keeping writers out costs everybody a change of schema, so only an administrator may.
     async fn lock(&mut self, names: &[String], mode: LockMode) -> Flow<()> {
         for name in names {
+            self.executor.authorize_naming(name)?;
             self.executor.authorize(self.catalog().relation(name)?, Privilege::Select)?;
         }
         if mode == LockMode::Open {
@@ -192,7 +193,7 @@ impl Definer<'_, '_> {
     }
 
     fn require_administrator(&self) -> Flow<()> {
-        if self.executor.role.is_some() {
+        if self.executor.rights().are_limited() {
             fail!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied: only an administrator may change the schema"

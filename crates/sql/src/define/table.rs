@@ -236,6 +236,11 @@ impl Definer<'_, '_> {
     ) -> Flow<()> {
         // Every trigger finds all the tables as they were, or all of them empty.
         let tables = self.tables_to_truncate(names, cascade).await?;
+        for sequence in
+            tables.iter().flat_map(|it| self.sequences_of(&it.name, |_| restart_identity))
+        {
+            self.executor.authorize(&Object::Sequence(sequence), Privilege::Update)?;
+        }
         for table in &tables {
             self.changer().fire_for_statement(table, "TRUNCATE", true).await?;
         }
@@ -260,6 +265,7 @@ impl Definer<'_, '_> {
         names: &[String],
         cascade: bool,
     ) -> Flow<Vec<Arc<Table>>> {
+        names.iter().try_for_each(|name| self.executor.authorize_naming(name))?;
         let (mut names, mut next, mut tables) = (names.to_vec(), 0, Vec::new());
         while let Some(name) = names.get(next).cloned() {
             next += 1;

@@ -6,11 +6,12 @@ use std::time::Duration;
 use conclave_value::{Result, Value, timestamp_of};
 
 use super::tape::Source;
-use super::{Executor, Frame, RowStore, query};
+use super::{Executor, Frame, Principal, RowStore, query};
 use crate::activity::{self, Pid, Signal};
+use crate::catalog::parse_name;
 use crate::configuration::{Configuration, Isolation};
 use crate::plan::{Builtin, Expression, Task};
-use crate::stop::{Flow, unsupported};
+use crate::stop::{Flow, fail};
 
 impl Executor<'_> {
     pub(super) async fn perform(
@@ -59,6 +60,9 @@ impl Executor<'_> {
             Value::Labeled(object) => object.label.as_str(),
             value => value.as_str().unwrap_or_default(),
         };
+        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue) {
+            self.authorize_naming(&self.catalog().resolve(&parse_name(text(0))))?;
+        }
         let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
         Ok(match builtin {
             Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
@@ -76,7 +80,9 @@ impl Executor<'_> {
                 )
             }
             Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
-            Builtin::NextValue => Value::Int(self.next_value(text(0), true).await?),
+            Builtin::NextValue | Builtin::StoredNextValue => {
+                Value::Int(self.next_value(text(0), true).await?)
+            }
             Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
             Builtin::LastValue => Value::Int(self.current_value(None)?),
             Builtin::SetValue => {
@@ -100,21 +106,22 @@ impl Executor<'_> {
                     shown => Value::text(shown?.1),
                 }
             }
-            Builtin::CurrentUser => match &self.work.configuration.role {
-                None => Value::text(&*self.identity()?.user.name),
-                Some(name)
-                    if self.role.is_some()
-                        || self.catalog().role(name).is_some_and(|role| role.is_superuser) =>
-                {
-                    Value::text(&**name)
-                }
-                // Routines have no owner whose name could be given.
-                Some(_) => unsupported!("current_user in a SECURITY DEFINER routine"),
-            },
+            Builtin::CurrentUser => self.current_user()?,
             Builtin::Lock(request) => Box::pin(self.advisory_lock(request, arguments)).await?,
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
             Builtin::CancelBackend => Box::pin(self.signal(pid(), Signal::Cancel)).await?,
             Builtin::TerminateBackend => Box::pin(self.signal(pid(), Signal::Terminate)).await?,
+        })
+    }
+
+    fn current_user(&self) -> Flow<Value> {
+        Ok(match (&self.authority.principal, &self.work.configuration.role) {
+            (Principal::Owner(Some(owner)), _) => Value::text(&**owner),
+            (Principal::Owner(None), Some(_)) => {
+                Value::text(self.engine.settings().administrator.as_str())
+            }
+            (_, Some(role)) => Value::text(&*role.name),
+            (_, None) => Value::text(&*self.identity()?.user.name),
         })
     }
 
@@ -149,11 +156,18 @@ impl Executor<'_> {
         is_local: bool,
     ) -> Flow<()> {
         let identity = self.identity()?;
+        if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
+            fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");
+        }
+        let catalog = self.work.has_read().then(|| self.work.catalog.clone());
         let changed = |before: &Configuration| -> Result<_> {
             let mut after = before.clone();
             match value {
                 Some(value) => after.set(name, value, &identity.user)?,
                 None => after.reset(name, &identity.startup, &identity.user)?,
+            }
+            if let ("role", Some(catalog)) = (name, &catalog) {
+                after.find_role(catalog)?;
             }
             Ok(Arc::new(after))
         };

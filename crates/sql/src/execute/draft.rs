@@ -155,16 +155,15 @@ impl Work {
         if !self.expects_writes || !self.transaction.keeps_losing() {
             return false;
         }
-        let is_restricted =
-            |name: &&Arc<str>| self.catalog.role(name).is_some_and(|it| !it.is_superuser);
-        let Some(role) = self.configuration.role.as_ref().filter(is_restricted) else {
+        let rights = self.catalog.rights_of(self.configuration.role.as_ref());
+        if !rights.are_limited() {
             return false;
-        };
+        }
         // A routine may have lent it the right.
         let may_write = |table: &Table| {
             let privileges = [Privilege::Insert, Privilege::Update, Privilege::Delete];
             self.written.contains(&table.tree)
-                || privileges.iter().any(|&it| table.grants.allow(role, it))
+                || privileges.iter().any(|&it| rights.allow(&table.grants, it))
         };
         let others = self.catalog.tables().filter(|table| !may_write(table));
         let trees = others.flat_map(|table| table.trees()).collect();

@@ -6,6 +6,7 @@
 mod access;
 mod advisory;
 mod analysis;
+mod authority;
 mod builtin;
 mod deferred;
 mod draft;
@@ -26,7 +27,6 @@ use std::time::Duration;
 
 use conclave_profile::Wait;
 use conclave_runtime::Instant;
-use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Allowance, Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
@@ -34,6 +34,7 @@ use futures::future::{BoxFuture, Either};
 pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
+pub(crate) use self::authority::{Authority, Principal};
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::query::{Cursor, TableReader};
@@ -46,12 +47,12 @@ pub(crate) use self::tape::{Built, Draws, Load, Positions};
 pub(crate) use self::temporary::{Tenancies, Tenancy};
 pub(crate) use self::work::{Mark, Work};
 use crate::activity::{Blockage, Meter, Report, Stage};
-use crate::catalog::{Catalog, Object, RoutineId};
+use crate::catalog::{Catalog, RoutineId};
 use crate::memory::{Charge, GRAIN, size_of_values};
 use crate::plan::effort::Effort;
 use crate::plan::{Evaluator, Expression, Halt, Query, Slot, Task, Uses};
 use crate::session::Identity;
-use crate::stop::{Flow, Stop, error, fail, not_serving};
+use crate::stop::{Flow, Stop, error, not_serving};
 use crate::{Client, Engine, Response, Severity};
 
 /// Rows or instructions between two pauses: some hundreds of microseconds.
@@ -91,8 +92,7 @@ pub(crate) struct Executor<'a> {
     pub work: &'a mut Work,
     pub origin: Option<Origin<'a>>,
     pub caller: Caller,
-    /// Whose grants apply, if anyone's do.
-    pub role: Option<Arc<str>>,
+    pub authority: Authority,
     /// Zero outside routines. Each adds how deeply the statement that called it is nested.
     pub depth: usize,
     /// How many statements around the running routine are in the middle of reading tables.
@@ -205,7 +205,7 @@ impl<'a> Executor<'a> {
             engine,
             work,
             origin,
-            role: None,
+            authority: Authority::default(),
             depth: 0,
             open_statements: 0,
             trigger_depth: 0,
@@ -269,13 +269,7 @@ impl<'a> Executor<'a> {
         self.deadline =
             configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
-        self.role = match &configuration.role {
-            None => None,
-            Some(name) => match self.work.catalog.role(name) {
-                Some(role) => (!role.is_superuser).then(|| name.clone()),
-                None => fail!(INSUFFICIENT_PRIVILEGE, "role \"{name}\" does not exist"),
-            },
-        };
+        self.act_for_session()?;
         self.check_interrupts()
     }
 
@@ -284,39 +278,9 @@ impl<'a> Executor<'a> {
         std::mem::replace(&mut self.is_loading, is_loading)
     }
 
-    pub fn authorize(&self, object: &Object, privilege: Privilege) -> Flow<()> {
-        match (&self.role, object.grants()) {
-            (Some(role), Some(grants)) if !grants.allow(role, privilege) => {
-                fail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", object.title())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Takes the values out of a violated constraint's error, unless the role could select them. A
-    /// `SECURITY DEFINER` routine does not lend its rights to the errors that leave it.
-    pub fn redact(&self, error: &mut SqlError) {
-        let (Some(role), Some(name)) = (&self.role, &error.table) else { return };
-        let readable = |name: &str| {
-            self.catalog().table(name).ok().filter(|it| it.grants.allow(role, Privilege::Select))
-        };
-        let is_readable = readable(name).is_some_and(|table| {
-            let mut keys = table.foreign_keys.iter();
-            let key = keys.find(|key| error.constraint.as_ref() == Some(&key.name));
-            key.is_none_or(|key| readable(&key.parent).is_some())
-        });
-        if !is_readable {
-            error.detail = None;
-        }
-    }
-
     /// Readies `frame` for a statement or an expression that `uses` these things.
     pub fn enter(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
-        if self.role.is_some() {
-            uses.needs
-                .iter()
-                .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
-        }
+        self.authorize_all(uses)?;
         if self.catalog().has_holds() || self.work.is_draft() {
             uses.tables.iter().try_for_each(|table| self.admit_reader(table))?;
         }

@@ -81,6 +81,8 @@ pub(crate) enum Builtin {
     Clock,
     Sleep,
     NextValue,
+    /// In a default or a view, whose definer has named the sequence.
+    StoredNextValue,
     CurrentValue,
     LastValue,
     SetValue,
@@ -149,7 +151,7 @@ impl Task {
             Self::Subquery(_)
                 | Self::Identity
                 | Self::Builtin(Random | RandomUuid | Clock | NextValue | CurrentSetting)
-                | Self::Builtin(CurrentUser)
+                | Self::Builtin(CurrentUser | StoredNextValue)
         )
     }
 }
@@ -285,6 +287,7 @@ impl Expression {
                         | Clock
                         | Sleep
                         | NextValue
+                        | StoredNextValue
                         | SetValue
                         | SetSetting
                         | CancelBackend

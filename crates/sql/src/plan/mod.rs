@@ -23,7 +23,7 @@ mod walk;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use conclave_syntax::ast::{self, Privilege};
+use conclave_syntax::ast;
 use conclave_value::Type;
 use conclave_value::copy::CopyOptions;
 use serde::Serialize;
@@ -33,11 +33,11 @@ pub(crate) use explain::{Actuals, address};
 pub(crate) use expression::*;
 pub(crate) use node::*;
 pub(crate) use optimize::{optimize, plan_by_cost, prune};
-pub(crate) use prediction::Touch;
+use prediction::Prediction;
 pub(crate) use sample::{Sample, Samples};
 
 use crate::Field;
-use crate::catalog::{Basis, Catalog, Object, Path, RoutineId, SchemaVersion, Table};
+use crate::catalog::{Basis, Catalog, Need, Object, Path, RoutineId, Table};
 use crate::routine::Source;
 
 /// A position in the frame.
@@ -75,15 +75,17 @@ pub(crate) struct Plan {
     pub uses: Uses,
     /// A guess.
     pub memory_bytes: usize,
-    /// They depend on the routines that it calls, and so are worked out for each version.
-    touches: ArcSwapOption<(SchemaVersion, Vec<Touch>)>,
+    /// It depends on the routines that it calls, and so is worked out for each version.
+    prediction: ArcSwapOption<Prediction>,
 }
 
 /// What a statement uses of the catalog.
 #[derive(Clone, Default)]
 pub(crate) struct Uses {
     /// What a role must have been granted.
-    pub needs: Vec<(Object, Privilege)>,
+    pub needs: Vec<Need>,
+    /// What a view reads that its owner may not.
+    pub forbidden: Option<Object>,
     /// Once for each time that it is read or changed, through views too.
     pub tables: Vec<Arc<Table>>,
     pub routines: Vec<RoutineId>,
@@ -113,6 +115,7 @@ impl Uses {
 
     pub fn add(&mut self, other: Self) {
         self.needs.extend(other.needs);
+        self.forbidden = self.forbidden.take().or(other.forbidden);
         self.tables.extend(other.tables);
         self.routines.extend(other.routines);
         self.nesting = self.nesting.max(other.nesting);
@@ -211,7 +214,7 @@ impl Plan {
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,
-            touches: ArcSwapOption::empty(),
+            prediction: ArcSwapOption::empty(),
         }
     }
 

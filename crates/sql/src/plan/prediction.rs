@@ -12,6 +12,7 @@ use conclave_value::{Context, Value, key};
 use smallvec::SmallVec;
 
 use super::*;
+use crate::catalog::{Rights, SchemaVersion};
 use crate::routine::{Instruction, Program};
 
 const TOUCHES_MAX: usize = 64;
@@ -21,8 +22,15 @@ const CALLS_MAX: usize = 64;
 /// In parts. A variable whose value is a larger expression of the parameters counts as unknown.
 const EXPRESSION_SIZE_MAX: usize = 32;
 
+pub(super) struct Prediction {
+    version: SchemaVersion,
+    touches: Vec<Touch>,
+    /// Those of the statement, and of the routines that run with its role's rights.
+    needs: Vec<Need>,
+}
+
 #[derive(Clone, PartialEq)]
-pub(crate) struct Touch {
+struct Touch {
     tree: TreeId,
     key: Vec<Expression>,
     manner: Manner,
@@ -48,34 +56,39 @@ enum Manner {
 }
 
 impl Plan {
-    fn find_touches(&self, catalog: &Catalog) -> Vec<Touch> {
+    fn prediction(&self, catalog: &Catalog) -> Prediction {
         let parameters = self.parameters.iter().enumerate();
         let mut known: Known =
             parameters.map(|(at, &base)| Some(Expression::slot(at, base))).collect();
-        let mut walk = Walk { catalog, touches: Vec::new(), guards: Vec::new(), calls: 0 };
+        let (touches, guards, needs) = Default::default();
+        let mut walk = Walk { catalog, touches, guards, needs, is_lent: false, calls: 0 };
         walk.plan(self, &mut known);
-        walk.touches
+        Prediction { version: catalog.version, touches: walk.touches, needs: walk.needs }
     }
 
-    /// Adds to `access_set`. `catalog` must be committed, and one that the plan is for.
+    /// Adds to `access_set`. `catalog` must be committed, and one that the plan is for. Returns false,
+    /// having evaluated and added nothing, if the statement may need more than these `rights`.
     pub fn predict(
         &self,
-        catalog: &Catalog,
+        (catalog, rights): (&Catalog, Rights),
         arguments: &[Value],
         context: &Context,
         buffer: &mut Vec<u8>,
         access_set: &mut AccessSet,
-    ) {
+    ) -> bool {
         let (kept, fresh);
-        kept = self.touches.load();
-        let (_, touches) = match kept.as_deref() {
-            Some(touches) if touches.0 == catalog.version => touches,
+        kept = self.prediction.load();
+        let Prediction { touches, needs, .. } = match kept.as_deref() {
+            Some(prediction) if prediction.version == catalog.version => prediction,
             _ => {
-                fresh = Arc::new((catalog.version, self.find_touches(catalog)));
-                self.touches.store(Some(fresh.clone()));
+                fresh = Arc::new(self.prediction(catalog));
+                self.prediction.store(Some(fresh.clone()));
                 &*fresh
             }
         };
+        if !rights.cover_all(needs) || self.uses.forbidden.is_some() {
+            return false;
+        }
         let evaluate = |expression: &Expression| expression.evaluate(arguments, context).ok();
         let holds =
             |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
@@ -104,6 +117,7 @@ impl Plan {
                 }
             }
         }
+        true
     }
 }
 
@@ -129,6 +143,9 @@ struct Walk<'a> {
     catalog: &'a Catalog,
     touches: Vec<Touch>,
     guards: Vec<(Expression, bool)>,
+    needs: Vec<Need>,
+    /// Within a `SECURITY DEFINER` routine.
+    is_lent: bool,
     calls: usize,
 }
 
@@ -151,7 +168,14 @@ impl Walk<'_> {
         }
     }
 
+    fn need(&mut self, uses: &Uses) {
+        if !self.is_lent {
+            self.needs.extend_from_slice(&uses.needs);
+        }
+    }
+
     fn plan(&mut self, plan: &Plan, known: &mut Known) {
+        self.need(&plan.uses);
         known.truncate(plan.parameters.len());
         for prelude in &plan.preludes {
             self.modify(prelude, known);
@@ -296,14 +320,18 @@ impl Walk<'_> {
             && let Ok(program) = self.catalog.program(routine)
         {
             let mut own = arguments.iter().map(|argument| resolve(argument, known)).collect();
-            let range = 0..program.instructions.len();
-            let Some(catalog) = &program.view_for_callees(self.catalog) else {
-                return self.instructions(&program, range, &mut own);
+            let view = program.view_for_callees(self.catalog);
+            let mut inner = Walk {
+                catalog: view.as_ref().unwrap_or(self.catalog),
+                touches: std::mem::take(&mut self.touches),
+                guards: self.guards.clone(),
+                needs: std::mem::take(&mut self.needs),
+                is_lent: self.is_lent || program.is_security_definer(),
+                calls: self.calls,
             };
-            let (touches, guards) = (std::mem::take(&mut self.touches), self.guards.clone());
-            let mut inner = Walk { catalog, touches, guards, calls: self.calls };
-            inner.instructions(&program, range, &mut own);
-            (self.touches, self.calls) = (inner.touches, inner.calls);
+            program.uses.iter().flatten().for_each(|uses| inner.need(uses));
+            inner.instructions(&program, 0..program.instructions.len(), &mut own);
+            (self.touches, self.needs, self.calls) = (inner.touches, inner.needs, inner.calls);
         }
     }
 

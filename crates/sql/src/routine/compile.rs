@@ -257,6 +257,7 @@ impl Compiler<'_> {
         if let [only] = targets
             && let Kind::Record(mut record) = self.target(only)?
         {
+            record.shape = self.program.source.shapes.number(fields);
             record.fields = fields.to_vec();
             self.variables.reshape(record.clone());
             return self.fill_record(record, fields);

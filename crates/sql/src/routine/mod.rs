@@ -32,6 +32,8 @@ use crate::stop::unsupported;
 pub(crate) struct Source {
     routine: Arc<Routine>,
     body: Result<Body>,
+    owner: Option<Arc<str>>,
+    shapes: variables::Shapes,
 }
 
 enum Body {
@@ -45,7 +47,7 @@ pub(crate) struct Program {
     pub basis: Basis,
     pub instructions: Vec<Instruction>,
     /// For each instruction, what its expressions use, if they use anything.
-    uses: Vec<Option<Box<Uses>>>,
+    pub uses: Vec<Option<Box<Uses>>>,
     slot_count: usize,
     /// The types of variables that depend on the catalog, and where each is declared.
     borrowed_types: Vec<(usize, DeclaredType)>,
@@ -150,6 +152,11 @@ pub(crate) struct Protection {
 }
 
 impl Source {
+    fn new(routine: Arc<Routine>, body: Result<Body>) -> Self {
+        let owner = routine.grants.owner().map(Arc::from);
+        Self { routine, body, owner, shapes: Default::default() }
+    }
+
     pub fn parse(routine: Arc<Routine>) -> Self {
         let body = match routine.is_sql {
             true => conclave_syntax::parse(&routine.body).map(|statements| {
@@ -157,13 +164,13 @@ impl Source {
             }),
             false => conclave_syntax::parse_block(&routine.body).map(Body::Procedural),
         };
-        Self { routine, body }
+        Self::new(routine, body)
     }
 
     /// The body of a `DO` statement.
     pub fn anonymous(block: &ast::Block) -> Self {
         let routine = Routine::anonymous();
-        Self { routine: Arc::new(routine), body: Ok(Body::Procedural(block.clone())) }
+        Self::new(Arc::new(routine), Ok(Body::Procedural(block.clone())))
     }
 
     /// Fails if the body has a mistake that does not depend on the catalog.
@@ -216,6 +223,10 @@ impl Program {
         let routine = &self.source.routine;
         let has_own = routine.search_path.is_some() && !self.callees.is_empty();
         has_own.then(|| routine.own_view(catalog)).filter(|own| own.path != catalog.path)
+    }
+
+    pub fn is_security_definer(&self) -> bool {
+        self.source.routine.security_definer
     }
 
     pub fn is_volatile(&self) -> bool {

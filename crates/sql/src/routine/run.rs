@@ -14,7 +14,7 @@ use super::{
     compile, dispatch,
 };
 use crate::catalog::{RoutineId, Table};
-use crate::execute::{Executor, Frame, Mark, Outcome, RowStore};
+use crate::execute::{Executor, Frame, Mark, Outcome, Principal, RowStore};
 use crate::plan::{Body, Expression, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 use crate::{Field, Severity};
@@ -122,7 +122,8 @@ pub(crate) fn call<'s>(
         }
         let before = (executor.open_statements, executor.queues, executor.as_of);
         executor.as_of = caller.as_of.filter(|_| !routine.volatile);
-        let role = if routine.security_definer { executor.role.take() } else { None };
+        let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
+        let outer = own.map(|own| replace(&mut executor.authority.principal, own));
         executor.open_statements += usize::from(caller.reads_tables);
         // What a procedure reads reaches its client only through its outputs.
         executor.queues &=
@@ -132,7 +133,9 @@ pub(crate) fn call<'s>(
             Interpreter::new(executor).interpret(program, caller.nesting, &mut frame, rows).await;
         path.inspect(|path| path.restore(executor.work));
         (executor.open_statements, executor.queues, executor.as_of) = before;
-        executor.role = executor.role.take().or(role);
+        if let Some(outer) = outer {
+            executor.authority.principal = outer;
+        }
         result
     })
 }
@@ -486,7 +489,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         });
         let mut error =
             SqlError::new(state, code.filter(|_| message.is_empty()).unwrap_or(message));
-        (error.detail, error.hint) = (detail, hint);
+        (error.detail, error.hint, error.is_raised) = (detail, hint, true);
         match raise.level {
             RaiseLevel::Debug | RaiseLevel::Log => {}
             RaiseLevel::Info => self.executor.notice(Severity::Info, error)?,

@@ -17,7 +17,7 @@ impl Program {
         let routine =
             Routine { parameters, returns: Some(row), strict: false, ..Routine::clone(function) };
         let body = surrounded(table, trigger, &routine.body).map(Body::Procedural);
-        Self::of_source(catalog, &Arc::new(Source { routine: Arc::new(routine), body }))
+        Self::of_source(catalog, &Arc::new(Source::new(Arc::new(routine), body)))
     }
 
     /// A trigger's `WHEN`, which takes the same arguments. It is part of the statement that changes the
@@ -36,7 +36,7 @@ impl Program {
             let body = vec![Step::Return(Some(condition))];
             Body::Procedural(ast::Block { label: None, declarations, body, handlers })
         });
-        Self::of_source(catalog, &Arc::new(Source { routine: Arc::new(routine), body }))
+        Self::of_source(catalog, &Arc::new(Source::new(Arc::new(routine), body)))
     }
 }
 

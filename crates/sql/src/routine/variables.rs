@@ -1,8 +1,8 @@
 //! The variables that are in scope at a point of a routine.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
+use conclave_types::HashMap;
 use conclave_value::{DeclaredType, Result, Type, Value};
+use parking_lot::Mutex;
 
 use crate::plan::{Expression, Operation, Slot};
 use crate::stop::{error, fail, unsupported};
@@ -49,6 +49,28 @@ pub(super) struct Scalar {
 pub(super) struct Record {
     pub slot: Slot,
     pub fields: Vec<Field>,
+    /// The number of these fields: see [`Shapes`].
+    pub shape: i64,
+}
+
+/// Numbers the lists of fields that the records of one source have, from 1. It outlives a program,
+/// because a running routine keeps its records when it is compiled again.
+#[derive(Default)]
+pub(super) struct Shapes(Mutex<HashMap<Vec<ShapeField>, i64>>);
+
+/// A name and a type. A row's type has versions that differ in their fields, so also its address.
+type ShapeField = (String, DeclaredType, Option<usize>);
+
+impl Shapes {
+    pub fn number(&self, fields: &[Field]) -> i64 {
+        let describe = |Field { name, declared }: &Field| {
+            let row = declared.base.user().filter(|user| Type::User(user).is_row());
+            (name.clone(), *declared, row.map(|user| std::ptr::from_ref(user).addr()))
+        };
+        let mut numbers = self.0.lock();
+        let next = numbers.len() as i64 + 1;
+        *numbers.entry(fields.iter().map(describe).collect()).or_insert(next)
+    }
 }
 
 impl Scalar {
@@ -63,10 +85,7 @@ impl Scalar {
 
 impl Record {
     pub fn shape(&self) -> Expression {
-        let fields: Vec<_> =
-            self.fields.iter().map(|field| (&field.name, field.declared)).collect();
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(fields);
-        Expression::constant(Value::Int(hash.cast_signed()), Type::Int8)
+        Expression::constant(Value::Int(self.shape), Type::Int8)
     }
 
     pub fn scalars(&self) -> Result<Vec<Scalar>> {
@@ -123,7 +142,7 @@ impl Variables {
     pub(super) fn allocate_record(&mut self) -> Record {
         let slot = self.types.len();
         self.types.resize(slot + 1 + RECORD_WIDTH, Type::Void);
-        Record { slot, fields: Vec::new() }
+        Record { slot, fields: Vec::new(), shape: 0 }
     }
 
     pub(super) fn declare(&mut self, name: &str, label: Option<&str>, kind: Kind) {

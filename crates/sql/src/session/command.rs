@@ -74,7 +74,11 @@ impl Block {
 
     /// Does what was deferred until the commit. If that fails, it is a rollback.
     pub async fn discharge(&mut self, executor: &mut Executor<'_>) -> Flow<()> {
-        let mut outcome = Changer::new(executor).discharge_deferred(true).await;
+        executor.work.read_catalog(executor.engine).await?;
+        let mut outcome = executor.act_for_session();
+        if outcome.is_ok() {
+            outcome = Changer::new(executor).discharge_deferred(true).await;
+        }
         let tables = executor.work.tables_ending_with_commit();
         if outcome.is_ok() && !tables.is_empty() {
             outcome = Definer::new(executor).end_with_commit(tables).await;
@@ -159,8 +163,8 @@ impl Block {
                 if *local {
                     self.warn_if_implicit("SET LOCAL", executor)?;
                 }
-                if let ("role", Some(role)) = (name.as_str(), value.as_deref()) {
-                    require_role(executor, role).await?;
+                if name == "role" && value.is_some() {
+                    executor.work.read_catalog(executor.engine).await?;
                 }
                 executor.set_parameter(name, value.as_deref(), *local).map(|()| "SET")?
             }
@@ -352,12 +356,14 @@ fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {
 async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     executor.work.read_catalog(executor.engine).await?;
     executor.begin_statement()?;
+    executor.heed_revocations().await?;
     let work = &mut *executor.work;
     run.bind(&work.catalog, &work.context)?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     executor.queues = work.is_interactive;
     let shows_rows = executor.queues && plan.may_show_stored_rows();
     if shows_rows {
+        executor.authorize_all(&plan.uses)?;
         executor.queue_for_changed_rows().await?;
     }
     if !executor.work.portals.is_empty()
@@ -387,15 +393,6 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     }?;
     if shows_rows {
         executor.queue_for_changed_rows().await?;
-    }
-    Ok(())
-}
-
-async fn require_role(executor: &mut Executor<'_>, role: &str) -> Flow<()> {
-    executor.work.read_catalog(executor.engine).await?;
-    let is_own = executor.work.configuration.show("session_authorization")?.1 == role;
-    if role != "none" && !is_own && executor.catalog().role(role).is_none() {
-        fail!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist");
     }
     Ok(())
 }

@@ -31,6 +31,7 @@ use self::script::{Ending, Script};
 use self::step::Step;
 pub(crate) use self::sweeper::sweep_temporary_schemas;
 use crate::activity::{Activity, Listing, Pid};
+use crate::catalog::RoleId;
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
 use crate::execute::{AdvisoryLocks, Drawn, HeldCursors, Origin, Tenancy, Work};
@@ -153,6 +154,16 @@ impl Session {
             steps: Vec::new(),
             access_set: AccessSet::default(),
         })
+    }
+
+    /// Says which role of the user's name has logged in. Until then a role's session has no rights.
+    pub fn identify_role(&mut self, oid: u32) {
+        if !self.identity.user.is_administrator {
+            let role = Some(RoleId { name: self.identity.user.name.clone(), oid: Some(oid) });
+            Arc::make_mut(&mut self.configuration).role = role;
+            self.identity.startup = self.configuration.clone();
+            self.reported = self.configuration.clone();
+        }
     }
 
     /// Queues a `ParameterStatus` for every reported setting, as a connection must at its start.
@@ -345,7 +356,7 @@ impl Session {
             Ok(ended) => ended,
             Err(Stop::Disconnected) => return Err(Disconnected),
             Err(stop) => {
-                let error = stop.into_error();
+                let error = script.work.redacted(stop.into_error());
                 self.was_blocked = blames_a_failure(&error)
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;
                 if self.was_blocked {

@@ -238,13 +238,11 @@ impl Script {
                     let Ok((plan, arguments)) = run.bind(&work.catalog, &work.context) else {
                         return false;
                     };
-                    plan.predict(
-                        &work.catalog,
-                        arguments,
-                        &work.context,
-                        &mut work.key,
-                        access_set,
-                    );
+                    let role = work.configuration.role.as_ref();
+                    let asker = (&*work.catalog, work.catalog.rights_of(role));
+                    if !plan.predict(asker, arguments, &work.context, &mut work.key, access_set) {
+                        return false;
+                    }
                     is_forwardable &=
                         plan.is_forwardable() && (takes_all_rows || plan.fields.is_none());
                     (only_reads, scans) =
@@ -370,6 +368,8 @@ impl Script {
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
+            // Steps without rows have answers too, and a client may send any number of them.
+            executor.relieve(false).await?;
             let statement = executor.work.statement;
             mark = executor.work.answers.mark();
             let outcome = match self.block.perform(step, &mut executor).await {

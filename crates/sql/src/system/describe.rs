@@ -179,13 +179,19 @@ impl Describer<'_> {
         schema_oid(self.catalog, schema_name(key)).unwrap_or_default()
     }
 
+    fn owner(&self, grants: &Grants) -> Oid {
+        let role = grants.owner().and_then(|name| self.catalog.role(name));
+        role.map_or(ADMINISTRATOR_OID, |role| role.oid)
+    }
+
     /// Absent if they are as at first.
     fn access(&self, kind: &str, grants: &Grants) -> Option<Vec<String>> {
         let (privileges, letters) = privileges(kind);
-        let mut usual = default_access(kind, self.administrator);
-        let owner = conclave_syntax::quote_identifier(self.administrator);
+        let owner = grants.owner().unwrap_or(self.administrator);
+        let mut usual = default_access(kind, owner);
+        let owner = conclave_syntax::quote_identifier(owner);
         let mut list = usual[usual.len() - 1..].to_vec();
-        for (role, has) in grants.list(privileges) {
+        for (role, has) in grants.list(privileges).filter(|it| Some(it.0) != grants.owner()) {
             let held: String = letters.chars().zip(has).filter(|it| it.1).map(|it| it.0).collect();
             let role = (role != Grants::EVERYONE).then(|| conclave_syntax::quote_identifier(role));
             list.extend(
@@ -235,7 +241,7 @@ impl Describer<'_> {
                 put!(self, pg_class, oid: oid, relname: unqualified(key), relpersistence: persistence(key),
             relkind: "v", reltype: oid + 1,
                     relnamespace: self.namespace(key), relnatts: view.columns.len(),
-                    relacl: self.access("r", &view.grants));
+                    relowner: self.owner(&view.grants), relacl: self.access("r", &view.grants));
                 self.attributes(oid, view.columns.iter().map(|it| (&*it.name, it.declared)));
             }
             Object::Type(base) if let Some(fields) = base.fields() => {
@@ -499,7 +505,7 @@ impl Describer<'_> {
             proargtypes: vector(Type::OidVector, it.declared_parameters().filter(|it| it.0.is_input).map(|it| it.1.oid() as usize))?,
             proallargtypes: has_modes.then(|| Vec::from_iter(it.declared_parameters().map(|it| it.1.oid()))),
             proargmodes: has_modes.then_some(modes), proargnames: names.iter().any(|it| !it.is_empty()).then_some(names),
-            prosrc: &it.body, proacl: self.access("f", &it.grants),
+            prosrc: &it.body, proowner: self.owner(&it.grants), proacl: self.access("f", &it.grants),
             proconfig: it.search_path.as_ref().map(|path| vec![format!("search_path={path}")]));
         Ok(())
     }

@@ -200,7 +200,11 @@ fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Result
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
     let (named, arguments) = arguments.split_at(arguments.len() - 2);
     let role = match named {
-        [] => executor.work.configuration.role.as_deref(),
+        [] => match executor.rights() {
+            crate::catalog::Rights::None => return Ok(Some(false)),
+            crate::catalog::Rights::Of(role) => Some(role.name.as_str()),
+            crate::catalog::Rights::All => None,
+        },
         _ if text(named) == lookup(executor).administrator => None,
         _ if text(named) == Grants::EVERYONE || executor.catalog().role(text(named)).is_some() => {
             Some(text(named))

@@ -15,8 +15,8 @@ pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
     let now = timestamp_of(executor.engine.runtime().wall_clock());
     let ago = |age: Duration| Value::TimestampTz(now - age.as_micros() as i64);
     for report in &*reports {
-        let shown =
-            Some(report).filter(|it| executor.role.as_ref().is_none_or(|role| *role == it.user));
+        let rights = executor.rights();
+        let shown = Some(report).filter(|it| !rights.are_limited() || rights.are_of(&it.user));
         let (client, event) =
             (shown.and_then(|it| it.client.rsplit_once(':')), shown.and_then(|it| it.wait_event()));
         let progress = shown.filter(|it| it.idle.is_none()).map(|it| it.progress);

@@ -14,6 +14,8 @@ pub struct Connection {
     pub session: Session,
     pub engine: Option<Engine>,
     pub inbox: Inbox,
+    /// A role logs in with its first request.
+    newcomer: Option<String>,
 }
 
 #[derive(Default)]
@@ -108,10 +110,14 @@ impl Connection {
             session,
             engine: Some(engine.for_role((!is_administrator).then(|| user.into()))),
             inbox: Inbox::default(),
+            newcomer: (!is_administrator).then(|| user.into()),
         }
     }
 
     pub async fn send(&mut self, requests: impl IntoIterator<Item = Request>) -> Outcome {
+        if let (Some(name), Some(engine)) = (self.newcomer.take(), &self.engine) {
+            self.session.identify_role(engine.role_oid(&name).await.unwrap().unwrap_or_default());
+        }
         let inbox = &mut self.inbox;
         (inbox.tags, inbox.status, inbox.flushes) = Default::default();
         let mut requests = requests.into_iter().collect();

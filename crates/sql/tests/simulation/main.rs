@@ -9,14 +9,17 @@ mod connection;
 mod ledger;
 mod limits;
 mod loads;
+mod long_replies;
 mod mutations;
 mod plans;
 mod privileges;
 mod remote_sessions;
 mod replays;
 mod reports;
+mod rights;
 mod schema;
 mod spools;
+mod stored_types;
 mod transactions;
 
 use conclave_routing::Router;

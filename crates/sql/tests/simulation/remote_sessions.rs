@@ -15,7 +15,7 @@ const MOVED: &str = "sql: an interactive transaction moved to the hub";
 
 /// Keeps the table's one leaf busy from the first two instances, without changing an answer.
 /// The third is the hub, unless it hands the role on.
-async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+pub async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
     let cluster = start_with(world, 3, conclave_transaction::Settings::small()).await;
     let (mut a, b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
     a.run(

@@ -84,6 +84,8 @@ pub(crate) struct Attempt {
     landmarks: Landmarks,
     /// The rows that it has changed without queueing for them, in order.
     deferred: SmallVec<[RowHash; 2]>,
+    /// Those of them for which only the commit queues.
+    deferred_to_commit: SmallVec<[RowHash; 2]>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
     piece_counts: PieceCounts,

@@ -46,16 +46,29 @@ impl Transaction {
         }
     }
 
+    /// The same for a client that may wait for the row's holder, but must not become one.
+    pub fn defer_place_to_commit(&mut self, tree: TreeId, key: &[u8]) {
+        if self.attempt.deferred.len() < PLACES_MAX {
+            self.defer_place(tree, key);
+            self.attempt.deferred_to_commit.push(hash_of(tree, key));
+        }
+    }
+
+    /// Where the first deferred place is that may be taken before the commit.
+    fn next_deferred(&self) -> Option<usize> {
+        self.attempt.deferred.iter().position(|row| !self.attempt.deferred_to_commit.contains(row))
+    }
+
     pub fn has_deferred_places(&self) -> bool {
-        !self.attempt.deferred.is_empty()
+        self.next_deferred().is_some()
     }
 
     /// Takes the deferred places, before the client is shown what it takes them to protect.
     pub async fn queue_for_deferred(&mut self) -> Result<()> {
-        while let Some(&row) = self.attempt.deferred.first() {
+        while let Some(position) = self.next_deferred() {
             self.claim.release();
-            self.join_to_show(row, Purpose::Show).await?;
-            self.attempt.deferred.remove(0);
+            self.join_to_show(self.attempt.deferred[position], Purpose::Show).await?;
+            self.attempt.deferred.remove(position);
         }
         Ok(())
     }

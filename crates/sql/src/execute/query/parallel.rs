@@ -190,6 +190,7 @@ struct Worker {
     work: Work,
     frame: Frame,
     caller: Caller,
+    authority: crate::execute::Authority,
     analysis: Option<Arc<Analysis>>,
     meter: Option<Arc<Meter>>,
 }
@@ -201,13 +202,14 @@ impl Worker {
             Work::new(transaction.fork(), catalog.clone(), configuration.clone(), context.now);
         work.context = context.clone();
         let (engine, analysis) = (executor.engine.clone(), executor.analysis());
-        let meter = executor.meter().cloned();
-        Self { engine, work, frame: frame.fork(), caller: executor.caller, analysis, meter }
+        let (meter, authority) = (executor.meter().cloned(), executor.authority.clone());
+        let caller = executor.caller;
+        Self { engine, work, frame: frame.fork(), caller, authority, analysis, meter }
     }
 
     fn executor(&mut self) -> (Executor<'_>, &mut Frame) {
         let mut executor = Executor::new(&self.engine, &mut self.work, None, self.caller);
-        executor.is_worker = true;
+        (executor.is_worker, executor.authority) = (true, self.authority.clone());
         executor.worker_meter = self.meter.clone();
         executor.analyze(self.analysis.clone());
         (executor, &mut self.frame)

@@ -55,18 +55,19 @@ fn answered(work: &Work) -> Vec<u8> {
     reply
 }
 
+/// In a task of its own, so that the small transactions of this worker do not wait for it.
+async fn serve_batch(engine: Engine, Forwarded { id, request, .. }: &Forwarded) -> Option<Vec<u8>> {
+    let serving = super::batch::serve(engine.clone(), *id, request.clone());
+    engine.runtime().spawn_owned(id.answer_for(serving)).await.ok().flatten()
+}
+
 /// Runs what another instance has forwarded. Returns the reply, unless it committed.
 pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Option<Vec<u8>> {
     let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
     let (engine, request) = match (engine, message) {
-        (Some(engine), Ok(Message::Batch)) => {
-            // A task of its own, so that the small transactions of this worker do not wait for it.
-            let serving =
-                super::batch::serve(engine.clone(), forwarded.id, forwarded.request.clone());
-            return engine.runtime().spawn_owned(serving).await.ok().flatten();
-        }
+        (Some(engine), Ok(Message::Batch)) => return serve_batch(engine, &forwarded).await,
         (Some(engine), Ok(Message::Request(request))) => {
-            (engine.for_role(request.role.clone()), request)
+            (engine.for_role(request.role.as_ref().map(|role| role.name.clone())), request)
         }
         (Some(engine), Ok(Message::Farewell(number))) => {
             engine.hosted_sessions().dismiss((forwarded.origin, number), engine.runtime().now());
@@ -91,6 +92,10 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     let was_blocked = || engine.runtime().now() - began >= BLOCKED_AFTER;
     let reply = match outcome {
         Ok((Ending::Committed, _)) => return None,
+        // Rows are limited as they are made, but an error may be of any length.
+        Ok(_) if script.work.answers.held().len() > engine.settings().stream_chunk_bytes => {
+            script.decline()
+        }
         Ok((_, Some(_))) => return Some(answered(&script.work)),
         Ok((Ending::Stays, None)) if script.work.tape.is_portable() => script.pause(),
         Ok((_, None)) => script.decline(),

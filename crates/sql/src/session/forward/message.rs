@@ -1,7 +1,6 @@
 //! What an origin and a hub say to each other.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_types::codec;
@@ -44,7 +43,7 @@ pub(super) struct Request<'a> {
     /// Absent for UTC.
     pub zone: Option<TimeZone>,
     pub interval_style: conclave_value::IntervalStyle,
-    pub role: Option<Arc<str>>,
+    pub role: Option<crate::catalog::RoleId>,
     pub is_read_only: bool,
     pub default_isolation: Isolation,
     pub path: crate::catalog::SearchPath,

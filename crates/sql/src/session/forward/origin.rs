@@ -21,6 +21,9 @@ use crate::{Engine, Response};
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// How many hubs may die under one transaction before its origin runs it.
 const HUBS_MAX: usize = 3;
+/// How many may die under a role's before it fails. A hub that panics names the request that is to
+/// blame, but one that runs out of memory or stack cannot.
+const HUBS_OF_ROLE_MAX: usize = 2;
 
 impl Script {
     /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
@@ -50,8 +53,7 @@ impl Script {
             }
             let reply = match self.send(engine, identity, hub, &request, deadlines).await {
                 Err(Stop::Conflict) => {
-                    let Some(next) = self.next_hub(engine, access_set).filter(|_| hubs < HUBS_MAX)
-                    else {
+                    let Some(next) = self.next_hub(engine, access_set, hubs)? else {
                         return Ok(None);
                     };
                     (hub, hubs) = (next, hubs + 1);
@@ -123,11 +125,21 @@ impl Script {
         }
     }
 
-    fn next_hub(&self, engine: &Engine, access_set: &AccessSet) -> Option<Member> {
-        match self.site {
+    /// Where to go on once so many hubs have died, unless that is here.
+    fn next_hub(
+        &self,
+        engine: &Engine,
+        access_set: &AccessSet,
+        dead: usize,
+    ) -> Flow<Option<Member>> {
+        if engine.role().is_some() && dead >= HUBS_OF_ROLE_MAX {
+            return Err(Error::Unavailable.into());
+        }
+        let next = match self.site {
             Site::Remote(_) => engine.router().other_hub(),
             _ => engine.router().route(access_set),
-        }
+        };
+        Ok(next.filter(|_| dead < HUBS_MAX))
     }
 
     fn stay(&mut self, engine: &Engine, hub: Member, deadlines: Deadlines) -> Option<Stay> {

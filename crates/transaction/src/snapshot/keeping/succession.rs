@@ -153,6 +153,9 @@ impl Keeping {
     }
 }
 
+/// Of before-images in one message, so that the heir is not kept from its other work for long.
+const MESSAGE_BYTES: usize = 4 << 20;
+
 impl Database {
     /// For a member that has drained, and expects to commit nothing more: sends the before-images of
     /// open snapshots to one that stays.
@@ -175,7 +178,9 @@ impl Database {
         let send = async |arrivals| {
             matches!(keeping.ask(bequest.heir, Request::Inherit(arrivals)).await, Reply::Done)
         };
-        all.export(keeping.room.memory_bytes / 16, send).await.then_some(bequest)
+        all.export((keeping.room.memory_bytes / 16).min(MESSAGE_BYTES), send)
+            .await
+            .then_some(bequest)
     }
 }
 

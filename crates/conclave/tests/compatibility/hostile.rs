@@ -1,0 +1,91 @@
+//! What one client can do to the instances and to their logs.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use conclave_runtime::Bug;
+use conclave_testbed::{Options, Process, Testbed};
+
+use crate::peer::*;
+use crate::start_cluster;
+
+#[test]
+fn a_request_that_panics_stops_one_instance() {
+    let options = Options { disks: 3, bugs: vec![Bug::PanicOnRequest], ..Options::default() };
+    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
+    let mut peers = [1, 2, 3].map(|instance| Peer::log_in(&cluster, instance));
+    peers[0].query(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, note text); INSERT INTO t VALUES (1, 0)",
+    );
+    let update = "UPDATE t SET n = n + 1 WHERE id = 1";
+    let forwarded =
+        |at: usize| Some(cluster.status().instances[at].activity.as_ref()?.transactions.forwarded);
+    // Two origins that both forward have a third for their hub, and the table is hot for them.
+    let origin = cluster.await_until("two instances forward", || {
+        let before = [0, 1, 2].map(forwarded);
+        (0..150).for_each(|turn| drop(peers[turn % 3].query(update)));
+        let forwards = |&at: &usize| forwarded(at) >= before[at].map(|count| count + 50);
+        (0..3).filter(forwards).nth(1)
+    });
+    (0..30).for_each(|turn| drop(peers[turn % 3].query(update)));
+
+    let answer = peers[origin].query("UPDATE t SET note = 'panic' WHERE id = 1");
+    let has_panicked = |process: &Process| cluster.log(*process).contains("as requested");
+    assert_eq!(cluster.instances().into_iter().filter(has_panicked).count(), 1, "{answer}");
+    assert!(answer.has("ERROR XX000"), "{answer}");
+    assert!(peers[origin].query("SELECT count(note) FROM t").has("row '0'"));
+}
+
+#[test]
+fn a_role_makes_the_instance_keep_and_log_little() {
+    let cluster = start_cluster(false);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    administrator.query("CREATE USER bank PASSWORD 'secret'");
+    let mut bank = connect(&cluster, 1);
+    assert!(bank.start("bank", &"d".repeat(9000), "secret").has("ready I"));
+    let long = "x".repeat(100_000);
+    let raise = "DO 'BEGIN RAISE USING ERRCODE = ''42501'', MESSAGE = ''a secret row''; END'";
+    for text in [raise, &format!("SELECT set_config('role', '{long}', false)")].repeat(10) {
+        assert!(bank.query(text).has("ERROR 42501"));
+    }
+    (0..5000).for_each(|_| drop(bank.query("CREATE TABLE t ()")));
+    let longest = administrator.query("SELECT max(length(datname)) FROM pg_stat_activity");
+    administrator.query("CREATE TABLE the_end ()");
+    let log = cluster.await_until("all is logged", || {
+        Some(cluster.log(Process::Instance(1))).filter(|log| log.contains("the_end"))
+    });
+    let denials = Vec::from_iter(log.lines().filter(|line| line.contains("denied")));
+    assert!((20..4000).contains(&denials.len()), "{} lines", denials.len());
+    assert!(denials.iter().all(|line| line.len() < 1000 && !line.contains("secret row")));
+    assert!(longest.has("row '63'"), "{longest}");
+}
+
+/// What a stranger is shown after the first message of SCRAM.
+fn salt(cluster: &Testbed, instance: u16, user: &str) -> String {
+    let mut stream = TcpStream::connect(cluster.sql_address(instance).to_string()).unwrap();
+    let mut ask = |message: &[u8]| {
+        stream.write_all(message).unwrap();
+        let mut header = [0; 5];
+        stream.read_exact(&mut header).unwrap();
+        let mut body = vec![0; u32::from_be_bytes(*header.last_chunk().unwrap()) as usize - 4];
+        stream.read_exact(&mut body).unwrap();
+        String::from_utf8(body).unwrap()
+    };
+    ask(&untagged(format!("\0\x03\0\0user\0{user}\0\0").as_bytes()));
+    let first = untagged(b"SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x");
+    ask(&[b"p", &first[..]].concat()).split_once(",s=").unwrap().1.to_owned()
+}
+
+#[test]
+fn a_salt_tells_nothing_of_the_password_or_of_who_exists() {
+    let cluster = start_cluster(false);
+    let users = [&*variable(&cluster, "PGUSER"), "absent", "missing"].map(str::to_owned);
+    let salts = |instance| users.each_ref().map(|user| salt(&cluster, instance, user));
+    let before = salts(1);
+    assert!(salts(2) == before && before[1] != before[2]);
+
+    assert!(cluster.run(["secrets", "password", "--stdin"], b"another\n").status.success());
+    let has_noticed = || cluster.log(Process::Instance(1)).contains("took up new secrets");
+    cluster.await_until("the password is taken up", || has_noticed().then_some(()));
+    assert_eq!(salts(1), before);
+}

@@ -1,0 +1,220 @@
+//! Code has no rights but those of the role that it runs for.
+
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
+use conclave_sql::Engine;
+use conclave_transaction::testing::Cluster;
+
+use crate::connection::Connection;
+use crate::{connect, start};
+
+/// The administrator, who has run `setup`, and the role `bank` on another instance.
+async fn with_bank(world: &World, setup: &str) -> (Cluster<Engine>, Connection, Connection) {
+    let cluster = start(world, 2).await;
+    let mut administrator = connect(&cluster, 1).await;
+    administrator.run(&format!("CREATE USER bank PASSWORD 'x'; {setup}")).await;
+    let mut bank = Connection::new(cluster.next_life(2).await.layers, "bank", false);
+    bank.run("SELECT 1").await;
+    (cluster, administrator, bank)
+}
+
+const PRIVATE: &str = "CREATE TABLE private (id int PRIMARY KEY); INSERT INTO private VALUES (1)";
+
+#[test]
+fn what_is_deferred_to_a_lone_commit_runs_as_the_role() {
+    simulate(0..2, |world| async move {
+        let setup = format!(
+            "{PRIVATE}; CREATE TABLE notes (id int); GRANT INSERT ON notes TO bank;
+            CREATE FUNCTION draw() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM private; RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER draw AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION draw();
+            CREATE TABLE child (id int REFERENCES private INITIALLY DEFERRED);
+            CREATE PROCEDURE add() LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO child VALUES (4711)'"
+        );
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, &setup).await;
+        for (change, state) in [("INSERT INTO notes VALUES (1)", "42501"), ("CALL add()", "23503")]
+        {
+            bank.run(&format!("BEGIN; {change}")).await;
+            assert_eq!(bank.refusal("COMMIT").await, state);
+            assert_eq!(bank.inbox.detail, "");
+        }
+        assert_eq!(administrator.run("TABLE private").await, "1");
+    });
+}
+
+#[test]
+fn a_dropped_role_is_not_the_next_of_its_name() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut administrator, mut intruder) = with_bank(&world, PRIVATE).await;
+        let mut deputy = Connection::new(administrator.engine.clone().unwrap(), "conclave", true);
+        deputy.run("SET ROLE bank").await;
+        administrator
+            .run("DROP USER bank; CREATE USER bank; GRANT SELECT ON private TO bank")
+            .await;
+        for text in ["TABLE private", "ALTER ROLE bank PASSWORD 'y'", "RESET ROLE; TABLE private"] {
+            assert_eq!(intruder.refusal(text).await, "42501", "{text}");
+        }
+        assert_eq!(intruder.refusal("SET ROLE bank; TABLE private").await, "42501");
+        assert_eq!(deputy.refusal("TABLE private").await, "42501");
+        assert_eq!(deputy.run("SET ROLE bank; TABLE private").await, "1");
+    });
+}
+
+#[test]
+fn a_routine_or_a_view_has_the_rights_of_its_owner() {
+    simulate(0..1, |world| async move {
+        let setup = format!(
+            "{PRIVATE}; CREATE ROLE clerk;
+            CREATE FUNCTION lent() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'TABLE private';
+            CREATE VIEW inner_view AS TABLE private; CREATE VIEW outer_view AS TABLE inner_view;
+            ALTER FUNCTION lent OWNER TO clerk; ALTER VIEW inner_view OWNER TO clerk;
+            CREATE OR REPLACE FUNCTION lent() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'TABLE private';
+            CREATE OR REPLACE VIEW inner_view AS TABLE private;
+            GRANT SELECT ON inner_view, outer_view TO bank"
+        );
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, &setup).await;
+        let uses = ["SELECT lent()", "TABLE inner_view", "TABLE outer_view"];
+        for text in uses {
+            assert_eq!(bank.refusal(text).await, "42501", "{text}");
+            assert_eq!(administrator.refusal(text).await, "42501", "{text}");
+        }
+        let owners = "SELECT pg_get_userbyid(proowner) FROM pg_proc WHERE proname = 'lent';
+            SELECT pg_get_userbyid(relowner) FROM pg_class WHERE relname = 'inner_view'";
+        assert_eq!(administrator.run(owners).await, "clerk clerk");
+        administrator.run("GRANT SELECT ON private TO clerk").await;
+        assert_eq!(bank.run(&uses.join(";")).await, "1 1 1");
+        let back = "ALTER FUNCTION lent OWNER TO conclave; ALTER VIEW inner_view OWNER TO conclave;
+            REVOKE ALL ON private FROM clerk; DROP ROLE clerk";
+        administrator.run(back).await;
+        assert_eq!(bank.run(&uses.join(";")).await, "1 1 1");
+    });
+}
+
+#[test]
+fn every_way_to_an_object_needs_its_privilege() {
+    simulate(0..1, |world| async move {
+        let setup = format!(
+            "{PRIVATE}; GRANT INSERT ON private TO bank;
+            CREATE FUNCTION peek() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'TABLE private';
+            REVOKE EXECUTE ON FUNCTION peek FROM PUBLIC;
+            CREATE VIEW v AS SELECT peek(); CREATE TABLE d (id int DEFAULT peek());
+            CREATE SCHEMA closed; CREATE TABLE closed.t (id int); CREATE SEQUENCE closed.s;
+            CREATE TABLE r (id serial, n bigint DEFAULT nextval('closed.s'));
+            GRANT ALL ON v, d, r, closed.t, closed.s TO bank"
+        );
+        let (_cluster, _, mut bank) = with_bank(&world, &setup).await;
+        let mut allowed = Vec::new();
+        for text in [
+            "TABLE v",
+            "INSERT INTO d DEFAULT VALUES",
+            "TRUNCATE closed.t",
+            "DO 'BEGIN LOCK closed.t IN ACCESS SHARE MODE; END'",
+            "SELECT setval('closed.s', 100)",
+            "SELECT nextval('closed.s')",
+            "TRUNCATE r RESTART IDENTITY",
+            "INSERT INTO private VALUES (1) ON CONFLICT (id) DO NOTHING",
+            "INSERT INTO private VALUES (1) ON CONFLICT ON CONSTRAINT private_pkey DO NOTHING",
+        ] {
+            allowed.extend((bank.query(text).await != Err("42501".into())).then_some(text));
+        }
+        assert_eq!(allowed, [""; 0]);
+        bank.run("INSERT INTO private VALUES (1) ON CONFLICT DO NOTHING").await;
+        bank.run("INSERT INTO r VALUES (1); TRUNCATE r").await;
+    });
+}
+
+#[test]
+fn a_role_that_is_set_in_a_routine_applies_at_once() {
+    simulate(0..1, |world| async move {
+        let setup = format!(
+            "{PRIVATE}; CREATE PROCEDURE switch() LANGUAGE sql SECURITY DEFINER AS 'SET ROLE bank'"
+        );
+        let (_cluster, mut administrator, _) = with_bank(&world, &setup).await;
+        for text in [
+            "DO 'BEGIN SET LOCAL ROLE bank; DELETE FROM private; END'",
+            "DO 'BEGIN PERFORM set_config(''role'', ''bank'', true); DELETE FROM private; END'",
+            "CALL switch()",
+        ] {
+            assert_eq!(administrator.refusal(text).await, "42501", "{text}");
+        }
+        let undone = "DO 'BEGIN SET LOCAL ROLE bank; DELETE FROM private;
+            EXCEPTION WHEN insufficient_privilege THEN UPDATE private SET id = 2; END'; TABLE private";
+        assert_eq!(administrator.run(undone).await, "2");
+    });
+}
+
+#[test]
+fn a_revocation_reaches_an_open_report() {
+    simulate(0..2, |world| async move {
+        let setup = format!("{PRIVATE}; GRANT SELECT ON private TO bank");
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, &setup).await;
+        for (revocation, query) in [
+            ("REVOKE SELECT ON private FROM bank", "TABLE private"),
+            ("DROP ROLE bank", "SELECT 1"),
+        ] {
+            bank.run("BEGIN READ ONLY").await;
+            bank.run(query).await;
+            administrator.run(revocation).await;
+            assert_eq!(bank.refusal(query).await, "42501");
+            bank.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn an_error_goes_by_the_grants_of_its_own_table() {
+    simulate(0..1, |world| async move {
+        let setup = "CREATE SCHEMA ledger; CREATE TABLE accounts (id int); GRANT SELECT ON accounts TO bank;
+            CREATE TABLE ledger.accounts (holder text, balance int NOT NULL CHECK (balance >= 0));
+            CREATE PROCEDURE open(n int) LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO ledger.accounts VALUES (''Ada'', n)'";
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, setup).await;
+        for (grant, is_shown) in [
+            ("SELECT 1", false),
+            ("GRANT SELECT ON ledger.accounts TO bank", false),
+            ("GRANT USAGE ON SCHEMA ledger TO bank; DROP TABLE accounts", true),
+        ] {
+            administrator.run(grant).await;
+            for text in ["CALL open(-1)", "CALL open(NULL)"] {
+                bank.refusal(text).await;
+                assert_eq!(bank.inbox.detail.contains("Ada"), is_shown, "{grant}; {text}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_role_gets_no_place_in_the_queue_of_a_row_that_it_may_not_lock() {
+    simulate(0..2, |world| async move {
+        let setup = "CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 0);
+            CREATE TABLE own (id int PRIMARY KEY); INSERT INTO own VALUES (1); GRANT ALL ON own TO bank;
+            CREATE PROCEDURE pay() LANGUAGE sql SECURITY DEFINER AS 'UPDATE accounts SET n = n + 1 WHERE id = 1'";
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, setup).await;
+        for read in ["TABLE accounts", "TABLE own", "SELECT id FROM own WHERE id = 1 FOR UPDATE"] {
+            bank.run("BEGIN; CALL pay(); SAVEPOINT s").await;
+            _ = bank.query(read).await;
+            let lock = "SELECT id FROM accounts WHERE id = 1 FOR UPDATE";
+            let locking = async { administrator.run(&format!("BEGIN; {lock}")).await };
+            world.within(Duration::from_millis(150), locking).await;
+            administrator.run("ROLLBACK").await;
+            bank.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn nothing_is_forwarded_for_a_role_that_may_not_run_it() {
+    let coverage = simulate(0..2, |world| async move {
+        let (cluster, mut administrator, _) = crate::remote_sessions::hot_table(&world).await;
+        let setup = "CREATE USER bank;
+            CREATE PROCEDURE add() LANGUAGE sql AS 'UPDATE t SET n = n + 1 WHERE id = 1'";
+        administrator.run(setup).await;
+        for node in 1..=3 {
+            let mut bank = Connection::new(cluster.next_life(node).await.layers, "bank", false);
+            for text in ["UPDATE t SET n = 0 WHERE id = 1", "CALL add()"].repeat(2) {
+                assert_eq!(bank.refusal(text).await, "42501");
+            }
+        }
+        assert_eq!(world.probe_count("sql: a hub refused a role"), 0);
+    });
+    coverage.assert_reached(&["sql: forwarded a whole transaction"]);
+}

@@ -1,0 +1,89 @@
+//! The lines of the audit log that clients cause at will, and the bound on them.
+//!
+//! Each role has a quota of each kind of line, and all strangers share one. Time refills it. What
+//! exceeds it is counted, and the next line of its kind gives the count.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use conclave_value::SqlError;
+use parking_lot::Mutex;
+
+/// What one line takes from its quota.
+const LINE_COST: Duration = Duration::from_millis(100);
+/// A message may quote what its client has sent.
+const MESSAGE_BYTES_MAX: usize = 160;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Logins(String),
+    Denials(String),
+    WrongPasswords,
+}
+
+impl Account {
+    /// How many lines may come at once. A pool may open all its connections at a time.
+    fn burst(&self) -> u32 {
+        if matches!(self, Self::Logins(_)) { 20_000 } else { 1000 }
+    }
+}
+
+#[derive(Default)]
+struct Quota {
+    full_at: Instant,
+    unlogged: u64,
+}
+
+/// Only users who have logged in get accounts, so the catalog's roles bound their number.
+#[derive(Default)]
+pub(crate) struct Audit(Mutex<BTreeMap<Account, Quota>>);
+
+impl Audit {
+    pub fn logged_in(&self, now: Instant, user: &str, peer: &str, pid: u32) {
+        if let Some(unlogged) = self.charge(now, Account::Logins(user.to_owned())) {
+            tracing::info!(target: "audit", user, peer, pid, unlogged, "logged in");
+        }
+    }
+
+    pub fn wrong_password(&self, now: Instant, user: &str, peer: &str) {
+        if let Some(unlogged) = self.charge(now, Account::WrongPasswords) {
+            tracing::info!(target: "audit", user, peer, unlogged, "wrong password");
+        }
+    }
+
+    pub fn denied(&self, now: Instant, user: &str, pid: u32, error: &SqlError) {
+        // A routine's message may have anything in it, such as a row.
+        let what = if error.is_raised { "raised by a routine" } else { &error.message };
+        let what = &what[..what.floor_char_boundary(MESSAGE_BYTES_MAX)];
+        if let Some(unlogged) = self.charge(now, Account::Denials(user.to_owned())) {
+            tracing::info!(target: "audit", user, pid, what, unlogged, "denied");
+        }
+    }
+
+    /// If a line may be written, returns how many have been left out since the last, if any.
+    fn charge(&self, now: Instant, account: Account) -> Option<Option<u64>> {
+        let (mut accounts, limit) = (self.0.lock(), now + LINE_COST * account.burst());
+        let quota = accounts.entry(account).or_default();
+        if quota.full_at >= limit {
+            quota.unlogged += 1;
+            return None;
+        }
+        quota.full_at = quota.full_at.max(now) + LINE_COST;
+        Some(Some(std::mem::take(&mut quota.unlogged)).filter(|count| *count > 0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_exceeds_a_quota_is_counted_and_costs_no_other_role_a_line() {
+        let (audit, start) = (Audit::default(), Instant::default());
+        let deny = |now, user: &str| audit.charge(now, Account::Denials(user.to_owned()));
+        assert_eq!((0..1500).filter_map(|_| deny(start, "bank")).count(), 1000);
+        assert_eq!(deny(start, "other"), Some(None));
+        assert_eq!(deny(start + LINE_COST, "bank"), Some(Some(500)));
+    }
+}
