@@ -64,6 +64,10 @@ pub enum Referent {
     Column,
     /// The string that is given to `nextval` or one of its relatives.
     Sequence,
+    /// Any other string, whose type is left to where it stands.
+    Literal,
+    /// A string that has its type written before or after it.
+    TypedLiteral,
 }
 
 /// The text of a query or an expression, with the names for which `replace` gives other text.

@@ -98,6 +98,11 @@ fn objects() {
 }
 
 #[test]
+fn migrations() {
+    compare(include_str!("cases/migrations.sql"));
+}
+
+#[test]
 fn temporary() {
     compare(include_str!("cases/temporary.sql"));
 }

@@ -10,6 +10,7 @@ mod recursion;
 mod scalar;
 mod scope;
 mod spool;
+mod trace;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
 pub(crate) use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
+pub(crate) use self::trace::*;
 use crate::Field;
 use crate::catalog::{Catalog, Column, Object, RoutineId, Table, View};
 use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize, prune};
@@ -58,6 +60,8 @@ pub(crate) struct Binder<'a> {
     moments: Vec<Expression>,
     /// The sequences that stored text names.
     sequences: Vec<String>,
+    /// Notes what the names and literals of stored text come to, if anyone asks.
+    trace: Option<Box<Trace>>,
     /// Set until the outermost query of a loop is reached; and then see [`Plan::locked`].
     is_loop: bool,
     locked: Vec<Arc<Table>>,
@@ -137,11 +141,8 @@ pub(crate) fn bind_formula(
     context: &Context,
 ) -> Result<(Expression, Vec<usize>)> {
     // It is bound whenever its table is loaded, and so may rest on nothing else in the catalog.
-    let catalog = Catalog::of_types(columns.iter().map(|column| column.declared.base));
-    let mut binder = Binder::new(&catalog, Vec::new());
-    binder.is_in_view = true;
-    binder.allocate(columns.len() + 1);
-    binder.scopes.push(Scope::new(Names::of_formula(columns, names)));
+    let catalog = Catalog::of_columns(columns);
+    let mut binder = Binder::of_formula(&catalog, columns, names);
     let (expr, is_foreign) =
         (conclave_syntax::parse_expression(text)?, std::cell::Cell::new(false));
     // What the user has defined has had its schema written before it.
@@ -185,12 +186,20 @@ impl<'a> Binder<'a> {
             view_owner: None,
             moments: Vec::new(),
             sequences: Vec::new(),
+            trace: None,
             is_loop: false,
             locked: Vec::new(),
             depth: 0,
             relation_count: 0,
             part_count: 0,
         }
+    }
+
+    fn of_formula(catalog: &'a Catalog, columns: &[Column], names: &[(String, usize)]) -> Self {
+        let mut binder = Self { is_in_view: true, ..Self::new(catalog, Vec::new()) };
+        binder.allocate(columns.len() + 1);
+        binder.scopes.push(Scope::new(Names::of_formula(columns, names)));
+        binder
     }
 
     pub fn in_routine(catalog: &'a Catalog, variables: &'a Variables) -> Self {
@@ -241,10 +250,16 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Binds an expression of a table's row, which is in the first slots.
-    pub fn value_of_row(&mut self, table: &Table, expr: &ast::Expr) -> Result<Expression> {
-        let names = Names::of_table(table, &table.name, self.allocate(table.width()).start);
-        self.within(Scope::new(names), "this place", |binder| binder.expression(expr))
+    /// For expressions of a table's row, which is in the first slots.
+    pub fn of_row(catalog: &'a Catalog, table: &Table) -> Self {
+        let mut binder = Self::new(catalog, Vec::new());
+        let names = Names::of_table(table, &table.name, binder.allocate(table.width()).start);
+        binder.scopes.push(Scope::new(names));
+        binder
+    }
+
+    pub fn value_of_row(&mut self, expr: &ast::Expr) -> Result<Expression> {
+        self.row_by_row("this place", |binder| binder.expression(expr))
     }
 
     /// PostgreSQL reads a stored literal once, when it is defined. We keep the text and always read

@@ -91,6 +91,8 @@ impl Binder<'_> {
             vec![Expression::constant(name, Type::Text)]
         };
         let value = match &column.default {
+            // Its domain has no more say.
+            None if column.is_dropped => return Ok(Expression::null(column.declared.base)),
             None => match self.catalog.default_of(column.declared) {
                 Some(text) => self.stored_expression(text, column.declared.base)?,
                 None => Expression::default(),
@@ -417,9 +419,8 @@ fn arbiters(table: &Table, target: &ConflictTarget) -> Result<Vec<Path>> {
             }
         }
         ConflictTarget::Index(parts, filter) => {
-            let catalog =
-                crate::catalog::Catalog::of_types(table.columns.iter().map(|it| it.declared.base));
-            let bind = |expr| Binder::new(&catalog, Vec::new()).value_of_row(table, expr);
+            let catalog = crate::catalog::Catalog::of_columns(&table.columns);
+            let bind = |expr| Binder::of_row(&catalog, table).value_of_row(expr);
             let parts: Vec<_> = parts.iter().map(bind).collect::<Result<_>>()?;
             let known = filter
                 .as_ref()

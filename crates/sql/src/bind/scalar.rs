@@ -141,6 +141,7 @@ impl Binder<'_> {
         } else if value.declared == target {
             return Ok(Some(value));
         }
+        self.trace(|trace| trace.note_conversion(&value, target.base));
         if target.base.is_reference() {
             return self.convert_to_reference(value, target.base, coercion);
         } else if let (Type::Array(Type::RegClass | Type::RegType), Type::Unknown) =

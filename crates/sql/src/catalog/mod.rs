@@ -5,6 +5,7 @@
 
 mod basis;
 mod domain;
+mod identity;
 mod loader;
 mod lookups;
 mod names;
@@ -24,6 +25,7 @@ use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 pub(crate) use basis::Basis;
 pub(crate) use domain::Domain;
+pub(crate) use identity::Edit;
 pub(crate) use loader::Loader;
 pub(crate) use lookups::Change;
 pub(crate) use names::*;

@@ -11,7 +11,7 @@ use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualifie
 use conclave_syntax::{Referent, quote_identifier};
 use conclave_value::{DeclaredType, Result, Type};
 
-use super::{Catalog, Named, Object, Routine, Schema};
+use super::{Catalog, Column, Named, Object, Routine, Schema};
 use crate::stop::{error, fail, unsupported};
 
 pub(crate) const PUBLIC: &str = "public";
@@ -191,9 +191,12 @@ impl Catalog {
         }
     }
 
-    /// A catalog that has nothing but those of these types that users have defined.
-    pub fn of_types(types: impl Iterator<Item = Type>) -> Self {
+    /// A catalog that has nothing but those types of these columns that users have defined.
+    pub fn of_columns(columns: &[Column]) -> Self {
         let mut catalog = Self::default();
+        // A dropped column's type may be gone, and another have its name. The later one is kept.
+        let (dropped, live): (Vec<_>, Vec<_>) = columns.iter().partition(|it| it.is_dropped);
+        let types = dropped.into_iter().chain(live).map(|column| column.declared.base);
         for object in types.filter_map(Type::user).map(|user| Object::Type(Type::User(user))) {
             catalog.contents.set(object.key(), Some(object));
         }
@@ -251,7 +254,7 @@ impl Catalog {
                     (unqualified(&key) == "uuid_generate_v4").then(|| "gen_random_uuid".to_owned())
                 }
             },
-            Referent::Column => None,
+            Referent::Column | Referent::Literal | Referent::TypedLiteral => None,
         }
     }
 }

@@ -380,8 +380,15 @@ pub(crate) struct Sequence {
 }
 
 number_type! {
-    /// Names a routine through `CREATE OR REPLACE`. It is the schema version that created it.
+    /// Names a routine through `CREATE OR REPLACE`. It is made from the routine's oid.
     RoutineId(u64)
+}
+
+impl RoutineId {
+    /// Older routines have schema versions for ids, and none of those comes near these numbers.
+    pub fn of(oid: Oid) -> Self {
+        Self(1 << 62 | u64::from(oid))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
 use conclave_types::codec;
 
-use super::{Catalog, Contents, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion};
+use super::{
+    Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion,
+};
 use crate::stop::{Flow, error, fail};
 
 const FORMAT: u8 = 7;
@@ -146,19 +148,19 @@ async fn scan(
 pub(crate) async fn write_change(
     transaction: &mut Transaction,
     catalog: &Catalog,
-    key: ObjectKey,
-    mut object: Option<Object>,
+    mut edit: Edit,
 ) -> Flow<Catalog> {
+    if let Edit::Put(object) = &mut edit {
+        give_oids(catalog, object)?;
+        prepare(object)?;
+    }
+    catalog.admit(&edit)?;
+    let key = edit.key();
     let stored_key = object_key(&key);
     transaction.get(TreeId::ROOT, &stored_key, Intent::Write).await?;
-    match &mut object {
-        Some(object) => {
-            let mut free = (catalog.next_oid()?..).step_by(OID_STRIDE as usize);
-            let new = object.oids_mut().into_iter().filter(|oid| **oid == NEW_OID);
-            new.zip(&mut free).for_each(|(oid, free)| *oid = free);
-            prepare(object)?;
-            transaction.put(TreeId::ROOT, &stored_key, &codec::encode(object))?;
-        }
+    let object = if let Edit::Put(object) = edit { Some(object) } else { None };
+    match &object {
+        Some(object) => transaction.put(TreeId::ROOT, &stored_key, &codec::encode(object))?,
         None => transaction.delete(TreeId::ROOT, &stored_key)?,
     }
     let number = catalog.version.next().0;
@@ -173,9 +175,20 @@ pub(crate) async fn write_change(
     Ok(changed)
 }
 
+fn give_oids(catalog: &Catalog, object: &mut Object) -> Flow<()> {
+    let free = (catalog.next_oid()?..).step_by(OID_STRIDE as usize);
+    let new = object.oids_mut().into_iter().filter(|oid| **oid == NEW_OID);
+    new.zip(free).for_each(|(oid, free)| *oid = free);
+    Ok(())
+}
+
 fn prepare(object: &mut Object) -> Flow<()> {
     match object {
-        Object::Table(table) => Arc::make_mut(table).bind_formulas()?,
+        Object::Table(table) => {
+            let table = Arc::make_mut(table);
+            table.forget_dropped_parts();
+            table.bind_formulas()?
+        }
         Object::Domain(domain) => Arc::make_mut(domain).bind_formulas()?,
         _ => {}
     }

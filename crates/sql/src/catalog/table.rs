@@ -15,7 +15,7 @@ use conclave_transaction::{Prefixer, TreeId};
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Grants, Oid, RoutineId, beside};
+use super::{Catalog, Grants, NEW_OID, Oid, RoutineId, beside};
 use crate::bind::{Binder, bind_formula};
 use crate::plan::Expression;
 use crate::stop::{error, fail};
@@ -280,14 +280,42 @@ impl Table {
     }
 
     pub fn has_index(&self, name: &str) -> bool {
-        self.paths().any(|path| self.name_of(path) == name)
+        self.find_index(name).is_some()
     }
 
     pub fn has_constraint(&self, name: &str) -> bool {
-        self.key_name == name
-            || self.indexes.iter().any(|index| index.is_constraint && index.name == name)
-            || self.checks.iter().any(|check| check.name == name)
-            || self.foreign_keys.iter().any(|key| key.name == name)
+        self.find_constraint(name).is_some()
+    }
+
+    /// The name of each, and the oid of the part that it is. An index that is no constraint may have
+    /// one of these names too.
+    pub fn constraints(&self) -> impl Iterator<Item = (&str, Oid)> {
+        let key = (!self.key.is_empty()).then_some((&*self.key_name, self.key_oid));
+        let indexes = self.indexes.iter().filter(|index| index.is_constraint);
+        (key.into_iter().chain(indexes.map(|it| (&*it.name, it.oid))))
+            .chain(self.checks.iter().map(|it| (&*it.name, it.oid)))
+            .chain(self.foreign_keys.iter().map(|it| (&*it.name, it.oid)))
+    }
+
+    pub fn find_constraint(&self, name: &str) -> Option<Oid> {
+        self.constraints().find(|(own, _)| *own == name).map(|(_, oid)| oid)
+    }
+
+    /// An index, or the primary key.
+    pub fn find_index(&self, name: &str) -> Option<Oid> {
+        self.paths().find(|&path| self.name_of(path) == name).map(|path| self.oid_of(path))
+    }
+
+    pub fn path_of(&self, part: Oid) -> Option<Path> {
+        self.paths().find(|&path| self.oid_of(path) == part)
+    }
+
+    /// A default or a key that comes later is another part, and must get an oid of its own.
+    pub(super) fn forget_dropped_parts(&mut self) {
+        self.columns.iter_mut().filter(|it| it.default.is_none()).for_each(|it| it.oid = NEW_OID);
+        if self.key.is_empty() {
+            self.key_oid = NEW_OID;
+        }
     }
 
     pub fn paths(&self) -> impl Iterator<Item = Path> + use<> {

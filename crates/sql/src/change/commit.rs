@@ -12,7 +12,7 @@ use conclave_transaction::{Transaction, TreeId};
 use super::Changer;
 use crate::activity::Stage;
 use crate::catalog::{
-    Catalog, Change, Exclusion, Hold, Object, ObjectKey, read_hold, write_change,
+    Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, read_hold, write_change,
 };
 use crate::execute::Executor;
 use crate::stop::{Flow, Stop};
@@ -156,25 +156,22 @@ impl Settled {
     ) -> Flow<bool> {
         transaction.expect_writes();
         let mut catalog = executor.engine.read_catalog(transaction).await?;
-        let own = Vec::from_iter(
-            catalog.holds().filter(|&&hold| executor.is_mine(hold)).map(|it| it.tree),
-        );
-        let mut changes =
-            Vec::from_iter(self.changes.iter().map(|it| (it.key.clone(), it.new.clone())));
-        if !changes.iter_mut().flat_map(|it| &mut it.1).all(|new| catalog.renumber(&self.base, new))
-            || !self.held.iter().all(|tree| own.contains(tree))
+        let own = Vec::from_iter(catalog.holds().copied().filter(|&hold| executor.is_mine(hold)));
+        let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
+        if !coming.iter_mut().all(|new| catalog.renumber(&self.base, new))
+            || !self.held.iter().all(|&tree| own.iter().any(|hold| hold.tree == tree))
             || !executor.catalog().lookups_stand(&self.base, &catalog)
         {
             executor.engine.runtime().probe("sql: the catalog changed under a draft");
             return Ok(false);
         }
         transaction.adopt(&executor.work.transaction).await?;
-        // What goes is taken out first, so that a rename leaves no name with two owners.
-        let (going, coming): (Vec<_>, Vec<_>) =
-            changes.into_iter().partition(|(_, new)| new.is_none());
-        let ends = own.into_iter().map(|tree| (ObjectKey::Hold(tree), None));
-        for (key, object) in going.into_iter().chain(coming).chain(ends) {
-            catalog = write_change(transaction, &catalog, key, object).await?.into();
+        catalog = catalog.after_oids_of(executor.catalog()).into();
+        // All that is old is taken out first, so that no name or oid ever has two owners.
+        let going = self.changes.iter().filter_map(|it| it.old.clone());
+        let going = going.chain(own.into_iter().map(Object::Hold)).map(Edit::Remove);
+        for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
+            catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");

@@ -35,7 +35,7 @@ impl Rebuild {
     fn can_follow(&self, old: &Table) -> bool {
         // A new column is in no key yet.
         let is_repeatable = |it: &Filler| {
-            !it.calls_routines && (!it.value.is_volatile() || it.column == old.columns.len())
+            !it.calls_routines && (!it.is_volatile() || it.values[0].0 == old.columns.len())
         };
         self.filler.as_ref().is_none_or(is_repeatable)
             && (old.key.is_empty() || !self.new.key.is_empty())
@@ -110,7 +110,9 @@ impl Changer<'_, '_> {
         row.resize(new.columns.len(), Value::Null);
         if let Some((filler, frame)) = filler.as_ref().zip(frame) {
             frame.restore(0..old.columns.len(), row);
-            row[filler.column] = self.executor.value(&filler.value, frame).await?;
+            for (column, value) in &filler.values {
+                row[*column] = self.executor.value(value, frame).await?;
+            }
         }
         new.generate(row)?;
         if new.key.is_empty() {
@@ -173,7 +175,7 @@ impl Changer<'_, '_> {
         let (mut before, mut after) = (decode_all(old, before)?, decode_all(old, after)?);
         let (mut frame, proven) = (rebuild.frame(), rebuild.new.as_proven());
         // A volatile value is in no key, and only the keys of the old entries matter.
-        let repeats = rebuild.filler.as_ref().is_some_and(|it| !it.value.is_volatile());
+        let repeats = rebuild.filler.as_ref().is_some_and(|it| !it.is_volatile());
         for row in &mut before {
             self.convert((old, rebuild), row, repeats.then_some(&mut frame)).await?;
         }

@@ -213,10 +213,13 @@ impl Changer<'_, '_> {
             if !may_wait(&key.name, key.deferral) {
                 return self.verify_key(&table, key, &duty.values).await;
             }
-        } else if let Some(trigger) = table.triggers.iter().find(|it| it.oid == duty.oid)
-            && !may_wait(&trigger.name, trigger.deferral)
-        {
-            return self.fire(trigger, duty.values).await.map(drop);
+        } else if let Some(trigger) = table.triggers.iter().find(|it| it.oid == duty.oid) {
+            if !may_wait(&trigger.name, trigger.deferral) {
+                return self.fire(trigger, duty.values).await.map(drop);
+            }
+        } else {
+            let message = format!("two objects have the identifier {}", duty.oid);
+            return Err(error!(DATA_CORRUPTED, "{message}").into());
         }
         deferred.add(duty);
         Ok(())

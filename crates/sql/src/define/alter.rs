@@ -6,12 +6,55 @@ use conclave_syntax::ast::{self, AlterAction, ConstraintKind, ObjectKind};
 use conclave_value::Value;
 
 use super::Definer;
+use super::columns::no_constraint;
 use super::drop::depended_on;
+use super::retype::Retype;
 use super::table::{append_constraint, bind_generated, validate_default};
 use crate::bind::Binder;
 use crate::catalog::*;
 use crate::execute::{Filler, Frame};
-use crate::stop::{Flow, Stop, error, fail};
+use crate::stop::{Flow, Stop, fail};
+
+/// The actions of one statement are taken in this order, as in PostgreSQL, however they are written.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drops,
+    Types,
+    /// Of the columns that a `USING` reads.
+    LateDrops,
+    NewColumns,
+    NotNull,
+    Keys,
+    OtherConstraints,
+    Rest,
+}
+
+impl Pass {
+    fn of(action: &AlterAction, retypes: &[Retype]) -> Self {
+        use AlterAction::*;
+        match action {
+            DropColumn { name, .. } if retypes.iter().any(|it| it.may_read(name)) => {
+                Self::LateDrops
+            }
+            DropColumn { .. }
+            | DropConstraint { .. }
+            | DropIdentity { .. }
+            | DropExpression { .. }
+            | SetDefault { default: None, .. }
+            | SetNotNull { not_null: false, .. } => Self::Drops,
+            SetType { .. } => Self::Types,
+            AddColumn { .. } => Self::NewColumns,
+            SetNotNull { .. } => Self::NotNull,
+            AdoptIndex { .. }
+            | AddConstraint(ast::Constraint {
+                kind: ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_),
+                ..
+            }) => Self::Keys,
+            AddConstraint(_) | SetDefault { .. } | AddIdentity { .. } => Self::OtherConstraints,
+            _ => Self::Rest,
+        }
+    }
+}
 
 impl Definer<'_, '_> {
     pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Flow<()> {
@@ -38,11 +81,19 @@ impl Definer<'_, '_> {
             }
             _ => {}
         }
-        for action in &alter.actions {
+        let retypes = Vec::from_iter(alter.actions.iter().filter_map(Retype::of));
+        let mut actions = Vec::from_iter(&alter.actions);
+        actions.sort_by_key(|action| Pass::of(action, &retypes));
+        let is_one_step =
+            |a: &&AlterAction, b: &&AlterAction| Retype::of(a).is_some() && Retype::of(b).is_some();
+        for action in Vec::from_iter(actions.chunk_by(is_one_step).map(|step| step[0])) {
             let old = self.catalog().table(&alter.name)?.clone();
             self.executor.await_access(&old).await?;
             self.changer().refuse_if_pending(&old)?;
-            Box::pin(self.alter(&old, action)).await?;
+            match action {
+                AlterAction::SetType { .. } => Box::pin(self.retype(&old, &retypes)).await?,
+                _ => Box::pin(self.alter(&old, action)).await?,
+            }
             match action {
                 AlterAction::DropColumn { cascade, .. }
                 | AlterAction::DropConstraint { cascade, .. } => {
@@ -77,15 +128,11 @@ impl Definer<'_, '_> {
                 Err(error) => self.excuse(error, *if_exists),
             },
             AlterAction::AddConstraint(constraint) => self.add_constraint(old, constraint).await,
-            AlterAction::DropConstraint { name, if_exists, .. } if !old.has_constraint(name) => {
-                let error = error!(
-                    UNDEFINED_OBJECT,
-                    "constraint \"{name}\" of relation \"{}\" does not exist", old.name
-                );
-                self.excuse(error, *if_exists)
-            }
-            AlterAction::DropConstraint { name, cascade, .. } => {
-                self.drop_part(&old.name, name, *cascade).await
+            AlterAction::DropConstraint { name, if_exists, cascade } => {
+                match old.find_constraint(name) {
+                    Some(part) => self.drop_part(&old.name, part, *cascade).await,
+                    None => self.excuse(no_constraint(old, name), *if_exists),
+                }
             }
             AlterAction::SetDefault { column, default } => {
                 let column = &mut new.columns[old.column(column)?];
@@ -167,7 +214,7 @@ impl Definer<'_, '_> {
         };
         let Some(missing) = missing else {
             let calls_routines = !uses.routines.is_empty();
-            let filler = Filler { column: width - 1, value: default, slot_count, calls_routines };
+            let filler = Filler { values: vec![(width - 1, default)], slot_count, calls_routines };
             return self.changer().rebuild(old, new, &[Path::Primary], Some(filler)).await;
         };
         column.admit(&missing)?;
@@ -211,11 +258,11 @@ impl Definer<'_, '_> {
         self.changer().rebuild(old, new, &old.paths().collect::<Vec<_>>(), None).await
     }
 
-    /// Drops the table's constraint or index of this name.
-    pub(super) async fn drop_part(&mut self, table: &str, name: &str, cascade: bool) -> Flow<()> {
+    /// Drops the table's constraint or index that has this oid.
+    pub(super) async fn drop_part(&mut self, table: &str, part: Oid, cascade: bool) -> Flow<()> {
         let mut old = self.catalog().table(table)?.clone();
         self.executor.await_access(&old).await?;
-        if let Some(path) = old.paths().find(|&path| old.name_of(path) == name) {
+        if let Some(path) = old.path_of(part) {
             let columns = old.columns_of(path);
             let is_last = old.unique_paths().any(|own| own == path)
                 && !old
@@ -226,20 +273,20 @@ impl Definer<'_, '_> {
                 .iter()
                 .filter(|referrer| is_last && referrer.key().parent_columns == columns)
             {
-                self.drop_referrer(referrer, name, cascade).await?;
+                self.drop_referrer(referrer, old.name_of(path), cascade).await?;
             }
             old = self.catalog().table(table)?.clone();
         }
         let mut new = Table::clone(&old);
-        if old.key_name == name {
+        if old.key_oid == part {
             (new.key, new.key_name) = Default::default();
             return self.rekey(&old, new).await;
         }
-        for index in new.indexes.extract_if(.., |index| index.name == name) {
+        for index in new.indexes.extract_if(.., |index| index.oid == part) {
             self.executor.work.transaction.drop_tree(index.tree)?;
         }
-        new.checks.retain(|check| check.name != name);
-        new.foreign_keys.retain(|key| key.name != name);
+        new.checks.retain(|check| check.oid != part);
+        new.foreign_keys.retain(|key| key.oid != part);
         self.put_table(new).await
     }
 
@@ -260,7 +307,7 @@ impl Definer<'_, '_> {
         }
         let mut child = Table::clone(self.catalog().table(&referrer.child.name)?);
         self.executor.await_access(&child).await?;
-        child.foreign_keys.retain(|key| key.name != *name);
+        child.foreign_keys.retain(|key| key.oid != referrer.key().oid);
         self.put_table(child).await
     }
 
@@ -283,7 +330,7 @@ impl Definer<'_, '_> {
             .foreign_keys
             .iter()
             .filter(|key| key.columns.contains(&position))
-            .map(|key| &*key.name);
+            .map(|key| key.oid);
         let checks = old.checks.iter().filter(|check| check.condition.reads(position));
         let reads =
             |path| old.index(path).map_or(old.key.contains(&position), |it| it.reads(position));
@@ -293,11 +340,11 @@ impl Definer<'_, '_> {
             crate::stop::unsupported!("dropping a column that a trigger names");
         }
         let parts: Vec<_> = keys
-            .chain(checks.map(|check| &*check.name))
-            .chain(paths.map(|path| old.name_of(path)))
+            .chain(checks.map(|check| check.oid))
+            .chain(paths.map(|path| old.oid_of(path)))
             .collect();
-        for name in parts {
-            self.drop_part(&old.name, name, cascade).await?;
+        for part in parts {
+            self.drop_part(&old.name, part, cascade).await?;
         }
         for sequence in self.sequences_of(&old.name, |column| column == position) {
             self.remove(&Object::Sequence(sequence)).await?;
@@ -318,7 +365,7 @@ impl Definer<'_, '_> {
         }
         let referrers = self.catalog().referrers(old).iter().map(|referrer| referrer.child.clone());
         let tables: Vec<_> = referrers.chain([old.clone()]).collect();
-        self.executor.work.change_catalog(ObjectKey::Relation(old.name.clone()), None).await?;
+        self.executor.work.remove_object(&Object::Table(old.clone())).await?;
         for table in tables {
             self.executor.await_access(&table).await?;
             let mut table = Table::clone(&table);

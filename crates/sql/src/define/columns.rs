@@ -1,35 +1,15 @@
-//! The rarer parts of `ALTER TABLE`: types, identities, and the names and validity of constraints.
+//! The rarer parts of `ALTER TABLE`: identities, and the names and validity of constraints.
 
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, AlterAction, TypeName};
-use conclave_value::{Cast, Coercion, DeclaredType, Modifier, Type, Value};
+use conclave_value::{DeclaredType, Type};
 
-use super::table::{require_akin, require_indexable, validate_default};
 use super::{Definer, invent_name};
-use crate::bind::Binder;
 use crate::catalog::*;
-use crate::execute::Filler;
 use crate::stop::{Flow, error, fail, unsupported};
 
-/// Whether every value of the one is a value of the other, and is stored the same.
-fn only_widens(from: DeclaredType, to: DeclaredType) -> bool {
-    let is_roomier = match (from.modifier, to.modifier) {
-        (_, None) => true,
-        (Some(Modifier::Length(old)), Some(Modifier::Length(new))) => {
-            old <= new && to.base == Type::Varchar
-        }
-        (
-            Some(Modifier::Numeric { precision, scale }),
-            Some(Modifier::Numeric { precision: new, scale: own }),
-        ) => precision <= new && scale == own,
-        (old, new) => old == new,
-    };
-    is_roomier
-        && Cast::find(from.base, to.base, Coercion::Implicit).is_some_and(|cast| cast.is_noop())
-}
-
-fn no_constraint(table: &Table, name: &str) -> conclave_value::SqlError {
+pub(super) fn no_constraint(table: &Table, name: &str) -> conclave_value::SqlError {
     error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", table.name)
 }
 
@@ -49,7 +29,9 @@ impl Definer<'_, '_> {
     }
 
     pub(super) fn sequence_name(&self, table: &Table, column: &str) -> String {
-        let is_taken = |name: &str| self.catalog().is_name_taken(&beside(&table.name, name));
+        let is_taken = |name: &str| {
+            self.catalog().is_name_taken(&beside(&table.name, name)) || table.has_index(name)
+        };
         beside(&table.name, &invent_name(&[ast::unqualified(&table.name), column], "seq", is_taken))
             .into_owned()
     }
@@ -61,12 +43,12 @@ impl Definer<'_, '_> {
     ) -> Flow<()> {
         let mut new = Table::clone(old);
         match action {
-            AlterAction::SetType { column, declared, using } => {
-                let declared = self.column_type(column, declared)?;
-                return self.set_type(old, old.column(column)?, declared, using.as_ref()).await;
+            AlterAction::RenameConstraint { from, to } if from == to && old.has_constraint(to) => {
+                fail!(DUPLICATE_OBJECT, "constraint \"{to}\" already exists")
             }
             AlterAction::RenameConstraint { from, to } => {
-                return self.rename_part(old, from, to).await;
+                let part = old.find_constraint(from).ok_or_else(|| no_constraint(old, from))?;
+                return self.rename_part(old, part, to).await;
             }
             AlterAction::ValidateConstraint(name) => {
                 if let Some(position) = new.foreign_keys.iter().position(|key| key.name == *name) {
@@ -143,15 +125,16 @@ impl Definer<'_, '_> {
                 }
             }
             AlterAction::AdoptIndex { name, index } => {
-                match new.indexes.iter_mut().find(|it| it.name == *index) {
+                let part = match new.indexes.iter_mut().find(|it| it.name == *index) {
                     Some(it) if it.is_unique && it.is_plain() && !it.is_constraint => {
-                        it.is_constraint = true
+                        it.is_constraint = true;
+                        it.oid
                     }
                     Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{index}\" is not a plain unique index"),
                     None => fail!(UNDEFINED_OBJECT, "index \"{index}\" does not exist"),
-                }
+                };
                 if name != index {
-                    return self.rename_part(&new, index, name).await;
+                    return self.rename_part(&new, part, name).await;
                 }
             }
             _ => unreachable!("`alter` knows the others"),
@@ -176,90 +159,25 @@ impl Definer<'_, '_> {
         }
         let sequence = options.name.clone().unwrap_or_else(|| self.sequence_name(table, name));
         let options = ast::SequenceOptions { base: Some(column.declared.base), ..options.clone() };
-        self.claim_name(&sequence, false)?;
         self.create_sequence(&sequence, &options, Some((table.name.clone(), position))).await?;
         table.columns[position].default = Some(ColumnDefault::Identity { sequence, always });
         Ok(())
     }
 
     /// Renames a constraint or an index.
-    pub(super) async fn rename_part(&mut self, old: &Table, from: &str, to: &str) -> Flow<()> {
-        if old.has_index(from) {
+    pub(super) async fn rename_part(&mut self, old: &Table, part: Oid, to: &str) -> Flow<()> {
+        if old.path_of(part).is_some() {
             self.claim_name(&beside(&old.name, to), false)?;
-        } else if old.has_constraint(to) {
-            fail!(
-                DUPLICATE_OBJECT,
-                "constraint \"{to}\" for relation \"{}\" already exists",
-                old.name
-            );
         }
         let mut new = old.clone();
-        let names =
-            ([&mut new.key_name].into_iter().chain(new.indexes.iter_mut().map(|it| &mut it.name)))
-                .chain(new.checks.iter_mut().map(|it| &mut it.name))
-                .chain(new.foreign_keys.iter_mut().map(|it| &mut it.name));
-        to.clone_into(
-            { names }.find(|name| *name == from).ok_or_else(|| no_constraint(old, from))?,
-        );
+        let names = [(new.key_oid, &mut new.key_name)]
+            .into_iter()
+            .chain(new.indexes.iter_mut().map(|it| (it.oid, &mut it.name)))
+            .chain(new.checks.iter_mut().map(|it| (it.oid, &mut it.name)))
+            .chain(new.foreign_keys.iter_mut().map(|it| (it.oid, &mut it.name)));
+        names.filter(|(oid, _)| *oid == part).for_each(|(_, name)| to.clone_into(name));
         new.checks.sort_by(|a, b| a.name.cmp(&b.name));
         self.executor.await_access(old).await?;
         self.put_table(new).await
-    }
-
-    async fn set_type(
-        &mut self,
-        old: &Arc<Table>,
-        position: usize,
-        declared: DeclaredType,
-        using: Option<&ast::Sourced<ast::Expr>>,
-    ) -> Flow<()> {
-        let (mut new, was) = (Table::clone(old), &old.columns[position]);
-        if was.formula().is_some() || old.generated_from(position).is_some() {
-            unsupported!("changing the type of a generated column, or of one that it uses,");
-        }
-        new.columns[position].declared = declared;
-        let column = ast::Expr {
-            kind: ast::ExprKind::Column { table: None, name: was.name.clone() },
-            position: 0,
-        };
-        let (keeps_rows, value, (slot_count, uses)) = {
-            let mut binder = Binder::new(self.catalog(), Vec::new());
-            let value = binder.value_of_row(old, using.map_or(&column, |using| &using.tree))?;
-            let keeps_rows =
-                value.as_slot() == Some(position) && only_widens(was.declared, declared);
-            (keeps_rows, binder.assigned(value, &new.columns[position])?, binder.finish())
-        };
-        validate_default(self.catalog(), &new.columns[position], &self.executor.work.context)?;
-        new.paths().try_for_each(|path| require_indexable(&new, new.columns_of(path)))?;
-        new.bind_formulas()?;
-        let is_child = old.foreign_keys.iter().any(|key| key.columns.contains(&position));
-        let is_parent = self
-            .catalog()
-            .referrers(old)
-            .iter()
-            .any(|it| it.key().parent_columns.contains(&position));
-        if is_child || is_parent {
-            require_akin([was.declared.base, declared.base])?;
-            // Any other conversion among such types keeps a value, or fails.
-            if using.is_some_and(|_| {
-                !value.operands.iter().chain([&value]).any(|it| it.as_slot() == Some(position))
-            }) || matches!(value.operation, crate::plan::Operation::Function(_))
-                || (!keeps_rows && !declared.base.is_integer() && !declared.base.is_string())
-            {
-                unsupported!("changing the values of a column of a foreign key");
-            }
-        }
-        if let Some(ColumnDefault::Identity { sequence, .. }) = &was.default {
-            let options = ast::SequenceOptions { base: Some(declared.base), ..Default::default() };
-            self.alter_sequence(sequence, false, &options).await?;
-        }
-        if keeps_rows && !old.indexes.iter().any(|it| !it.is_plain() && it.reads(position)) {
-            return self.put_table(new).await;
-        }
-        new.columns[position].missing = Value::Null;
-        new.lay_out();
-        let calls_routines = !uses.routines.is_empty() || !uses.tables.is_empty();
-        let filler = Filler { column: position, value, slot_count, calls_routines };
-        self.changer().rebuild(old, new, &Vec::from_iter(old.paths()), Some(filler)).await
     }
 }

@@ -11,7 +11,7 @@ use super::callers::{diverted_caller, routines_of_default};
 use super::table::validate_default;
 use crate::bind::bind_stored_view;
 use crate::catalog::{
-    Catalog, Column, ColumnDefault, Object, PUBLIC, Parameter, Path, Sequence, Table, View,
+    Catalog, Column, ColumnDefault, Object, PUBLIC, Parameter, Sequence, Table, View,
 };
 use crate::stop::{Flow, error, fail, unsupported};
 
@@ -149,15 +149,15 @@ impl Definer<'_, '_> {
     }
 
     async fn drop_index(&mut self, table: &Table, name: &str, cascade: bool) -> Flow<()> {
-        let path = table.paths().find(|&path| table.name_of(path) == name);
-        if !matches!(path, Some(Path::Index(index)) if !table.indexes[index].is_constraint) {
+        let part = table.find_index(name).expect("the table was found by it");
+        if table.find_constraint(name) == Some(part) {
             fail!(
                 DEPENDENT_OBJECTS_STILL_EXIST,
                 "cannot drop index {name} because constraint {name} on table {} requires it",
                 table.name
             );
         }
-        self.drop_part(&table.name, name, cascade).await
+        self.drop_part(&table.name, part, cascade).await
     }
 
     /// Takes an object out of the catalog with its trees, whatever depends on it.
@@ -177,7 +177,7 @@ impl Definer<'_, '_> {
             }
             _ => {}
         }
-        self.executor.work.change_catalog(object.key(), None).await?;
+        self.executor.work.remove_object(object).await?;
         self.executor.work.drop_comments(object).await
     }
 

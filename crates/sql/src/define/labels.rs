@@ -70,7 +70,11 @@ impl Definer<'_, '_> {
                 text: text.to_owned(),
             }))
         });
-        self.executor.work.change_catalog(ObjectKey::Comment(oid, column), comment).await
+        match (comment, self.catalog().object(&ObjectKey::Comment(oid, column)).cloned()) {
+            (Some(new), _) => self.executor.work.put_object(new).await,
+            (None, Some(old)) => self.executor.work.remove_object(&old).await,
+            (None, None) => Ok(()),
+        }
     }
 
     /// A role that is named gets all privileges, and one that does not exist, as in most dumps, gets
@@ -117,7 +121,8 @@ impl Definer<'_, '_> {
         let wanted = ObjectName { name: from.to_owned(), arguments: None, table: None };
         let old = match find_object(self.catalog(), kind, &wanted) {
             Ok(Object::Table(table)) => {
-                return self.rename_part(&table, unqualified(from), to).await;
+                let part = table.find_index(unqualified(from)).expect("it was found by that");
+                return self.rename_part(&table, part, to).await;
             }
             Ok(Object::Sequence(sequence)) => sequence,
             Ok(Object::Type(old)) => return self.rename_type(old, &beside(from, to)).await,
@@ -126,10 +131,7 @@ impl Definer<'_, '_> {
             {
                 let name = beside(from, to).into_owned();
                 self.claim_name(&name, false)?;
-                self.executor
-                    .work
-                    .change_catalog(ObjectKey::Relation(from.to_owned()), None)
-                    .await?;
+                self.executor.work.remove_object(&Object::View(old.clone())).await?;
                 self.executor
                     .work
                     .put_object(Object::View(Arc::new(View { name, ..View::clone(&old) })))
@@ -141,7 +143,7 @@ impl Definer<'_, '_> {
         };
         let name = beside(from, to).into_owned();
         self.claim_name(&name, false)?;
-        self.executor.work.change_catalog(ObjectKey::Relation(from.to_owned()), None).await?;
+        self.executor.work.remove_object(&Object::Sequence(old.clone())).await?;
         self.executor
             .work
             .put_object(Object::Sequence(Arc::new(Sequence {

@@ -20,6 +20,7 @@ impl Definer<'_, '_> {
         options: &ast::SequenceOptions,
         owner: Option<(String, usize)>,
     ) -> Flow<()> {
+        self.claim_name(name, false)?;
         let mut sequence = Sequence {
             oid: NEW_OID,
             id: SequenceId(self.executor.random()),
@@ -258,9 +259,10 @@ fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
     }
     let returned = create.returns.as_ref().map(|it| catalog.declared(it)).transpose()?;
     domains.extend(returned.and_then(|it| it.domain()).map(|it| (parameters.len(), it)));
+    let oid = catalog.next_oid()?;
     Ok(Routine {
-        oid: NEW_OID,
-        id: RoutineId(catalog.version.next().0),
+        oid,
+        id: RoutineId::of(oid),
         name: create.name.clone(),
         is_procedure: create.is_procedure,
         parameters,

@@ -489,7 +489,11 @@ pub(super) fn index_name(
             fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
         }
         Some(name) => Ok(name.to_owned()),
-        None => Ok(invent_name(&[&name_parts(table, &[]), words].concat(), suffix, is_taken)),
+        None => {
+            // All but a plain index are constraints too.
+            let is_taken = |it: &str| is_taken(it) || (suffix != "idx" && table.has_constraint(it));
+            Ok(invent_name(&[&name_parts(table, &[]), words].concat(), suffix, is_taken))
+        }
     }
 }
 

@@ -102,7 +102,7 @@ impl Definer<'_, '_> {
             fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         let new = UserType::new(*oid, name, shape.clone()).intern();
-        self.executor.work.change_catalog(ObjectKey::Relation(from.clone()), None).await?;
+        self.executor.work.remove_object(&Object::Type(old)).await?;
         self.executor.work.put_object(Object::Type(new)).await?;
         let respell = |text: &mut String| {
             let spell = |key: &str| spell_fully(if key == from { name } else { key });

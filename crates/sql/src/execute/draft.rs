@@ -111,12 +111,17 @@ pub(crate) struct Rebuild {
     pub filler: Option<Filler>,
 }
 
-/// Gives the values of one column, from the old row in its first slots.
+/// Gives the values of some columns, all from the old row in its first slots.
 pub(crate) struct Filler {
-    pub column: usize,
-    pub value: Expression,
+    pub values: Vec<(usize, Expression)>,
     pub slot_count: usize,
     pub calls_routines: bool,
+}
+
+impl Filler {
+    pub fn is_volatile(&self) -> bool {
+        self.values.iter().any(|(_, value)| value.is_volatile())
+    }
 }
 
 /// A scan's, with all that it needs to be evaluated later.

@@ -16,7 +16,7 @@ use conclave_transaction::{Error, Transaction, TreeId};
 use super::Executor;
 use crate::Engine;
 use crate::activity::Blockage;
-use crate::catalog::{Catalog, Exclusion, Hold, Object, ObjectKey, Table, write_change};
+use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
 use crate::stop::{Flow, Stop, error, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -73,8 +73,12 @@ async fn change_holds(
     ) -> Flow<Arc<Catalog>> {
         let mut catalog = engine.read_catalog(transaction).await?;
         for (tree, hold) in decide(&catalog) {
-            let (key, object) = (ObjectKey::Hold(tree), hold.map(Object::Hold));
-            catalog = write_change(transaction, &catalog, key, object).await?.into();
+            let edit = match (hold, catalog.hold_on(tree)) {
+                (Some(new), _) => Edit::Put(Object::Hold(new)),
+                (None, Some(old)) => Edit::Remove(Object::Hold(old)),
+                (None, None) => continue,
+            };
+            catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         // Whatever became of the hold, the transaction that wants it has had no effect.
         match transaction.commit().await {

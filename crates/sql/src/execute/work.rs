@@ -12,7 +12,7 @@ use super::tape::Tape;
 use super::{Deferred, Drawn, HeldCursors, Portal};
 use crate::Engine;
 use crate::answers::Answers;
-use crate::catalog::{Catalog, Object, ObjectKey, Table, read_version, write_change};
+use crate::catalog::{Catalog, Edit, Object, Table, read_version, write_change};
 use crate::configuration::{Configuration, Isolation};
 use crate::memory::{Charge, GRAIN};
 use crate::stop::{Flow, Stop, fail};
@@ -312,7 +312,7 @@ impl Work {
     /// Also drops the comments on the parts that it has lost, and renews what uses its type.
     pub async fn put_object(&mut self, object: Object) -> Flow<()> {
         let (key, old) = (object.key(), self.catalog.object(&object.key()).cloned());
-        self.change_catalog(key.clone(), Some(object)).await?;
+        self.change_catalog(Edit::Put(object)).await?;
         let Some(old) = old else { return Ok(()) };
         self.drop_comments(&old).await?;
         let catalog = self.catalog.clone();
@@ -335,15 +335,19 @@ impl Work {
         let catalog = self.catalog.clone();
         let gone = old.oids().into_iter().filter(|&oid| catalog.owner_of(oid).is_none());
         for comment in gone.flat_map(|oid| catalog.comments_on(oid)).collect::<Vec<_>>() {
-            self.change_catalog(comment.key(), None).await?;
+            self.remove_object(comment).await?;
         }
         Ok(())
     }
 
-    pub async fn change_catalog(&mut self, key: ObjectKey, object: Option<Object>) -> Flow<()> {
-        self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(key.clone()));
-        self.catalog =
-            Arc::new(write_change(&mut self.transaction, &self.catalog, key, object).await?);
+    /// Leaves its trees, its comments and its dependents to the caller.
+    pub async fn remove_object(&mut self, object: &Object) -> Flow<()> {
+        self.change_catalog(Edit::Remove(object.clone())).await
+    }
+
+    async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
+        self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
+        self.catalog = Arc::new(write_change(&mut self.transaction, &self.catalog, edit).await?);
         self.catalog_changes += 1;
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod activity;
 mod check;
 mod connection;
+mod identities;
 mod ledger;
 mod limits;
 mod loads;

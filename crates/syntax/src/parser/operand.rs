@@ -43,7 +43,7 @@ impl Parser<'_> {
         match self.peek().kind {
             Kind::Number => number_literal(&self.advance().text)
                 .map(|(value, base)| ExprKind::Literal(value, base)),
-            Kind::String => Ok(ExprKind::Literal(Value::Text(self.advance().text), Type::Unknown)),
+            Kind::String => Ok(self.string()),
             Kind::Parameter => self.parameter(),
             Kind::Punctuation if self.at("(") => self.parenthesized_operand(),
             Kind::Word | Kind::QuotedName => match self.keyword_operand()? {
@@ -52,6 +52,13 @@ impl Parser<'_> {
             },
             _ => Err(self.unexpected()),
         }
+    }
+
+    fn string(&mut self) -> ExprKind {
+        let (first, text) = (self.next, self.advance().text);
+        let referent = if self.at("::") { Referent::TypedLiteral } else { Referent::Literal };
+        self.note(referent, first, &text);
+        ExprKind::Literal(Value::Text(text), Type::Unknown)
     }
 
     fn parameter(&mut self) -> Result<ExprKind> {
@@ -300,6 +307,8 @@ impl Parser<'_> {
                 return Err(self.unsupported("restricting the fields of an interval"));
             }
             text = format!("{text} {}", self.advance().text);
+        } else {
+            self.note(Referent::TypedLiteral, self.next - 1, &text);
         }
         Ok(Some(ExprKind::Cast(Box::new(string_literal(&text, position)), declared)))
     }

@@ -1,0 +1,82 @@
+-- A name is never taken from what has it.
+create table numbers as select 1 n
+create table invoices (n int generated always as identity (sequence name numbers))
+create table invoices (n int generated always as identity (sequence name invoices))
+create table invoices (n int generated always as identity (sequence name invoice_ids), m int)
+insert into invoices (m) values (1), (2)
+alter table numbers add id int generated always as identity (sequence name invoice_ids)
+create table twice (a int generated always as identity (sequence name s), b int generated always as identity (sequence name s))
+create table twice (a int generated always as identity (sequence name invoices_key), b int constraint invoices_key unique)
+insert into invoices (m) values (3) returning n
+table numbers
+
+-- An index and a constraint may share a name.
+create table accounts (id int primary key); insert into accounts values (1), (2)
+create table entries (account int constraint fk references accounts, amount int constraint positive check (amount > 0), day date)
+create index fk on entries (account); create index positive on entries (amount); drop index fk, positive
+insert into entries values (99, 1)
+insert into entries values (1, -1)
+create index fk on entries (account, day); alter table entries drop day
+insert into entries values (99, 1)
+create unique index fk on entries (account); alter table entries rename constraint fk to fk_old
+select conname from pg_constraint where conrelid = 'entries'::regclass order by 1
+alter table entries rename constraint fk to other
+alter table entries rename constraint fk_old to positive
+alter index fk rename to fk_old
+alter table entries drop constraint fk_old
+insert into entries values (99, 1), (99, 2)
+alter table entries add constraint entries_amount_key check (true); alter table entries add unique (amount)
+select conname, contype from pg_constraint where conrelid = 'entries'::regclass order by 1
+drop table entries
+
+-- A change of type keeps foreign keys.
+create table entries (account int references accounts); insert into entries values (1), (2), (null)
+create function renumbered(int) returns bigint language sql immutable as 'select $1 + 1000'
+alter table accounts alter id type bigint using renumbered(id)
+alter table entries alter account type bigint using coalesce(account, 0)
+alter table entries alter account type bigint using case when account = 2 then 9 else account end
+alter table accounts alter id type bigint using 3 - id
+alter table entries alter account type smallint
+create table banks (code text primary key); create table branches (bank text references banks initially deferred)
+insert into banks values ('DEUTDEFF   '); insert into branches table banks
+alter table banks alter code type varchar(8)
+alter table branches alter bank type varchar(4) using bank::varchar(4)
+truncate banks, branches
+insert into branches values ('DEUTDEFF   '); alter table branches alter bank type varchar(8)
+create table tree (id int primary key, parent int references tree); insert into tree values (1, null), (2, 1)
+alter table tree alter id type bigint using id + 10
+alter table tree alter id type bigint using id + 10, alter parent type bigint using parent + 10
+select * from tree order by 1
+
+-- Each USING reads the old row, and drops come first.
+create table days (debit int, credit int, net int, check (net = credit - debit)); insert into days values (1000, 3000, 2000)
+alter table days alter debit type numeric(12,2) using debit / 100.0, alter credit type numeric(12,2) using credit / 100.0, alter net type numeric(12,2) using (credit - debit) / 100.0
+alter table days alter debit type int using credit, alter credit type int using debit, alter net type int using -net
+table days
+alter table days drop constraint days_check, drop credit, alter debit type text using credit
+alter table days alter net type bigint, alter net type int
+alter table days add constraint small check (net < 0), drop constraint if exists small
+insert into days values ('', 1)
+alter table days alter fee set default 2, alter fee set not null, add fee int default 1
+insert into days values ('', -1); select * from days order by net
+
+-- Literals keep the types that they had.
+create table kept (day date default '2020-01-01 10:00', code int default '010', pad char(3) default 'ab', n int check (n > '10'))
+alter table kept alter day type timestamp, alter code type text, alter pad type text
+insert into kept default values returning *
+alter table kept alter n type text
+alter table kept alter n type numeric
+insert into kept (n) values (9.5)
+create table fees (at timestamp); create unique index on fees ((at::date))
+alter table fees alter at type timestamptz
+
+-- A dropped column has no more say.
+create sequence tickets; create domain ticket as bigint not null default nextval('tickets')
+create table quotes (id int, ticket ticket); alter table quotes drop ticket
+insert into quotes values (1); select nextval('tickets')
+alter domain ticket drop default
+insert into quotes values (2)
+create type state as enum ('open', 'done'); create table jobs (now text, was state); alter table jobs drop was; drop type state
+create type state as enum ('new', 'open', 'done'); alter table jobs alter now type state using now::state
+alter table jobs add check (now <> 'done'::state)
+insert into jobs values ('new') returning *

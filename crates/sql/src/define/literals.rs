@@ -1,0 +1,69 @@
+//! A quoted literal takes its type, and a time its zone, from where it is read. PostgreSQL reads it
+//! once. Here it is kept as text, so what it meant is written into that text before it could change.
+
+use conclave_syntax::Referent;
+use conclave_value::{Context, Result, Type, Value};
+
+use crate::bind::{Literal, trace_default, trace_formula};
+use crate::catalog::{Catalog, ColumnDefault, Table, spell_fully};
+use crate::stop::unsupported;
+
+/// Has the defaults, checks and indexes of `new` read their literals as those of `old` did.
+pub(super) fn keep_literal_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Result<()> {
+    let columns = new.columns.clone();
+    let parts =
+        new.indexes.iter_mut().flat_map(|it| it.expressions.iter_mut().chain(&mut it.predicate));
+    for formula in new.checks.iter_mut().map(|it| &mut it.condition).chain(parts) {
+        let before = trace_formula(&old.columns, formula)?.literals;
+        let after = trace_formula(&columns, formula).map(|it| it.literals).unwrap_or_default();
+        formula.text = pin(&formula.text, &before, |it| !after.contains(it), &Context::default())?;
+    }
+    for (was, column) in old.columns.iter().zip(&mut new.columns) {
+        if let Some(ColumnDefault::Text(text)) = &mut column.default
+            && was.declared.base != column.declared.base
+        {
+            let before = trace_default(catalog, text, was.declared.base)?.literals;
+            let after = trace_default(catalog, text, column.declared.base);
+            let after = after.map(|it| it.literals).unwrap_or_default();
+            *text = pin(text, &before, |it| !after.contains(it), &Context::default())?;
+        }
+    }
+    Ok(())
+}
+
+/// The text, with the type of each literal that `is_loose` and the value that it has in `context`.
+/// `literals` are all that it has.
+pub(super) fn pin(
+    text: &str,
+    literals: &[Literal],
+    is_loose: impl Fn(&Literal) -> bool,
+    context: &Context,
+) -> Result<String> {
+    let mut pinned = Vec::new();
+    for literal in literals.iter().filter(|it| is_loose(it)) {
+        if literals.iter().any(|other| other.text == literal.text && other.base != literal.base) {
+            unsupported!("keeping the meaning of '{}', which has two types here,", literal.text);
+        }
+        let value = Value::from_text(literal.base, &literal.text, context)?;
+        let quoted = format!("'{}'", value.to_text(&Context::default()).replace('\'', "''"));
+        pinned.push((literal, quoted));
+    }
+    conclave_syntax::rewrite(text, |referent, text| {
+        let (literal, quoted) = pinned.iter().find(|(it, _)| it.text == text)?;
+        match referent {
+            Referent::Literal => Some(format!("{quoted}::{}", type_name(literal.base))),
+            Referent::TypedLiteral => Some(quoted.clone()),
+            _ => None,
+        }
+    })
+}
+
+fn type_name(base: Type) -> String {
+    match base {
+        // `character` has a length of one.
+        Type::Char => "bpchar".to_owned(),
+        Type::Array(element) => format!("{}[]", type_name(*element)),
+        Type::User(user) => spell_fully(&user.name),
+        _ => base.to_string(),
+    }
+}

@@ -1,0 +1,84 @@
+//! Changes of schema in drafts, which commit only the last state of each object.
+
+use conclave_simulator::simulate;
+
+use crate::{assert_sound, pair};
+
+const LARGE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
+    INSERT INTO t SELECT i, i FROM generate_series(1, 200) i";
+
+#[test]
+fn a_routine_that_a_draft_made_outlives_later_ones() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(LARGE).await;
+        a.run("BEGIN; CREATE INDEX ON t (n)").await;
+        for column in 0..12 {
+            a.run(&format!("ALTER TABLE t ADD c{column} int")).await;
+        }
+        a.run("CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 7'; COMMIT").await;
+        for it in 0..20 {
+            b.run(&format!("CREATE FUNCTION f{it}() RETURNS int LANGUAGE sql AS 'SELECT 0'")).await;
+        }
+        assert_eq!(b.run("SELECT fee()").await, "7");
+    });
+}
+
+#[test]
+fn the_oid_of_a_default_that_a_draft_dropped_is_not_given_again() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(LARGE).await;
+        a.run("BEGIN; CREATE INDEX ON t (n); ALTER TABLE t ADD fee int DEFAULT 0").await;
+        let dropped = a.run("SELECT oid FROM pg_attrdef").await;
+        a.run("ALTER TABLE t ALTER fee DROP DEFAULT; COMMIT").await;
+        b.run("CREATE DOMAIN amount AS int CHECK (VALUE > 0); CREATE TABLE u (n amount)").await;
+        a.run("ALTER TABLE t ALTER fee SET DEFAULT 1").await;
+        assert_eq!(b.refusal("INSERT INTO u VALUES (-1)").await, "23514");
+        let is_later =
+            format!("SELECT oid::int - 1 > {dropped} FROM pg_type WHERE typname = 'amount'");
+        assert_eq!(b.run(&is_later).await, "t");
+    });
+}
+
+#[test]
+fn a_draft_may_swap_the_names_of_tables_and_indexes() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{LARGE}; CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE v ()")).await;
+        a.run(
+            "CREATE INDEX ON t (n); DROP TABLE v; CREATE TABLE v AS SELECT 1;
+            ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u;
+            ALTER INDEX t_pkey RENAME TO x; ALTER INDEX u_pkey RENAME TO t_pkey",
+        )
+        .await;
+        assert_eq!(
+            b.run("SELECT count(*) FROM u; SELECT count(*) FROM t; TABLE v").await,
+            "200 0 1"
+        );
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_rewritten_key_is_verified_against_children_that_come_meanwhile() {
+    simulate(0..3, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{LARGE}; CREATE TABLE c (id int REFERENCES t)")).await;
+        a.run("INSERT INTO c SELECT generate_series(1, 100)").await;
+        let renumber = |from| {
+            format!(
+                "ALTER TABLE t ALTER id TYPE bigint USING CASE id WHEN {from} THEN 0 ELSE id END"
+            )
+        };
+        assert_eq!(a.refusal(&renumber(100)).await, "23503");
+        a.run(&format!("BEGIN; {}", renumber(150))).await;
+        let (inserted, committed) = (
+            b.query("SET lock_timeout = 500; INSERT INTO c VALUES (150)").await,
+            a.query("COMMIT").await,
+        );
+        assert!(inserted.is_ok() != committed.is_ok(), "{inserted:?} {committed:?}");
+        assert_eq!(b.run("SELECT count(*) FROM c WHERE id NOT IN (SELECT id FROM t)").await, "0");
+        assert_sound(&cluster, 2).await;
+    });
+}
