@@ -253,7 +253,7 @@ impl Compactor {
         let skips_some = self.runtime().planted(Bug::RetrievalSkipsRows);
         for first in (0..rows.len()).step_by(count) {
             let indexes = first + usize::from(skips_some)..rows.len().min(first + count);
-            let mut transaction = self.database().begin();
+            let mut transaction = self.database().begin_for_system();
             transaction.expect_writes();
             loop {
                 let attempt = async {

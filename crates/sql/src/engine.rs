@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
-use crate::execute::{Stocks, Tenancies};
+use crate::execute::{Rests, Stocks, Tenancies};
 use crate::memory::Budget;
 use crate::plan::Samples;
 use crate::session::{BatchTurns, HostedSessions, sweep_temporary_schemas};
@@ -58,6 +58,8 @@ pub struct Settings {
     pub deadlock_timeout: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
+    /// How long others wait for a role that holds a table which it may not write itself.
+    pub lent_hold_limit: Duration,
     /// How long a hub keeps another instance's idle transaction, and its places in queues.
     pub remote_idle_limit: Duration,
     /// How often a hub tells an origin that its transaction is still waiting for a row.
@@ -87,6 +89,7 @@ impl Default for Settings {
             hold_wait_limit: Duration::from_secs(3600),
             deadlock_timeout: Duration::from_secs(30),
             holder_silence_limit: Duration::from_secs(120),
+            lent_hold_limit: Duration::from_secs(2),
             remote_idle_limit: Duration::from_secs(600),
             queued_report_interval: Duration::from_secs(2),
             request_limit: Duration::from_secs(9),
@@ -118,6 +121,7 @@ struct Shared {
     sessions: Arc<Sessions>,
     statements: StatementCache,
     stocks: Stocks,
+    rests: Rests,
     tenancies: Arc<Tenancies>,
     hosted_sessions: HostedSessions,
     batch_turns: BatchTurns,
@@ -152,6 +156,7 @@ impl Engine {
                 sessions: Arc::default(),
                 statements,
                 stocks,
+                rests: Rests::default(),
                 tenancies: Arc::default(),
                 hosted_sessions,
                 batch_turns,
@@ -287,6 +292,10 @@ impl Engine {
 
     pub(crate) fn tenancies(&self) -> &Arc<Tenancies> {
         &self.0.tenancies
+    }
+
+    pub(crate) fn rests(&self) -> &Rests {
+        &self.0.rests
     }
 
     pub(crate) fn stocks(&self) -> &Stocks {

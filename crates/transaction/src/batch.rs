@@ -4,6 +4,9 @@
 //! that, and touch no leaf. The assumptions are settled before the transaction is validated: by the
 //! member that it is exported to, or else here. They then are reads like any other. If one is
 //! wrong the transaction conflicts, and its next run assumes nothing and finds the error.
+//!
+//! The member that imports a batch may have run nothing for a long time. So it first checks the reads of
+//! the root tree, which say that the other trees still exist, and then heeds all patches (`patch`, rule 3).
 
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::codec;
@@ -111,9 +114,14 @@ impl Transaction {
 
     /// Becomes what another member has exported. Once [`Self::may_assume`] is false, it is refuted.
     pub async fn import(&mut self, batch: &[u8]) -> Result<()> {
-        let (assumptions, writes) = codec::decode_prefix(batch).expect("members encode them");
-        (self.attempt.assumptions, self.attempt.unconfirmed) = (assumptions, true);
+        let (assumptions, writes): (Vec<Assumption>, _) =
+            codec::decode_prefix(batch).expect("members encode them");
+        let (of_root, others) = assumptions.into_iter().partition(|it| it.tree == TreeId::ROOT);
+        (self.attempt.assumptions, self.attempt.unconfirmed) = (of_root, true);
         self.will_write = true;
+        self.settle_assumptions().await?;
+        self.heed_all_patches().await?;
+        self.attempt.assumptions = others;
         for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
             self.attempt.writes.set(tree, key, value, None);
             if index % (4 * WAVE) == 0 {
@@ -178,13 +186,13 @@ impl Transaction {
     async fn settle_last(&mut self, near: Option<conclave_pages::PageId>) -> Result<()> {
         let last = self.attempt.assumptions.last().expect("one is left");
         let (tree, key, agrees_with) = (last.tree, last.key.clone(), last.agrees_with);
-        // As with findings, a generation that has not arrived here is not trusted.
-        let known = self.database.0.manifests.with_known(tree, Manifest::generation);
+        // As with findings, a generation that has not arrived here is not trusted, nor one before a patch.
+        let is_current = |it: &Manifest| (it.floor()..=it.generation()).contains(&agrees_with);
+        let is_trusted = self.database.0.manifests.with_known(tree, is_current) == Some(true);
         let is_free = |leaf: &Leaf| match Entry::of(leaf, &key) {
             Entry::Decided(value) => value.is_none().then(|| Source::of(leaf)),
             Entry::InRuns(trimmed) => {
-                let agrees =
-                    self.database.suffices(agrees_with, trimmed) && Some(agrees_with) <= known;
+                let agrees = is_trusted && self.database.suffices(agrees_with, trimmed);
                 agrees.then(|| Source::of(leaf))
             }
         };

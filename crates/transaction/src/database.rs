@@ -18,7 +18,7 @@ use crate::large::LargeCommits;
 use crate::last_writes::LastWrites;
 use crate::lookups::LookupMeter;
 use crate::manifest::Manifests;
-use crate::memory::Budget;
+use crate::memory::{Budget, Share};
 use crate::patch::Patching;
 use crate::proof::Proofs;
 use crate::proxy::Proxies;
@@ -143,6 +143,13 @@ impl Database {
 
     pub fn begin(&self) -> Transaction {
         Transaction::new(self.clone(), self.0.pages.age_now())
+    }
+
+    /// For the system's own work, whose size the caller bounds. Clients cannot take its memory.
+    pub fn begin_for_system(&self) -> Transaction {
+        let mut transaction = self.begin();
+        transaction.memory = Share::OF_SYSTEM;
+        transaction
     }
 
     /// For a client of another instance. `age` is that of its request's arrival here.

@@ -25,7 +25,7 @@ use crate::{Cursor, Database, Direction, Error, Intent, KeyRange, Patch, Result,
 /// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
 macro_rules! transact {
     ($database:expr, |$transaction:ident| $body:expr) => {{
-        let mut $transaction = $database.begin();
+        let mut $transaction = $database.begin_for_system();
         $transaction.expect_writes();
         loop {
             let attempt = async {

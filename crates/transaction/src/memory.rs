@@ -1,6 +1,12 @@
-//! One budget for the reads and writes of all transactions on an instance.
+//! One budget for the reads and writes of all clients' transactions on an instance.
+//!
+//! A role may hold no more of it than it leaves free. The system's own transactions do not draw on it,
+//! so no client can keep an instance from reading its catalog or its manifests.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::Arc;
+
+use conclave_types::HashMap;
+use parking_lot::Mutex;
 
 use crate::{Error, Result};
 
@@ -8,37 +14,70 @@ use crate::{Error, Result};
 /// transactions thus never touch the shared counter, and are never refused.
 const STEP_BYTES: usize = 32 << 10;
 
-pub(crate) struct Budget {
-    free_bytes: AtomicUsize,
+pub(crate) struct Budget(Mutex<Accounts>);
+
+struct Accounts {
+    free_bytes: usize,
+    bytes_by_role: HashMap<Arc<str>, usize>,
 }
 
 /// What one transaction has taken from the budget.
 #[derive(Default)]
 pub(crate) struct Share {
     bytes: usize,
+    payer: Payer,
+}
+
+#[derive(Default)]
+enum Payer {
+    #[default]
+    Administrator,
+    Role(Arc<str>),
+    System,
+}
+
+impl Share {
+    pub const OF_SYSTEM: Self = Self { bytes: 0, payer: Payer::System };
+
+    pub fn assign_to(&mut self, role: &Arc<str>) {
+        if self.bytes == 0 && matches!(self.payer, Payer::Administrator) {
+            self.payer = Payer::Role(role.clone());
+        }
+    }
 }
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        Self { free_bytes: AtomicUsize::new(bytes) }
+        Self(Mutex::new(Accounts { free_bytes: bytes, bytes_by_role: HashMap::default() }))
     }
 
     /// Grows `share` so that it covers `used_bytes`.
     pub fn cover(&self, share: &mut Share, used_bytes: usize) -> Result<()> {
-        if used_bytes <= share.bytes + STEP_BYTES {
+        if used_bytes <= share.bytes + STEP_BYTES || matches!(share.payer, Payer::System) {
             return Ok(());
         }
-        let more = used_bytes - share.bytes;
-        self.free_bytes
-            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |free| free.checked_sub(more))
-            .map_err(|_| Error::TooLarge)?;
-        share.bytes += more;
+        let (more, mut accounts) = (used_bytes - share.bytes, self.0.lock());
+        let left = accounts.free_bytes.checked_sub(more).ok_or(Error::TooLarge)?;
+        if let Payer::Role(role) = &share.payer {
+            let own = accounts.bytes_by_role.get(role).map_or(more, |held| held + more);
+            if own > left {
+                return Err(Error::TooLarge);
+            }
+            accounts.bytes_by_role.insert(role.clone(), own);
+        }
+        (accounts.free_bytes, share.bytes) = (left, used_bytes);
         Ok(())
     }
 
     pub fn give_back(&self, share: &mut Share) {
-        if share.bytes > 0 {
-            self.free_bytes.fetch_add(std::mem::take(&mut share.bytes), Ordering::Relaxed);
+        if share.bytes == 0 {
+            return;
+        }
+        let (bytes, mut accounts) = (std::mem::take(&mut share.bytes), self.0.lock());
+        accounts.free_bytes += bytes;
+        if let Payer::Role(role) = &share.payer {
+            let own = accounts.bytes_by_role.remove(role).expect("the role holds them") - bytes;
+            accounts.bytes_by_role.extend((own > 0).then(|| (role.clone(), own)));
         }
     }
 }

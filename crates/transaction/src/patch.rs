@@ -7,7 +7,8 @@
 //!    written since, and the draft's rounds show that there is none.
 //! 2. **Transactions under way must notice.** The layer above changes a row that they have all read.
 //! 3. **No older manifest may be used afterwards.** Before that layer acts on the row's new value, it
-//!    calls [`Database::heed_patches`]. Findings from below a manifest's floor are ignored.
+//!    calls [`Database::heed_patches`], and so does whoever imports a batch. Findings from below a
+//!    manifest's floor are ignored.
 //! 4. **Older snapshots must not see it.** The commit leaves a before-image under a [`Mark`] of the
 //!    patch's range, and a snapshot that asks about any of that range is given up.
 
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::cold::TOMBSTONE;
+use crate::scan::end_of_batch;
 use crate::{Database, Error, Intent, RESERVED, Result, Rows, Transaction};
 
 /// In the root tree, it counts the commits with patches. In another, it begins each [`Mark`].
@@ -89,7 +91,11 @@ impl Mark {
 }
 
 /// Goes through the entries of a patch, tombstones included.
-pub struct PatchReader(Scan);
+pub struct PatchReader {
+    scan: Scan,
+    /// They were read, and put back.
+    untaken: Rows,
+}
 
 /// Asks for every entry that `range` has now to leave the delta, unless it changes meanwhile, and for
 /// all its leaves to defer to the runs.
@@ -137,7 +143,7 @@ impl Patch {
     }
 
     pub(crate) fn reader_of(&self, range: KeyRange, direction: Direction) -> PatchReader {
-        PatchReader(self.levels.scan(range, direction))
+        PatchReader { scan: self.levels.scan(range, direction), untaken: Rows::default() }
     }
 
     /// Whether it has an entry, a tombstone included, for one of the keys.
@@ -157,9 +163,9 @@ impl PatchReader {
     /// The next entries as they are stored, and none only at the end.
     pub async fn next(&mut self, database: &Database) -> Result<Rows> {
         let mut rows = Rows::default();
-        while !self.0.rest().is_empty() && rows.memory_bytes() < READ_BYTES {
-            database.unless_blocked(self.0.read()).await?;
-            self.0.advance(|key, value| {
+        while !self.scan.rest().is_empty() && rows.memory_bytes() < READ_BYTES {
+            database.unless_blocked(self.scan.read()).await?;
+            self.scan.advance(|key, value| {
                 rows.push(key, value.unwrap_or(TOMBSTONE));
                 rows.memory_bytes() < READ_BYTES
             });
@@ -167,9 +173,29 @@ impl PatchReader {
         Ok(rows)
     }
 
+    /// The next rows as they are stored, and none only at the end. If their long values `are_wanted`, it
+    /// gives only as many as then fit a batch.
+    pub(crate) async fn next_rows(
+        &mut self,
+        database: &Database,
+        are_wanted: bool,
+    ) -> Result<Rows> {
+        let mut rows = std::mem::take(&mut self.untaken);
+        while rows.is_empty() && !self.rest().is_empty() && self.rest().low[..] < [RESERVED][..] {
+            let is_row =
+                |&(key, stored): &(&[u8], &[u8])| key < &[RESERVED][..] && stored != TOMBSTONE;
+            rows = self.next(database).await?.iter().filter(is_row).collect();
+        }
+        if let Some(edge) = end_of_batch(&rows).filter(|_| are_wanted) {
+            database.0.runtime.probe("transaction: long values cut a batch of a patch short");
+            self.untaken = rows.split_off(&edge);
+        }
+        Ok(rows)
+    }
+
     /// The keys that it has not passed.
     pub(crate) fn rest(&self) -> &KeyRange {
-        self.0.rest()
+        self.scan.rest()
     }
 }
 
@@ -248,6 +274,15 @@ impl Database {
 }
 
 impl Transaction {
+    /// Its commit fails if another patch comes first.
+    pub(crate) async fn heed_all_patches(&mut self) -> Result<()> {
+        let count = self.patch_count().await?;
+        if self.database.0.patching.heeded.load(Ordering::SeqCst) < count {
+            self.let_go();
+        }
+        self.database.heed_patches(count).await
+    }
+
     /// How many commits have had patches.
     pub async fn patch_count(&mut self) -> Result<u64> {
         let count = self.get(TreeId::ROOT, PATCHED_KEY, Intent::Read).await?.map(codec::decode);

@@ -77,6 +77,7 @@ impl Transaction {
         assert!(self.can_fork(), "invariant 3: only a snapshot can be shared");
         let mut reader = self.database.begin();
         reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+        reader.shortfall = self.shortfall.clone();
         reader.attempt.attached.clone_from(&self.attempt.attached);
         reader.attempt.draft = self.attempt.draft.as_ref().map(|draft| draft.fork().into());
         reader

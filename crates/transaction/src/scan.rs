@@ -12,7 +12,7 @@ use crate::findings::Findings;
 use crate::overflow::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
-use crate::{Database, Error, Intent, Result, Savepoint, Transaction};
+use crate::{Database, Error, Intent, KeyBuffer, Result, Savepoint, Transaction};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const READ_AHEAD_MAX: usize = 256;
@@ -272,6 +272,11 @@ pub(crate) fn rows_in_batch(stored: &Rows) -> usize {
         before <= BATCH_BYTES
     };
     stored.iter().take_while(has_room).count()
+}
+
+/// The first of the `stored` keys that does not fit such a batch.
+pub(crate) fn end_of_batch(stored: &Rows) -> Option<KeyBuffer> {
+    stored.get(rows_in_batch(stored)).map(|(key, _)| key.into())
 }
 
 async fn borrow_leaves(forest: &Forest, cursor: &mut Cursor) -> Result<()> {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::progress::Meter;
 pub use self::progress::{Progress, Stage};
-pub(crate) use self::survey::{Signal, blocking_pids, send_signal, serve, survey};
+pub(crate) use self::survey::{Signal, blocking_pids, is_hold_awaited, send_signal, serve, survey};
 use crate::{Canceller, Engine, TransactionStatus, User};
 
 /// Of a statement's text, as in PostgreSQL.

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Pid, Report};
+use super::{Activity, Blockage, Pid, Report};
 use crate::catalog::Rights;
 use crate::execute::Executor;
 use crate::stop::{Flow, error, fail};
@@ -36,6 +36,8 @@ enum Question {
         signal: Signal,
         sender: Option<Arc<str>>,
     },
+    /// Whether a session waits for the holds with this token.
+    IsAwaited(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ enum Answer {
     NoSuchSession,
     Denied,
     Signalled,
+    Awaited(bool),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -58,6 +61,11 @@ pub(crate) fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + S
 }
 
 fn answer(engine: &Engine, question: &Question) -> Answer {
+    if let Question::IsAwaited(token) = *question {
+        let listed = Vec::from_iter(engine.sessions().listed.lock().by_pid.values().cloned());
+        let waits = |it: Arc<Activity>| it.state.lock().blockage == Some(Blockage::Table(token));
+        return Answer::Awaited(listed.iter().filter_map(Weak::upgrade).any(waits));
+    }
     let Question::Signal { pid, signal, sender } = question else {
         return Answer::Report(engine.reports(), engine.row_waits());
     };
@@ -104,6 +112,17 @@ async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<A
         }
     }
     Ok(answers)
+}
+
+/// Whether any session of the cluster waits for the holds with this token.
+pub(crate) async fn is_hold_awaited(engine: &Engine, token: u64) -> bool {
+    let (membership, question) =
+        (engine.database().membership(), codec::encode(&Question::IsAwaited(token)));
+    let (view, mesh) = (membership.view(), membership.mesh());
+    let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Sessions, &question));
+    let replies = join_all(calls.map(|call| engine.runtime().timeout(PATIENCE, call))).await;
+    let mut replies = replies.into_iter().flatten().flatten();
+    replies.any(|reply| matches!(codec::decode(&reply), Ok(Answer::Awaited(true))))
 }
 
 /// All sessions of the cluster.
@@ -154,7 +173,7 @@ pub(crate) async fn send_signal(
                 INSUFFICIENT_PRIVILEGE,
                 "must be a superuser, or the role whose session is being signalled"
             ),
-            Answer::NoSuchSession | Answer::Report(..) => {}
+            Answer::NoSuchSession | Answer::Report(..) | Answer::Awaited(_) => {}
         }
     }
     let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);

@@ -97,7 +97,7 @@ impl Loader {
     }
 
     async fn load(&self, engine: &Engine) -> Flow<()> {
-        let (old, mut transaction) = (self.latest(), engine.database().begin());
+        let (old, mut transaction) = (self.latest(), engine.database().begin_for_system());
         let new = loop {
             let attempt = async {
                 let version = read_version(&mut transaction).await?;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_transaction::{Transaction, TreeId};
+use conclave_types::codec;
 
 use super::Changer;
 use crate::activity::Stage;
 use crate::catalog::{
-    Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, read_hold, write_change,
+    Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold, write_change,
 };
 use crate::execute::Executor;
 use crate::stop::{Flow, Stop};
@@ -35,9 +36,15 @@ impl Changer<'_, '_> {
         work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
         if !changes.iter().all(|change| is_covered(change, &work.draft().targets)) {
             let read = work.tables_only_read();
-            work.draft().targets.extend(read);
+            match work.restricted_role() {
+                None => work.draft().targets.extend(read),
+                Some(_) => work.draft().guarded = read,
+            }
         }
-        let (held, read) = (Vec::from_iter(work.draft().targets.clone()), work.tables_only_read());
+        let (mut held, mut read) =
+            (Vec::from_iter(work.draft().targets.clone()), work.tables_only_read());
+        read.retain(|tree| !work.draft().guarded.contains(tree));
+        held.extend(&work.draft().guarded);
         let flush = work.transaction.flush_beneath_patches();
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
@@ -83,6 +90,7 @@ impl Changer<'_, '_> {
             }
             let Some(obstacle) = obstacle else { return Ok(()) };
             self.executor.release_late_holds();
+            self.executor.release_guarded_tables().await?;
             match self.executor.wait_out(obstacle).await {
                 Ok(()) | Err(Stop::Conflict) => {}
                 Err(stop) => return Err(stop),
@@ -127,6 +135,9 @@ fn is_covered(change: &Change, held: &std::collections::BTreeSet<TreeId>) -> boo
     match (&change.key, &change.old) {
         (ObjectKey::Relation(_), None) => true,
         (_, Some(Object::Table(table))) => held.contains(&table.tree),
+        // No statement can see a password.
+        (_, Some(Object::Role(old))) => matches!(&change.new, Some(Object::Role(new))
+            if codec::encode(&Role { verifier: old.verifier.clone(), ..Role::clone(new) }) == codec::encode(old)),
         _ => false,
     }
 }

@@ -159,8 +159,9 @@ impl Changer<'_, '_> {
         // To tell whether other tables are the same would take as long as reading them again.
         let is_pure = modify.is_insert() && plan.uses.tables.len() == 1;
         let statement = (modify, &frame.slots[..plan.parameters.len()]);
+        // A load that is kept has only the table's entries, and no rows to return.
         let recipe = Recipe::new(self.executor, statement)
-            .filter(|_| is_pure && plan.uses.is_reproducible());
+            .filter(|_| is_pure && returned.is_none() && plan.uses.is_reproducible());
         if let Some(recipe) = &recipe
             && let Some(load) = recipe.reuse(self.executor).await?
         {

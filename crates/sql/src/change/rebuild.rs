@@ -17,12 +17,13 @@ use super::load::Loader;
 use super::watch::decode_all;
 use super::write::check_row;
 use crate::Engine;
-use crate::catalog::{Path, Table};
+use crate::catalog::{Catalog, Path, Table};
 use crate::execute::{Concern, Filler, Frame, Rebuild, TableReader};
+use crate::plan::{Expression, Operation, Task};
 use crate::stop::{Flow, Stop};
 
-/// Entries of a unique index that wait for their keys to be given up later in the round.
-const DEFERRED_MAX: usize = 1 << 16;
+/// Of the entries that wait for their keys to be given up later in the round.
+const DEFERRED_BYTES_MAX: usize = 8 << 20;
 /// Their leaves must all be in the cache at once.
 const ENTRIES_PER_COMMIT: usize = 128;
 const COMMITS_AT_ONCE: usize = 32;
@@ -35,15 +36,30 @@ impl Rebuild {
     fn can_follow(&self, old: &Table) -> bool {
         // A new column is in no key yet.
         let is_repeatable = |it: &Filler| {
-            !it.calls_routines && (!it.is_volatile() || it.values[0].0 == old.columns.len())
+            !it.calls_routines
+                && !it.values.iter().any(|(_, value)| value.any(&is_bound_to_its_moment))
+                && (!it.is_volatile() || it.values[0].0 == old.columns.len())
         };
         self.filler.as_ref().is_none_or(is_repeatable)
             && (old.key.is_empty() || !self.new.key.is_empty())
     }
 
+    /// Otherwise late rows would be numbered from after a restart, which their statement came before.
+    pub(super) fn has_its_sequences_in(&self, catalog: &Catalog) -> bool {
+        self.sequences
+            .iter()
+            .all(|(name, tree)| catalog.sequence(name).is_ok_and(|it| it.tree == *tree))
+    }
+
     fn frame(&self) -> Frame {
         Frame::new(&[], self.filler.as_ref().map_or(0, |it| it.slot_count))
     }
+}
+
+/// Whether the part has effects, or needs more of its session than a watch keeps.
+fn is_bound_to_its_moment(part: &Expression) -> bool {
+    matches!(&part.operation, Operation::Task(task)
+        if !task.is_reproducible() || matches!(**task, Task::Subquery(_)))
 }
 
 impl Changer<'_, '_> {
@@ -60,8 +76,16 @@ impl Changer<'_, '_> {
         paths: &[Path],
         filler: Option<Filler>,
     ) -> Flow<()> {
-        let rebuild =
-            Arc::new(Rebuild { new: Arc::new(new.clone()), paths: paths.to_vec(), filler });
+        let may_draw = filler.as_ref().is_some_and(Filler::is_volatile);
+        // A draft that lists them rests on the whole catalog.
+        let sequences = may_draw.then(|| self.executor.catalog().sequences()).into_iter().flatten();
+        let sequences = sequences.map(|it| (it.name.clone(), it.tree)).collect();
+        let rebuild = Arc::new(Rebuild {
+            new: Arc::new(new.clone()),
+            paths: paths.to_vec(),
+            filler,
+            sequences,
+        });
         let is_watched = match rebuild.can_follow(old) {
             true => self.prepare_to_watch(old).await?,
             false => self.keep_writers_out(old).await.map(|()| false)?,
@@ -148,7 +172,10 @@ impl Changer<'_, '_> {
             deferred[at]
                 .extend(self.write_entries((rebuild.paths[at], &trees[at]), entries).await?);
         }
-        Ok(deferred.iter().map(Vec::len).sum::<usize>() <= DEFERRED_MAX)
+        let size = |(key, value): &Entry| {
+            size_of::<Entry>() + key.len() + value.as_ref().map_or(0, Vec::len)
+        };
+        Ok(deferred.iter().flatten().map(size).sum::<usize>() <= DEFERRED_BYTES_MAX)
     }
 
     /// Returns false if the key of one of the entries is still taken.
@@ -255,10 +282,10 @@ async fn commit_some(
         Path::Primary => "sql: a table that is being written anew caught up",
         Path::Index(_) => "sql: an index that is being built caught up",
     });
-    let mut transaction = engine.database().begin();
+    let mut transaction = engine.database().begin_for_system();
     transaction.expect_writes();
     loop {
-        match write_some(&mut transaction, (path, tree), entries).await {
+        match write_some(&mut transaction, tree, entries).await {
             Err(Error::Conflict) => transaction.restart().await?,
             outcome => return outcome,
         }
@@ -267,23 +294,17 @@ async fn commit_some(
 
 async fn write_some(
     transaction: &mut Transaction,
-    (path, tree): (Path, TreeId),
+    tree: TreeId,
     entries: &[Entry],
 ) -> Result<(Vec<Entry>, Option<Commit>), Error> {
     let (mut taken, mut access_set) = (Vec::new(), AccessSet::default());
-    let is_read = |(_, value): &&Entry| {
-        path == Path::Primary || value.as_ref().is_none_or(|it| !it.is_empty())
-    };
-    entries
-        .iter()
-        .filter(is_read)
-        .for_each(|(key, _)| access_set.add_key(tree, key, Intent::Write));
+    entries.iter().for_each(|(key, _)| access_set.add_key(tree, key, Intent::Write));
     transaction.look_ahead(&access_set).await;
     transaction.prefetch(&access_set).await?;
     for entry @ (key, value) in entries {
-        // An entry with a value may be a long one, which can be deleted only once it has been read.
-        let is_there =
-            is_read(&entry) && transaction.get(tree, key, Intent::Write).await?.is_some();
+        // Under a new primary key, even an index that is not unique may have the entry for another row,
+        // which goes later in the round.
+        let is_there = transaction.get(tree, key, Intent::Write).await?.is_some();
         match value {
             None => transaction.delete(tree, key)?,
             Some(_) if is_there => taken.push(entry.clone()),

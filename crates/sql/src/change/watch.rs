@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use conclave_runtime::Bug;
 use conclave_transaction::{Changed, Changes, Error, Round, Rows};
-use conclave_value::{Value, key};
+use conclave_value::{Context, Value, key};
 
 use super::Changer;
 use super::parents::Parents;
@@ -21,7 +21,7 @@ impl Changer<'_, '_> {
         for watch in &watches {
             let is_blind = self.executor.engine.runtime().planted(Bug::DraftIgnoresChanges);
             if !self.executor.work.is_fresh(watch.table.tree)
-                && !self.stands(watch, &round).await?
+                && !self.stands_as_then(watch, &round).await?
                 && !is_blind
             {
                 self.executor.engine.runtime().probe("sql: a change concerned a watch");
@@ -32,7 +32,16 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    async fn stands(&mut self, Watch { table, concern }: &Watch, round: &Round) -> Flow<bool> {
+    /// Late rows are treated as their statement would have treated them, whatever has been set since.
+    async fn stands_as_then(&mut self, watch: &Watch, round: &Round) -> Flow<bool> {
+        let present = self.executor.adopt_circumstances(watch.circumstances.clone());
+        let outcome = self.stands(watch, round).await;
+        self.executor.adopt_circumstances(present);
+        outcome
+    }
+
+    async fn stands(&mut self, watch: &Watch, round: &Round) -> Flow<bool> {
+        let Watch { table, concern, .. } = watch;
         // The next rows are fetched while these are looked at, since a round races the writers.
         let runtime = self.executor.engine.runtime();
         let fetch =
@@ -48,10 +57,11 @@ impl Changer<'_, '_> {
             self.executor.count_read(keys.len());
             let stands = match concern {
                 Concern::Condition(condition) => {
-                    let mut slots = condition.slots.clone();
+                    let (mut slots, context) =
+                        (condition.slots.clone(), &self.executor.work.context);
                     let mut rows =
                         decode_all(table, before)?.into_iter().chain(decode_all(table, after)?);
-                    !rows.any(|row| condition.may_pass(table, row, &mut slots))
+                    !rows.any(|row| condition.may_pass(table, row, (&mut slots, context)))
                 }
                 Concern::Checks if runtime.planted(Bug::ConstraintIgnoresLateRows) => true,
                 Concern::Checks => {
@@ -66,6 +76,12 @@ impl Changer<'_, '_> {
                     let parents = parents.get_or_insert_with(new);
                     decode_all(table, after)?.iter().try_for_each(|row| parents.add(row))?;
                     !parents.is_full() || parents.find_missing(self.executor).await?.is_none()
+                }
+                Concern::Trees(rebuild, _)
+                    if !after.is_empty()
+                        && !rebuild.has_its_sequences_in(self.executor.catalog()) =>
+                {
+                    false
                 }
                 Concern::Trees(rebuild, trees) => {
                     self.follow((table, rebuild, trees), &changed, &mut deferred).await?
@@ -108,15 +124,19 @@ impl Changer<'_, '_> {
         {
             return None;
         }
-        let context = self.executor.work.context.clone();
-        prefixes(scan, frame, &context).map(|prefixes| Condition {
+        let is_needed = |slot| {
+            !scan.row().contains(&slot) && scan.filter.iter().any(|it| it.reads_any(&[slot]))
+        };
+        let keep =
+            |(slot, value): (_, &Value)| if is_needed(slot) { value.clone() } else { Value::Null };
+        let condition = Condition {
             path: scan.access.path,
-            prefixes,
+            prefixes: prefixes(scan, frame, &self.executor.work.context)?,
             filter: scan.filter.clone(),
-            slots: frame.slots.clone(),
+            slots: frame.slots.iter().enumerate().map(keep).collect(),
             base: scan.base,
-            context,
-        })
+        };
+        self.executor.has_room_to_watch(&condition).then_some(condition)
     }
 }
 
@@ -125,7 +145,7 @@ pub(super) fn uses_once(plan: &Plan, table: &Table) -> bool {
 }
 
 /// The scan's bounds are in its filter too, but its equalities are not.
-fn prefixes(scan: &Scan, frame: &Frame, context: &conclave_value::Context) -> Option<Vec<Vec<u8>>> {
+fn prefixes(scan: &Scan, frame: &Frame, context: &Context) -> Option<Vec<Vec<u8>>> {
     let mut prefixes = vec![Vec::new()];
     for choices in &scan.access.equal {
         let values = match choices {
@@ -149,7 +169,12 @@ fn prefixes(scan: &Scan, frame: &Frame, context: &conclave_value::Context) -> Op
 
 impl Condition {
     /// A row on which the condition fails would have failed the statement, so it counts too.
-    fn may_pass(&self, table: &Table, row: Vec<Value>, slots: &mut [Value]) -> bool {
+    fn may_pass(
+        &self,
+        table: &Table,
+        row: Vec<Value>,
+        (slots, context): (&mut [Value], &Context),
+    ) -> bool {
         let mut key = Vec::new();
         encode_columns(table.columns_of(self.path), &row, &mut key);
         let after = self.prefixes.partition_point(|prefix| *prefix <= key);
@@ -157,7 +182,7 @@ impl Condition {
             return false;
         }
         slots[self.base..].iter_mut().zip(row).for_each(|(slot, value)| *slot = value);
-        let mut verdicts = self.filter.iter().map(|it| it.evaluate(slots, &self.context));
+        let mut verdicts = self.filter.iter().map(|it| it.evaluate(slots, context));
         verdicts.find(|it| !it.as_ref().is_ok_and(Value::is_true)).is_none_or(|it| it.is_err())
     }
 }

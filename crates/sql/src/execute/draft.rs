@@ -11,11 +11,13 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
-use conclave_value::{Context, Value};
+use conclave_value::Value;
 
-use super::{Executor, Work};
+use super::{Authority, Drawn, Executor, Work};
 use crate::Engine;
 use crate::catalog::{Catalog, ForeignKey, ObjectKey, Path, Table};
+use crate::configuration::Configuration;
+use crate::memory::size_of_values;
 use crate::plan::{Expression, Slot};
 use crate::stop::{Flow, Stop, not_serializable};
 
@@ -32,6 +34,10 @@ const RUNS_UNDER_HOLDS_MAX: u32 = 8;
 const LONG_AFTER_CONFLICT: usize = 2;
 const LONG_AT_ONCE: usize = 32;
 
+/// Each watch costs every round its own messages. Beyond these, a statement's reads go into the footprint.
+const WATCHES_MAX: usize = 64;
+const WATCHED_BYTES_MAX: usize = 1 << 20;
+
 #[derive(Default)]
 pub(crate) struct Draft {
     // What earlier runs have taught.
@@ -45,6 +51,8 @@ pub(crate) struct Draft {
     pub base: Arc<Catalog>,
     /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
     pub targets: BTreeSet<TreeId>,
+    /// Those that it only reads, and must hold all the same for its last round.
+    pub guarded: Vec<TreeId>,
     pub watches: Vec<Watch>,
     pub has_patched: bool,
     pub has_patched_a_delete: bool,
@@ -70,6 +78,14 @@ struct Runs {
 }
 
 impl Draft {
+    pub(super) fn watched_bytes(&self) -> usize {
+        let bytes = |watch: &Watch| match &watch.concern {
+            Concern::Condition(condition) => condition.memory_bytes(),
+            _ => size_of::<Watch>(),
+        };
+        self.watches.iter().map(bytes).sum()
+    }
+
     /// The tables that its last run changed, if that was lost and writers are still let in.
     pub(super) fn contested(&self) -> Vec<TreeId> {
         let is_again = self.runs.all >= RUNS_WITHOUT_INSISTING && !self.holds_first;
@@ -91,6 +107,15 @@ impl Runs {
 pub(crate) struct Watch {
     pub table: Arc<Table>,
     pub concern: Concern,
+    pub circumstances: Circumstances,
+}
+
+/// All of a session that the expressions of a watch can depend on, or change.
+#[derive(Clone)]
+pub(crate) struct Circumstances {
+    configuration: Arc<Configuration>,
+    authority: Authority,
+    drawn: Drawn,
 }
 
 pub(crate) enum Concern {
@@ -109,6 +134,8 @@ pub(crate) struct Rebuild {
     pub new: Arc<Table>,
     pub paths: Vec<Path>,
     pub filler: Option<Filler>,
+    /// Those that the filler may draw from, by name and tree.
+    pub sequences: Vec<(String, TreeId)>,
 }
 
 /// Gives the values of some columns, all from the old row in its first slots.
@@ -132,7 +159,13 @@ pub(crate) struct Condition {
     pub filter: Vec<Expression>,
     pub slots: Vec<Value>,
     pub base: Slot,
-    pub context: Context,
+}
+
+impl Condition {
+    fn memory_bytes(&self) -> usize {
+        let prefixes = self.prefixes.iter().map(|it| size_of_val(it) + it.len());
+        size_of_values(&self.slots) + prefixes.sum::<usize>()
+    }
 }
 
 impl Work {
@@ -154,22 +187,30 @@ impl Work {
         self.has_scanned(engine, LONG_AFTER_CONFLICT)
     }
 
+    /// The session's role, unless that may do anything.
+    pub fn restricted_role(&self) -> Option<&Arc<str>> {
+        let role = self.configuration.role.as_ref()?;
+        self.catalog.rights_of(Some(role)).are_limited().then_some(&role.name)
+    }
+
+    /// Whether the session's role may do so by its own grants.
+    pub(super) fn may_write(&self, table: &Table) -> bool {
+        use Privilege::{Delete, Insert, Truncate, Update};
+        let rights = self.catalog.rights_of(self.configuration.role.as_ref());
+        [Insert, Update, Delete, Truncate].into_iter().any(|it| rights.allow(&table.grants, it))
+    }
+
     /// Keeps the measures against its next conflict off the tables that its role may not write. Returns
     /// whether it has to become a draft instead.
     pub fn spare_other_tables(&mut self) -> bool {
         if !self.expects_writes || !self.transaction.keeps_losing() {
             return false;
         }
-        let rights = self.catalog.rights_of(self.configuration.role.as_ref());
-        if !rights.are_limited() {
+        if self.restricted_role().is_none() {
             return false;
         }
         // A routine may have lent it the right.
-        let may_write = |table: &Table| {
-            let privileges = [Privilege::Insert, Privilege::Update, Privilege::Delete];
-            self.written.contains(&table.tree)
-                || privileges.iter().any(|&it| rights.allow(&table.grants, it))
-        };
+        let may_write = |table: &Table| self.written.contains(&table.tree) || self.may_write(table);
         let others = self.catalog.tables().filter(|table| !may_write(table));
         let trees = others.flat_map(|table| table.trees()).collect();
         self.transaction.spare(trees)
@@ -276,14 +317,32 @@ impl Executor<'_> {
         concern: impl FnOnce(&T) -> Concern,
     ) {
         self.work.transaction.excuse(&[]);
-        match outcome {
-            Ok(result) => self
-                .work
-                .draft()
-                .watches
-                .push(Watch { table: table.clone(), concern: concern(result) }),
-            Err(_) => self.work.transaction.read_whole(table.tree),
+        let Ok(result) = outcome else { return self.work.transaction.read_whole(table.tree) };
+        let (concern, circumstances) = (concern(result), self.circumstances());
+        self.work.draft().watches.push(Watch { table: table.clone(), concern, circumstances });
+    }
+
+    pub fn has_room_to_watch(&self, condition: &Condition) -> bool {
+        let draft = self.work.draft.as_ref().expect("it is a draft");
+        let has_room = draft.watches.len() < WATCHES_MAX
+            && draft.watched_bytes() + condition.memory_bytes() <= WATCHED_BYTES_MAX;
+        if !has_room {
+            self.engine.runtime().probe("sql: a draft had no room for another watch");
         }
+        has_room
+    }
+
+    fn circumstances(&self) -> Circumstances {
+        let (configuration, drawn) = (self.work.configuration.clone(), self.work.drawn.clone());
+        Circumstances { configuration, authority: self.authority.clone(), drawn }
+    }
+
+    /// Returns those that there were.
+    pub fn adopt_circumstances(&mut self, new: Circumstances) -> Circumstances {
+        let (old, lasting) = (self.circumstances(), self.work.lasting.take());
+        self.work.configure(new.configuration, lasting);
+        (self.authority, self.work.drawn) = (new.authority, new.drawn);
+        old
     }
 
     /// What is read from a tree that is being built cannot be told from the changes that it has yet to

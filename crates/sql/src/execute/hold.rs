@@ -5,6 +5,8 @@
 //! and writers that see it wait. From then on the table stands still. A hold may make readers wait
 //! too, or else only other drafts. A hold is void once its instance is no longer a member, because that instance can
 //! never commit what it built.
+//!
+//! A role's holds on tables that it may not write itself are short, if anybody waits (`oversight`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +16,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 
 use super::Executor;
+use super::oversight::Oversight;
 use crate::Engine;
 use crate::activity::Blockage;
 use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
@@ -29,6 +32,7 @@ const REMOVAL: Duration = Duration::from_secs(2);
 pub(super) struct Holds {
     engine: Engine,
     token: u64,
+    oversight: Option<Oversight>,
 }
 
 impl Holds {
@@ -104,18 +108,23 @@ impl Executor<'_> {
         })
     }
 
-    /// Whether no other transaction can change the table.
+    /// Whether no other transaction can change the table's rows.
     pub fn is_held(&self, table: &Table) -> bool {
-        self.work.is_fresh(table.tree)
-            || self
-                .catalog()
-                .hold_on(table.tree)
-                .is_some_and(|it| self.is_mine(it) && it.stops_writers())
+        self.work.is_fresh(table.tree) || self.keeps_writers_out_of(table)
     }
 
-    /// Whether the table's trees are all there is to it, and stay as they are.
+    fn keeps_writers_out_of(&self, table: &Table) -> bool {
+        self.catalog().hold_on(table.tree).is_some_and(|it| self.is_mine(it) && it.stops_writers())
+    }
+
+    /// Whether the table's trees are all there is to it, and stay as they are. Each is judged by
+    /// itself, since a table whose rows have been written anew may keep its old indexes.
     pub fn is_still(&self, table: &Table) -> bool {
-        self.is_held(table) && !self.work.written.contains(&table.tree)
+        let is_still = |tree| {
+            (self.work.is_fresh(tree) || self.keeps_writers_out_of(table))
+                && !self.work.transaction.has_changes_for(tree)
+        };
+        table.trees().all(is_still) && !self.work.written.contains(&table.tree)
     }
 
     pub(crate) fn refuse_if_read_only(&self, what: &str) -> Flow<()> {
@@ -260,6 +269,7 @@ impl Executor<'_> {
     /// Before a draft runs again, it keeps other drafts from spoiling it once more. Otherwise large work
     /// would soon have to keep all writers out, only to get past other large work.
     pub async fn keep_other_drafts_out(&mut self) -> Flow<()> {
+        self.release_guarded_tables().await?;
         let trees = self.work.draft().contested();
         while !trees.is_empty()
             && let Some(obstacle) = self.try_hold(&trees, Exclusion::Drafts).await?
@@ -277,7 +287,12 @@ impl Executor<'_> {
     /// transaction has already come to exclude as much.
     pub async fn try_hold(&mut self, trees: &[TreeId], excludes: Exclusion) -> Flow<Option<Hold>> {
         let (engine, member) = (self.engine, self.engine.database().me());
-        let new = || Holds { engine: engine.clone(), token: engine.runtime().random() };
+        let overseen = self.role_to_oversee(trees);
+        if let Some(role) = &overseen {
+            self.sleep(engine.rests().left_of(role, engine.runtime().now())).await?;
+        }
+        let new =
+            || Holds { engine: engine.clone(), token: engine.runtime().random(), oversight: None };
         let token = self.work.tape.holds.get_or_insert_with(new).token;
         self.identity()?.activity.note_hold(token);
         let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
@@ -296,7 +311,35 @@ impl Executor<'_> {
                 .filter(lacks);
             wanted.map(|tree| (tree, Some(Hold { tree, member, token, excludes }))).collect()
         };
-        Ok(obstacle(&*change_holds(engine, all_or_none).await?))
+        let obstacle = obstacle(&*change_holds(engine, all_or_none).await?);
+        if let Some(role) = overseen.filter(|_| obstacle.is_none()) {
+            let oversight =
+                Oversight::start(engine, role, token, self.identity()?.canceller.clone());
+            self.work.tape.holds.as_mut().expect("it has just held").oversight = Some(oversight);
+        }
+        Ok(obstacle)
+    }
+
+    /// The transaction's role, if these would be its first holds beyond its own rights.
+    fn role_to_oversee(&self, trees: &[TreeId]) -> Option<Arc<str>> {
+        let role = self.work.restricted_role()?;
+        let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
+        let is_own = |tree| catalog.tables().any(|it| it.tree == tree && self.work.may_write(it));
+        let is_overseen = self.work.tape.holds.as_ref().is_some_and(|it| it.oversight.is_some());
+        (!is_overseen && !trees.iter().copied().all(is_own)).then(|| role.clone())
+    }
+
+    /// None of a role's statements may run while it holds a table that it only reads.
+    pub async fn release_guarded_tables(&mut self) -> Flow<()> {
+        let trees = self.work.draft().guarded.clone();
+        if !trees.is_empty() && self.work.tape.has_holds() {
+            let owner =
+                (self.engine.database().me(), self.work.tape.holds.as_ref().map(|it| it.token));
+            let is_meant =
+                |it: &Hold| (it.member, Some(it.token)) == owner && trees.contains(&it.tree);
+            change_holds(self.engine, |catalog| removal(catalog, is_meant)).await?;
+        }
+        Ok(())
     }
 
     /// Gives up a draft's holds before it waits or runs again, unless it had some at its snapshot:

@@ -210,7 +210,8 @@ impl Work {
         let operators = (self.nesting * self.portals.len() + depth) / 4;
         let buffers = self.answers.memory_bytes() + self.value.capacity() + self.key.capacity();
         let kept = self.step_bytes + self.tape.memory_bytes() + self.transaction.memory_bytes();
-        let bytes = operators.saturating_sub(2) * GRAIN + buffers + kept;
+        let watched = self.draft.as_ref().map_or(0, |draft| draft.watched_bytes());
+        let bytes = operators.saturating_sub(2) * GRAIN + buffers + kept + watched;
         self.charge.resize(bytes, engine).map_err(Stop::Lost)
     }
 
@@ -267,6 +268,7 @@ impl Work {
         if self.is_catalog_read {
             return Ok(());
         }
+        engine.role().inspect(|role| self.transaction.charge_to(role));
         if self.is_draft() {
             Box::pin(self.begin_draft()).await?;
         } else if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot()

@@ -17,6 +17,7 @@ struct State {
     is_cancelled: AtomicBool,
     is_dismissed: AtomicBool,
     is_terminated: AtomicBool,
+    is_expelled: AtomicBool,
     signal: Notify,
     /// Wakes the connection, if it is idle.
     connection: OnceLock<Arc<Notify>>,
@@ -42,6 +43,12 @@ impl Canceller {
         self.0.connection.get().inspect(|connection| connection.notify_one());
     }
 
+    /// The same, because it keeps others out of a table beyond its rights.
+    pub(crate) fn expel(&self) {
+        self.0.is_expelled.store(true, Ordering::Release);
+        self.terminate();
+    }
+
     /// Has `connection` told when the session is terminated.
     pub fn tell(&self, connection: Arc<Notify>) {
         self.0.connection.get_or_init(|| connection);
@@ -49,8 +56,14 @@ impl Canceller {
 
     /// The error with which the connection must be closed, if the session has been terminated.
     pub fn termination(&self) -> Option<SqlError> {
-        let error =
-            || error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+        let error = || match self.0.is_expelled.load(Ordering::Acquire) {
+            false => error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"),
+            true => error!(
+                ADMIN_SHUTDOWN,
+                "terminating connection: it keeps others out of a table that its role may not write"
+            )
+            .with_hint("Do less in each transaction."),
+        };
         self.0.is_terminated.load(Ordering::Acquire).then(error)
     }
 

@@ -11,7 +11,6 @@ const RANGES_MAX: usize = 1 << 14;
 #[derive(Default)]
 pub(crate) struct Footprint {
     trees: BTreeMap<TreeId, Reads>,
-    excused: Vec<TreeId>,
     stops_early: bool,
     pub is_stale: bool,
 }
@@ -29,12 +28,8 @@ impl Footprint {
     }
 
     /// Returns false if there is no use in going on, as the range `has_changed` since the snapshot.
-    pub fn add(&mut self, tree: TreeId, range: &KeyRange, has_changed: bool) -> bool {
-        let reads = self.trees.entry(tree).or_default();
-        if self.excused.contains(&tree) {
-            return true;
-        }
-        reads.add(range);
+    pub(super) fn add(&mut self, tree: TreeId, range: &KeyRange, has_changed: bool) -> bool {
+        self.trees.entry(tree).or_default().add(range);
         self.is_stale |= has_changed && self.stops_early;
         !self.is_stale
     }
@@ -47,8 +42,9 @@ impl Footprint {
         self.trees.entry(tree).or_default().relies_on_rows = true;
     }
 
-    pub(super) fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {
-        std::mem::replace(&mut self.excused, trees.to_vec())
+    /// Lists the tree as read, with none of its keys.
+    pub(super) fn add_tree(&mut self, tree: TreeId) {
+        self.trees.entry(tree).or_default();
     }
 
     pub(super) fn trees(&self) -> Vec<TreeId> {

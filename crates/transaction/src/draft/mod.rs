@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use conclave_runtime::Bug;
 use conclave_tree::TreeId;
-use conclave_types::codec;
+use conclave_types::{KeyRange, codec};
 use parking_lot::Mutex;
 
 pub(crate) use self::footprint::Footprint;
@@ -32,6 +32,9 @@ pub(crate) struct Draft {
     /// Its forks add to these too.
     pub footprint: Arc<Mutex<Footprint>>,
     pub piece_counts: Arc<Mutex<PieceCounts>>,
+    /// The trees whose keys this one reader does not note. A fork keeps those that it was made with, so
+    /// that what its maker is excused from later cannot hide its reads.
+    excused: Vec<TreeId>,
     /// Oldest first.
     patches: Vec<Applied>,
 }
@@ -49,7 +52,14 @@ struct Applied {
 impl Draft {
     pub fn fork(&self) -> Self {
         let (footprint, piece_counts) = (self.footprint.clone(), self.piece_counts.clone());
-        Self { footprint, piece_counts, patches: Vec::new() }
+        Self { footprint, piece_counts, excused: self.excused.clone(), patches: Vec::new() }
+    }
+
+    /// Returns false if there is no use in going on.
+    fn note_read(&self, tree: TreeId, range: &KeyRange, has_changed: bool) -> bool {
+        let mut footprint = self.footprint.lock();
+        footprint.add_tree(tree);
+        self.excused.contains(&tree) || footprint.add(tree, range, has_changed)
     }
 
     pub fn has_patches(&self) -> bool {
@@ -113,9 +123,10 @@ impl Transaction {
     }
 
     /// From now on reads of these trees, and only of these, are not kept: the caller watches them.
-    /// Returns those that were excused until now.
+    /// It does not apply to the forks that there are. Returns those that were excused until now.
     pub fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {
-        self.draft().footprint.lock().excuse(trees)
+        let draft = self.attempt.draft.as_mut().expect("it is a draft");
+        std::mem::replace(&mut draft.excused, trees.to_vec())
     }
 
     /// Counts every change of `tree` against the draft.

@@ -8,8 +8,8 @@ use crate::cold::unless_tombstone;
 use crate::overflow::Header;
 use crate::patch::{Patch, PatchReader};
 use crate::scan::{next_batch, rows_in_batch};
-use crate::snapshot::{Coverage, Snapshot};
-use crate::{Cursor, Direction, Error, Intent, RESERVED, Result, Rows, Transaction};
+use crate::snapshot::Snapshot;
+use crate::{Cursor, Direction, Error, Intent, Result, Rows, Transaction};
 
 impl Transaction {
     /// Nobody else knows of it, so it has no before-images and no changes to be watched.
@@ -21,7 +21,7 @@ impl Transaction {
         if snapshot.covers(tree) || self.is_private(tree) {
             return Ok(());
         }
-        self.demand.coverage = Coverage::All;
+        self.shortfall.note();
         Err(Error::Conflict)
     }
 
@@ -33,7 +33,7 @@ impl Transaction {
     ) -> Result<()> {
         let draft =
             self.attempt.draft.as_ref().filter(|_| tree != TreeId::ROOT && !self.is_private(tree));
-        match draft.is_none_or(|draft| draft.footprint.lock().add(tree, range, has_changed)) {
+        match draft.is_none_or(|draft| draft.note_read(tree, range, has_changed)) {
             true => Ok(()),
             false => Err(Error::Conflict),
         }
@@ -82,10 +82,13 @@ impl Transaction {
 
     /// Whether the transaction's own changes may hide some of the snapshot's rows of `tree`.
     pub(crate) fn has_changed(&self, tree: TreeId) -> bool {
+        self.has_changes_for(tree) || self.is_private(tree)
+    }
+
+    /// Whether it has writes or patches that `tree` itself does not show.
+    pub fn has_changes_for(&self, tree: TreeId) -> bool {
         let is_patched = |draft: &super::Draft| !draft.patches_of(tree, None).is_empty();
-        self.attempt.draft.as_deref().is_some_and(is_patched)
-            || self.attempt.writes.touches(tree)
-            || self.is_private(tree)
+        self.attempt.draft.as_deref().is_some_and(is_patched) || self.attempt.writes.touches(tree)
     }
 
     /// What the transaction has made of `key`, if it has written it, as it is stored.
@@ -161,16 +164,11 @@ impl Transaction {
         are_wanted: bool,
     ) -> Result<Rows> {
         let mut rows = Rows::default();
-        while rows.is_empty() && reader.rest().low[..] < [RESERVED][..] && !reader.rest().is_empty()
-        {
-            for (key, stored) in reader.next(&self.database).await?.iter() {
-                let Some(value) = unless_tombstone(stored).filter(|_| key < &[RESERVED][..]) else {
-                    continue;
-                };
-                match Header::parse(value).filter(|_| are_wanted) {
-                    None => rows.push(key, value),
-                    Some(header) => rows
-                        .push(key, &self.read_pieces(tree, key, header, Intent::Read, None).await?),
+        for (key, value) in reader.next_rows(&self.database, are_wanted).await?.iter() {
+            match Header::parse(value).filter(|_| are_wanted) {
+                None => rows.push(key, value),
+                Some(header) => {
+                    rows.push(key, &self.read_pieces(tree, key, header, Intent::Read, None).await?)
                 }
             }
         }

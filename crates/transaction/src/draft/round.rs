@@ -11,6 +11,7 @@ use conclave_types::{KeyBuffer, KeyRange};
 use futures::future::try_join_all;
 
 use super::Applied;
+use crate::scan::end_of_batch;
 use crate::snapshot::Snapshot;
 use crate::{Database, Error, RESERVED, Result, Rows, Transaction};
 
@@ -32,6 +33,8 @@ pub struct Changes {
     round: Round,
     tree: TreeId,
     rest: KeyRange,
+    /// They are as they are stored. Their long values did not fit the last batch.
+    untaken: Option<Changed>,
 }
 
 /// Some of them: their keys, and those that existed at the start of the round and at its end.
@@ -43,7 +46,21 @@ pub struct Changed {
 
 impl Round {
     pub fn changes(&self, tree: TreeId) -> Changes {
-        Changes { round: self.clone(), tree, rest: KeyRange::new(&[], &[RESERVED]) }
+        let rest = KeyRange::new(&[], &[RESERVED]);
+        Changes { round: self.clone(), tree, rest, untaken: None }
+    }
+}
+
+impl Changed {
+    /// Leaves as many as fit a batch once their long values are in it, and returns any others.
+    fn split_off_excess(&mut self) -> Option<Self> {
+        let edge = [&self.before, &self.after].into_iter().filter_map(end_of_batch).min()?;
+        let keys = self.keys.split_off(self.keys.partition_point(|key| *key < edge));
+        Some(Self {
+            keys,
+            before: self.before.split_off(&edge),
+            after: self.after.split_off(&edge),
+        })
     }
 }
 
@@ -62,10 +79,17 @@ impl Changes {
     }
 
     pub async fn next(&mut self) -> Result<Option<Changed>> {
-        let Some(Changed { keys, before, after }) = self.next_stored().await? else {
-            return Ok(None);
+        let stored = match self.untaken.take() {
+            None => self.next_stored().await?,
+            untaken => untaken,
         };
+        let Some(mut stored) = stored else { return Ok(None) };
+        self.untaken = stored.split_off_excess();
+        let Changed { keys, before, after } = stored;
         let (Round { database, from, to }, tree) = (&self.round, self.tree);
+        if self.untaken.is_some() {
+            database.0.runtime.probe("transaction: long values cut a batch of changes short");
+        }
         let after = to.with_overflows(database, tree, &after, after.len()).await?;
         let before = from.with_overflows(database, tree, &before, before.len()).await?;
         Ok(Some(Changed { keys, before, after }))

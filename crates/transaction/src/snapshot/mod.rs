@@ -31,6 +31,7 @@ mod spill;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use conclave_cluster::{Membership, View};
@@ -128,6 +129,23 @@ pub(crate) struct Demand {
 
 impl Demand {
     pub const ORDINARY: Self = Self { coverage: Coverage::All, insists: false };
+}
+
+/// Tells a transaction that it, or one of its forks, has met a tree that their snapshot does not cover.
+#[derive(Clone, Default)]
+pub(crate) struct Shortfall(Option<Arc<AtomicBool>>);
+
+impl Shortfall {
+    /// Must precede each snapshot, and so any fork.
+    pub fn apply_to(&mut self, demand: &mut Demand) {
+        if self.0.get_or_insert_default().load(Ordering::SeqCst) {
+            demand.coverage = Coverage::All;
+        }
+    }
+
+    pub fn note(&self) {
+        self.0.as_ref().inspect(|is_short| is_short.store(true, Ordering::SeqCst));
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

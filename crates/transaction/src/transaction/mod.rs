@@ -29,7 +29,7 @@ use crate::proof::Standing;
 use crate::queue::{Places, RowHash};
 use crate::reads::{ReadSet, Source};
 use crate::rows::{Cursor, Direction, KeyRange};
-use crate::snapshot::{Coverage, Demand, ReadAhead, Snapshot};
+use crate::snapshot::{Coverage, Demand, ReadAhead, Shortfall, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
 use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
@@ -51,6 +51,7 @@ pub struct Transaction {
     pub(crate) will_write: bool,
     pub(crate) has_assumed_wrongly: bool,
     pub(crate) demand: Demand,
+    pub(crate) shortfall: Shortfall,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
     conflicts: u32,
@@ -128,6 +129,7 @@ impl Transaction {
             will_write: false,
             has_assumed_wrongly: false,
             demand: Demand::ORDINARY,
+            shortfall: Shortfall::default(),
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
             conflicts: 0,
@@ -374,6 +376,11 @@ impl Transaction {
         self.account_for_memory()
     }
 
+    /// Has its memory count against a role, which may hold no more than it leaves free.
+    pub fn charge_to(&mut self, role: &Arc<str>) {
+        self.memory.assign_to(role);
+    }
+
     /// What its reads and writes take.
     pub fn memory_bytes(&self) -> usize {
         let Attempt { reads, writes, assumptions, .. } = &self.attempt;
@@ -450,6 +457,7 @@ impl Transaction {
         assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
         self.claim.release();
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
+        self.shortfall.apply_to(&mut self.demand);
         let opening = self.database.0.snapshots.open(self.demand.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())

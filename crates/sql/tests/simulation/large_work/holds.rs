@@ -1,0 +1,89 @@
+//! A role keeps writers out of a table only if it may write that itself.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
+use futures::future::select;
+
+use super::{fill, start};
+use crate::connection::Connection;
+use crate::{Cluster, Engine, connect};
+
+/// Reading all of `wide` makes a writer a draft.
+async fn ledger(cluster: &Cluster<Engine>) -> Connection {
+    let mut payer = connect(cluster, 1).await;
+    let schema =
+        "CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 0);
+        CREATE TABLE wide (id int PRIMARY KEY, pad text); CREATE USER guest;
+        CREATE PROCEDURE pay() LANGUAGE sql SECURITY DEFINER
+            AS 'UPDATE accounts SET n = n + 1 WHERE id = 1';
+        CREATE PROCEDURE remark() LANGUAGE plpgsql SECURITY DEFINER
+            AS $$ BEGIN COMMENT ON TABLE wide IS 'read'; END $$;
+        GRANT SELECT ON wide, accounts TO guest";
+    payer.run(schema).await;
+    payer.run(&fill("wide", "g, repeat('x', 900)", 1, 3000)).await;
+    payer
+}
+
+const LONG_READ: &str = "PERFORM count(*) FROM wide WHERE pad = '';";
+const SLEEP_UNDER_HOLDS: &str = "PERFORM pg_sleep(1000) FROM pg_locks
+    WHERE pid = pg_backend_pid() AND locktype = 'relation';";
+
+/// Returns the longest wait of a payment, and how many were made, while `attack` is sent again and again.
+async fn pay_beside(world: &World, attack: &str) -> (Duration, usize) {
+    let cluster = start(world).await;
+    let mut payer = ledger(&cluster).await;
+    let engine = cluster.next_life(2).await.layers;
+    let attack = async {
+        loop {
+            let mut guest = Connection::new(engine.clone(), "guest", false);
+            _ = guest.query(&format!("DO $$ BEGIN {attack} END $$")).await;
+        }
+    };
+    let (mut longest, mut count, end) =
+        (Duration::ZERO, 0, world.elapsed() + Duration::from_secs(20));
+    let pay = async {
+        while world.elapsed() < end {
+            let began = world.elapsed();
+            world.within(Duration::from_secs(30), payer.run("CALL pay()")).await;
+            (longest, count) = (longest.max(world.elapsed() - began), count + 1);
+            world.sleep(Duration::from_millis(10)).await;
+        }
+    };
+    select(pin!(pay), pin!(attack)).await;
+    (longest, count)
+}
+
+#[test]
+fn a_role_that_writes_through_a_routine_cannot_sleep_on_a_table() {
+    simulate(0..2, |world| async move {
+        let attack = format!("CALL pay(); {LONG_READ} PERFORM pg_sleep(0.5); {SLEEP_UNDER_HOLDS}");
+        let (longest, count) = pay_beside(&world, &attack).await;
+        assert!(longest < Duration::from_secs(5) && count > 300, "{longest:?}, {count} payments");
+    });
+}
+
+#[test]
+fn a_role_never_runs_while_it_holds_a_table_that_it_only_reads() {
+    for change in ["ALTER ROLE guest PASSWORD NULL;", "CALL remark();"] {
+        simulate(0..2, move |world| async move {
+            let read = "PERFORM FROM accounts WHERE id = 1;";
+            let attack = format!("{change} {LONG_READ} {SLEEP_UNDER_HOLDS} {read}");
+            let (longest, _) = pay_beside(&world, &attack).await;
+            assert!(longest < Duration::from_secs(2), "{longest:?}");
+        });
+    }
+}
+
+#[test]
+fn a_routine_may_hold_a_table_for_as_long_as_nobody_waits() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let close = "CREATE PROCEDURE close_day() LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN LOCK accounts; PERFORM pg_sleep(30); CALL pay(); END'";
+        ledger(&cluster).await.run(close).await;
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        assert_eq!(guest.run("CALL close_day(); SELECT n FROM accounts").await, "1");
+    });
+}

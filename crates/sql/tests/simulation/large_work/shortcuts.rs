@@ -1,0 +1,136 @@
+//! What a batch, a patch or a kept load leaves out must not show.
+
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+use conclave_sql::Settings;
+
+use super::{fill, start, start_with};
+use crate::{assert_sound, connect, small_settings};
+
+#[test]
+fn an_idle_hub_judges_a_batch_by_the_last_patch() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        for node in [1, 2] {
+            let (mut own, t) = (connect(&cluster, node).await, format!("t{node}"));
+            own.run(&format!("CREATE TABLE {t} (id int PRIMARY KEY, n int)")).await;
+            own.run(&format!("CREATE TABLE c{node} (id int REFERENCES {t})")).await;
+            own.run(&fill(&t, "g, 1", 1, 100)).await;
+            own.run(&fill(&t, "g, 1", 1001, 2000)).await;
+            own.run(&fill(&t, "g, 1", 3001, 4000)).await;
+            assert_eq!(own.refusal(&fill(&t, "g, 2", 3001, 3030)).await, "23505");
+
+            own.run(&format!("DELETE FROM {t} WHERE id BETWEEN 1001 AND 2000")).await;
+            assert_eq!(own.refusal(&fill(&format!("c{node}"), "g", 1001, 1030)).await, "23503");
+
+            own.run(&fill(&t, "g, 1", 5001, 6000)).await;
+            own.run(&format!("DELETE FROM {t} WHERE id = 5001; {}", fill(&t, "g, 1", 7001, 7030)))
+                .await;
+            assert_eq!(own.run(&format!("SELECT count(*), max(n) FROM {t}")).await, "2129|1");
+        }
+    })
+    .assert_reached(&["sql: the hub judged a batch", "transaction: patches were listed"]);
+}
+
+#[test]
+fn a_batch_whose_table_is_truncated_runs_again_at_once() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        connect(&cluster, 1).await.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+        for node in [1, 2] {
+            let (mut own, mut other) = (connect(&cluster, node).await, connect(&cluster, 1).await);
+            own.run(&format!(
+                "BEGIN; {}",
+                fill("t", "g", node as i32 * 100, node as i32 * 100 + 29)
+            ))
+            .await;
+            other.run("TRUNCATE t").await;
+            world.sleep(Duration::from_secs(3)).await;
+            own.run("COMMIT").await;
+            assert_eq!(other.run("SELECT count(*) FROM t").await, "30");
+        }
+    });
+}
+
+#[test]
+fn a_large_insert_returns_its_rows_in_every_run() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE said (n bigint)").await;
+        a.run(&fill("t", "g", 1, 100)).await;
+        let insert = "WITH new AS (INSERT INTO t SELECT g FROM generate_series(1001, 3000) g
+            RETURNING id) SELECT count(*) FROM new";
+        assert_eq!(a.run(&format!("BEGIN; {insert}")).await, "2000");
+        b.run("CREATE TABLE unrelated (); ALTER TABLE said ADD m int").await;
+        a.run("INSERT INTO said VALUES (1); COMMIT").await;
+        assert_eq!(b.run("SELECT count(*) FROM t").await, "2100");
+    });
+}
+
+/// The statement asks whether its table is small while its workers are still reading that.
+#[test]
+fn a_draft_rests_on_all_that_its_workers_read() {
+    simulate(0..3, |world| async move {
+        let settings = Settings { parallel_rows: 100, ..small_settings() };
+        let cluster = start_with(&world, settings, conclave_transaction::Settings::small()).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE TABLE days (); CREATE TABLE t (id int PRIMARY KEY, is_due bool, pad text)")
+            .await;
+        a.run(&fill("t", "g, g <= 100, repeat('x', 200)", 1, 2000)).await;
+        for id in (150..2000).step_by(150) {
+            a.run("BEGIN; LOCK days; INSERT INTO t SELECT -id, false, '' FROM t WHERE is_due")
+                .await;
+            let update = format!("UPDATE t SET is_due = true WHERE id = {id}");
+            let came_first = b.query(&format!("SET lock_timeout = 500; {update}")).await.is_ok();
+            let committed = a.query("COMMIT").await.is_ok();
+            assert!(!(came_first && committed), "row {id} has no reversal");
+            a.run(&format!(
+                "DELETE FROM t WHERE id < 0; UPDATE t SET is_due = false WHERE id = {id}"
+            ))
+            .await;
+        }
+    })
+    .assert_reached(&["sql: started a worker"]);
+}
+
+#[test]
+fn a_large_update_obeys_the_constraints_on_generated_columns() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        let twice = "id int, n int, twice int GENERATED ALWAYS AS (2 * n) STORED";
+        a.run(&format!("CREATE TABLE parents ({twice} UNIQUE)")).await;
+        a.run(&format!("CREATE TABLE children ({twice} REFERENCES parents (twice))")).await;
+        a.run(&format!("CREATE TABLE keyed ({twice} PRIMARY KEY)")).await;
+        for table in ["parents", "children", "keyed"] {
+            a.run(&fill(table, "g, g", 1, 1000)).await;
+        }
+        assert_eq!(a.refusal("UPDATE children SET n = n + 5000 WHERE id > 1").await, "23503");
+        assert_eq!(a.refusal("UPDATE parents SET n = n + 5000").await, "23503");
+        a.run("TRUNCATE children").await;
+        for table in ["parents", "keyed"] {
+            let update = format!("UPDATE {table} SET n = CASE id WHEN 2 THEN 1 ELSE -n END");
+            assert_eq!(a.refusal(&format!("{update} WHERE id > 1")).await, "23505");
+            a.run(&format!("UPDATE {table} SET n = n + 5000 WHERE id > 1")).await;
+        }
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn the_first_report_after_a_reload_finds_the_new_trees() {
+    simulate(0..2, |world| async move {
+        let settings = Settings { parallel_rows: 100, ..small_settings() };
+        let cluster = start_with(&world, settings, conclave_transaction::Settings::small()).await;
+        for node in [1, 2] {
+            let (mut a, mut b) = (connect(&cluster, node).await, connect(&cluster, 3 - node).await);
+            a.run(&format!("CREATE TABLE t{node} (id int PRIMARY KEY, pad text)")).await;
+            b.run(&format!("SELECT FROM t{node}")).await;
+            let rows = fill(&format!("t{node}"), "g, repeat('x', 100)", 1, 2000);
+            a.run(&format!("TRUNCATE t{node}; {rows}")).await;
+            assert_eq!(b.run(&format!("SELECT sum(id) FROM t{node}")).await, "2001000");
+        }
+    });
+}
